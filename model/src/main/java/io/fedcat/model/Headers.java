@@ -1,0 +1,20 @@
+package io.fedcat.model;
+
+import io.fedcat.model.request.RequestId;
+
+/** The HTTP headers that the API adds. */
+public final class Headers {
+    /** On a write: its {@link RequestId}. */
+    public static final String REQUEST_ID = "idempotency-key";
+
+    /** On the reply to a write: a recent reading of the catalog clock, for making the next id. */
+    public static final String CLOCK = "fedcat-clock";
+
+    /** On the reply to a write: the leader's URL. Writes sent there save a hop. */
+    public static final String LEADER = "fedcat-leader";
+
+    /** On any request, with any value: asks for the same header on the reply, with the nodes' URLs between commas. */
+    public static final String NODES = "fedcat-nodes";
+
+    private Headers() {}
+}

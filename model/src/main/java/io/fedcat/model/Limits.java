@@ -1,0 +1,78 @@
+package io.fedcat.model;
+
+import io.fedcat.model.error.ErrorCode;
+import java.time.Duration;
+import java.util.List;
+
+/** The sizes that the catalog accepts. They keep any one request from exhausting a node. */
+public final class Limits {
+    public static final int REQUEST_BYTES = 4 << 20;
+    public static final int NAME_LENGTH = 128;
+    public static final int TEXT_LENGTH = 1024;
+    public static final int CHANGES_PER_COMMIT = 1024;
+    public static final int SOURCES_PER_TABLE = 16;
+    public static final int LANES_PER_SOURCE = 65_536;
+    public static final int COLUMNS_PER_TABLE = 32_768;
+    public static final int MANIFESTS_PER_SOURCE = 4096;
+    public static final int TABLES_PER_CUT = 128;
+    public static final int PINS = 10_000;
+    public static final int PAGE_SIZE = 1000;
+    public static final long TTL_MS = Duration.ofDays(1).toMillis();
+
+    private Limits() {}
+
+    /** Checks a name of a namespace, table, source or column. These are safe in paths, URLs and SQL. */
+    public static String identifier(String what, String name) {
+        boolean valid = !name.isEmpty() && name.length() <= NAME_LENGTH && !isDigit(name.charAt(0));
+        for (int i = 0; valid && i < name.length(); i++) {
+            char c = name.charAt(i);
+            valid = c == '_' || isDigit(c) || (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z');
+        }
+        if (!valid) {
+            throw ErrorCode.MALFORMED.exception(
+                    "expected %s of 1 to %d letters, digits and underscores, not starting with a digit; found '%.200s'",
+                    what, NAME_LENGTH, name);
+        }
+        return name;
+    }
+
+    /** Checks free text, such as a location or a holder. It must survive a trip through UTF-8 and a terminal. */
+    public static String text(String what, String text) {
+        between("the length of " + what, text.length(), 1, TEXT_LENGTH);
+        if (text.codePoints().anyMatch(c -> Character.isISOControl(c) || Character.getType(c) == Character.SURROGATE)) {
+            throw ErrorCode.MALFORMED.exception(
+                    "expected %s to be printable; found a control or broken character", what);
+        }
+        return text;
+    }
+
+    public static long between(String what, long value, long least, long most) {
+        if (value < least || value > most) {
+            throw ErrorCode.MALFORMED.exception("expected %s from %d to %d; found %d", what, least, most, value);
+        }
+        return value;
+    }
+
+    public static long notNegative(String what, long value) {
+        return between(what, value, 0, Long.MAX_VALUE);
+    }
+
+    /** Checks the size of a list that may not be empty, and returns an immutable copy. */
+    public static <T> List<T> some(String what, List<T> items, int most) {
+        if (items.isEmpty()) {
+            throw ErrorCode.MALFORMED.exception("expected 1 to %d %s; found none", most, what);
+        }
+        atMost(what, items.size(), most);
+        return List.copyOf(items);
+    }
+
+    public static void atMost(String what, long count, long most) {
+        if (count > most) {
+            throw ErrorCode.TOO_LARGE.exception("expected at most %d %s; found %d", most, what, count);
+        }
+    }
+
+    private static boolean isDigit(char c) {
+        return c >= '0' && c <= '9';
+    }
+}

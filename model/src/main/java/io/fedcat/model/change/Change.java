@@ -1,0 +1,39 @@
+package io.fedcat.model.change;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.fedcat.model.table.TableName;
+
+/**
+ * One change to one table. The changes of a commit apply in order, each seeing those before it.
+ *
+ * <p>Constructors check only form and size. Whether a change fits its table is for the state machine to say.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+@JsonSubTypes({
+    @JsonSubTypes.Type(value = Publish.class, name = "publish"),
+    @JsonSubTypes.Type(value = Correct.class, name = "correct"),
+    @JsonSubTypes.Type(value = Seal.class, name = "seal"),
+    @JsonSubTypes.Type(value = HandOff.class, name = "hand_off"),
+    @JsonSubTypes.Type(value = Fold.class, name = "fold"),
+    @JsonSubTypes.Type(value = Alter.class, name = "alter"),
+    @JsonSubTypes.Type(value = CreateTable.class, name = "create_table"),
+    @JsonSubTypes.Type(value = DropTable.class, name = "drop_table"),
+    @JsonSubTypes.Type(value = AttachSource.class, name = "attach_source"),
+    @JsonSubTypes.Type(value = DetachSource.class, name = "detach_source"),
+    @JsonSubTypes.Type(value = AddLanes.class, name = "add_lanes")
+})
+public sealed interface Change
+        permits Publish,
+                Correct,
+                Seal,
+                HandOff,
+                Fold,
+                Alter,
+                CreateTable,
+                DropTable,
+                AttachSource,
+                DetachSource,
+                AddLanes {
+    TableName table();
+}

@@ -1,0 +1,34 @@
+package io.fedcat.model.change;
+
+import io.fedcat.model.Limits;
+import io.fedcat.model.table.TableName;
+import java.util.List;
+
+/**
+ * Makes updates and deletions in one row-store lane visible, by raising its revision by one.
+ *
+ * @param token of a write claim on the lane
+ * @param schemaId the schema that the rows were read and rewritten under
+ * @param end the lane's current {@code end}
+ * @param revision the lane's current revision
+ * @param positions the rows updated or deleted
+ */
+public record Correct(
+        TableName table,
+        String source,
+        long token,
+        long schemaId,
+        int lane,
+        long end,
+        long revision,
+        List<Long> positions)
+        implements Change {
+    private static final int MOST_POSITIONS = 100_000;
+
+    public Correct {
+        Limits.identifier("a source name", source);
+        Limits.notNegative("a lane", lane);
+        positions = Limits.some("positions", positions, MOST_POSITIONS);
+        positions.forEach(position -> Limits.notNegative("a position", position));
+    }
+}

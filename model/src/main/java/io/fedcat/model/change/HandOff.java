@@ -1,0 +1,22 @@
+package io.fedcat.model.change;
+
+import io.fedcat.model.Limits;
+import io.fedcat.model.table.TableName;
+import java.util.List;
+
+/**
+ * Moves rows between sources in one step: each lane's {@code start} goes from {@code from} to {@code to}, and the copy
+ * becomes visible. Rows go from a log to files, from a row store to files, or from a log to a row store.
+ *
+ * @param source the source that the rows leave
+ * @param token of a move claim on the lanes that they leave
+ * @param schemaId the schema that they were copied under
+ */
+public record HandOff(
+        TableName table, String source, long token, long schemaId, List<LaneRange> ranges, Destination into)
+        implements Change {
+    public HandOff {
+        Limits.identifier("a source name", source);
+        ranges = Limits.some("ranges", ranges, Limits.LANES_PER_SOURCE);
+    }
+}

@@ -1,0 +1,63 @@
+package io.fedcat.model.change;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.fedcat.model.Limits;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.table.Source;
+
+/** One step of an {@link Alter}. It names its column as the steps before it have left the schema. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "op")
+@JsonSubTypes({
+    @JsonSubTypes.Type(value = SchemaEdit.Add.class, name = "add"),
+    @JsonSubTypes.Type(value = SchemaEdit.Rename.class, name = "rename"),
+    @JsonSubTypes.Type(value = SchemaEdit.Drop.class, name = "drop"),
+    @JsonSubTypes.Type(value = SchemaEdit.Widen.class, name = "widen"),
+    @JsonSubTypes.Type(value = SchemaEdit.Remap.class, name = "remap")
+})
+public sealed interface SchemaEdit {
+    String column();
+
+    /**
+     * Appends a column that is null in every existing row. Each source gets its {@link Source#freshField}; in a log
+     * where another column is still mapped to that key, it gets {@code <name>_<id>}.
+     */
+    record Add(String column, ColumnType type) implements SchemaEdit {
+        public Add {
+            Limits.identifier("a column name", column);
+        }
+    }
+
+    /** Changes the name that queries use. No mapping changes, so producers keep writing the old key. */
+    record Rename(String column, String to) implements SchemaEdit {
+        public Rename {
+            Limits.identifier("a column name", column);
+            Limits.identifier("a column name", to);
+        }
+    }
+
+    record Drop(String column) implements SchemaEdit {
+        public Drop {
+            Limits.identifier("a column name", column);
+        }
+    }
+
+    /**
+     * Gives a column a wider type. From float to double it exposes the column in logs, whose records may hold digits
+     * that a copy made as floats has rounded away.
+     */
+    record Widen(String column, ColumnType type) implements SchemaEdit {
+        public Widen {
+            Limits.identifier("a column name", column);
+        }
+    }
+
+    /** Reads a column from another field of one source, at every position. Work in flight on that source is refused. */
+    record Remap(String column, String source, String field) implements SchemaEdit {
+        public Remap {
+            Limits.identifier("a column name", column);
+            Limits.identifier("a source name", source);
+            Limits.text("a field", field);
+        }
+    }
+}

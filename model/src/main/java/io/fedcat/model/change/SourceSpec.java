@@ -1,0 +1,77 @@
+package io.fedcat.model.change;
+
+import io.fedcat.model.Limits;
+import io.fedcat.model.codec.Omittable;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.Snapshot;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A source to attach. Its lanes start empty, and a publish shows what they hold.
+ *
+ * @param lanes how many lanes a log or row store has; 0 for a file store
+ * @param start each lane's first position; empty for all 0
+ * @param snapshot the history that a file store already holds
+ * @param fieldOffset see {@link Source}
+ * @param mapping the field of every column, by the column's name; empty for the {@link Source#freshField}s. A field
+ *     that is, or could become, another column's fresh field in a row or file store is refused.
+ */
+public record SourceSpec(
+        String name,
+        SourceKind kind,
+        String location,
+        @Omittable int lanes,
+        @Omittable LaneVector start,
+        @Omittable @Nullable ExistingSnapshot snapshot,
+        @Omittable int fieldOffset,
+        @Omittable Map<String, String> mapping) {
+    private static final int MOST_FIELD_OFFSET = 1 << 30;
+
+    /** See {@link Snapshot}. */
+    public record ExistingSnapshot(long id, String metadata) {
+        public ExistingSnapshot {
+            Limits.text("a metadata file", metadata);
+        }
+    }
+
+    public SourceSpec {
+        Limits.identifier("a source name", name);
+        Limits.text("a location", location);
+        boolean files = kind == SourceKind.FILES;
+        Limits.atMost("lanes", lanes, Limits.LANES_PER_SOURCE);
+        Limits.between("the lanes of '" + name + "'", lanes, files ? 0 : 1, files ? 0 : Limits.LANES_PER_SOURCE);
+        if (start.size() != 0 && start.size() != lanes) {
+            throw ErrorCode.MALFORMED.exception("expected a start for each of %d lanes; found %d", lanes, start.size());
+        }
+        Arrays.stream(start.toArray()).forEach(position -> Limits.notNegative("a position", position));
+        if (snapshot != null && !files) {
+            throw ErrorCode.MALFORMED.exception("expected a snapshot only on a file store; found one on %s", kind);
+        }
+        Limits.between("a field offset", fieldOffset, 0, MOST_FIELD_OFFSET);
+        mapping.values().forEach(field -> Limits.text("a field", field));
+        mapping = Collections.unmodifiableSortedMap(new TreeMap<>(mapping));
+    }
+
+    public static SourceSpec log(String name, String location, int lanes) {
+        return new SourceSpec(name, SourceKind.LOG, location, lanes, LaneVector.EMPTY, null, 0, Map.of());
+    }
+
+    public static SourceSpec rows(String name, String location, int lanes) {
+        return new SourceSpec(name, SourceKind.ROWS, location, lanes, LaneVector.EMPTY, null, 0, Map.of());
+    }
+
+    public static SourceSpec files(String name, String location) {
+        return new SourceSpec(name, SourceKind.FILES, location, 0, LaneVector.EMPTY, null, 0, Map.of());
+    }
+
+    public SourceSpec startingAt(LaneVector positions) {
+        return new SourceSpec(name, kind, location, lanes, positions, snapshot, fieldOffset, mapping);
+    }
+}

@@ -1,0 +1,18 @@
+package io.fedcat.model.claim;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Locale;
+
+/** What a claim allows. A lane has at most one live claim of each kind. */
+public enum ClaimKind {
+    /** To publish to or correct lanes, to hand rows into them, or to fold a file store. */
+    WRITE,
+    /** To hand rows off from lanes, and to seal them beforehand. */
+    MOVE;
+
+    @JsonValue
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,25 @@
+package io.fedcat.model.claim;
+
+import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * How a file's name carries the token that it was written under: it starts with {@code t<token>-}. A commit may add
+ * only files that carry its own live token, which is what lets the collector tell an orphan without a clock.
+ */
+public final class FileToken {
+    private static final Pattern NAME = Pattern.compile("t([1-9]\\d{0,17})-");
+
+    private FileToken() {}
+
+    public static String prefix(long token) {
+        return "t" + token + "-";
+    }
+
+    /** The token in the last segment of {@code path}. Files that fedcat's writers did not name have none. */
+    public static OptionalLong of(String path) {
+        Matcher name = NAME.matcher(path).region(path.lastIndexOf('/') + 1, path.length());
+        return name.lookingAt() ? OptionalLong.of(Long.parseLong(name.group(1))) : OptionalLong.empty();
+    }
+}

@@ -1,0 +1,66 @@
+package io.fedcat.model.cluster;
+
+import io.fedcat.model.Limits;
+import io.fedcat.model.codec.Omittable;
+import io.fedcat.model.error.ErrorCode;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's configuration file, in YAML or JSON.
+ *
+ * @param cluster the cluster's id. Nodes with different ids never talk, so give each founding a new one.
+ * @param member this node
+ * @param peers where to look for the cluster. At founding, these and this node become the voters.
+ * @param witnessDir memory-backed storage that outlives the process but not the boot; {@code /dev/shm} if absent
+ * @param bind the address to listen on, if not the member's host
+ * @param routes {@code host:port} to dial in place of a peer's own address, by the peer's name, for tunnels and proxies
+ * @param retentionMs how long a served cut stays pinned; 10 minutes if 0. A cluster's retention only ever grows.
+ * @param snapshotEvery how many log entries pass between snapshots; 200,000 if 0
+ * @param electionTimeoutMs how long a follower waits for its leader; 300 if 0
+ * @param eventLoops how many threads serve HTTP; chosen from the cores if 0
+ */
+public record NodeConfig(
+        String cluster,
+        Member member,
+        String dataDir,
+        @Omittable List<Member> peers,
+        @Omittable @Nullable String witnessDir,
+        @Omittable @Nullable String bind,
+        @Omittable Map<String, String> routes,
+        @Omittable long retentionMs,
+        @Omittable long snapshotEvery,
+        @Omittable int electionTimeoutMs,
+        @Omittable int eventLoops) {
+    private static final Pattern CLUSTER = Pattern.compile("[\\w-]{1,64}");
+
+    public NodeConfig {
+        if (!CLUSTER.matcher(cluster).matches()) {
+            throw ErrorCode.MALFORMED.exception(
+                    "expected a cluster id that matches %s; found '%.200s'", CLUSTER, cluster);
+        }
+        peers = peers.stream()
+                .filter(peer -> !peer.name().equals(member.name()))
+                .toList();
+        routes = Map.copyOf(routes);
+        retentionMs =
+                orDefault("retention_ms", retentionMs, Duration.ofMinutes(10).toMillis());
+        snapshotEvery = orDefault("snapshot_every", snapshotEvery, 200_000);
+        electionTimeoutMs = (int) orDefault("election_timeout_ms", electionTimeoutMs, 300);
+        Limits.between("event_loops", eventLoops, 0, 256);
+    }
+
+    /** The file by which this node remembers, until the next boot, what it has promised its peers. */
+    public Path witnessFile() {
+        return Path.of(
+                witnessDir == null ? "/dev/shm" : witnessDir, "fedcat-" + cluster + "-" + member.name() + ".witness");
+    }
+
+    private static long orDefault(String what, long value, long fallback) {
+        return Limits.between(what, value, 0, Integer.MAX_VALUE) == 0 ? fallback : value;
+    }
+}

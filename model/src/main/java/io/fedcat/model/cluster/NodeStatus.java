@@ -1,0 +1,49 @@
+package io.fedcat.model.cluster;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import io.fedcat.model.codec.Omittable;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one node knows by itself. No majority has confirmed it, so it is for operators and for finding nodes.
+ *
+ * @param leader the leader that it follows, or is
+ * @param waitingFor what keeps it from answering clients, and what to do about it; absent once it is cleared
+ * @param version the newest that it has applied
+ * @param firstLogIndex where its Raft log begins; it rises as snapshots let the log be truncated
+ */
+public record NodeStatus(
+        String cluster,
+        Member member,
+        Role role,
+        long term,
+        @Omittable @Nullable Member leader,
+        List<Member> voters,
+        @Omittable @Nullable String waitingFor,
+        long version,
+        long firstLogIndex,
+        long lastLogIndex) {
+    public enum Role {
+        LEADER,
+        FOLLOWER,
+        CANDIDATE,
+        /** Starting, and passing no Raft traffic until it has heard from the other voters. */
+        CLOSED,
+        /** Open, but behind what the cluster may have saved with its help. */
+        CATCHING_UP,
+        /** Not a voter: waiting to be added, or removed. */
+        OUTSIDER;
+
+        @JsonValue
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    public NodeStatus {
+        voters = List.copyOf(voters);
+    }
+}

@@ -1,0 +1,86 @@
+package io.fedcat.model.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fedcat.model.Limits;
+import io.fedcat.model.error.ErrorCode;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+
+/** Reads what a {@link ByteWriter} wrote. Input that ends early or overstates a length is {@code malformed}. */
+public final class ByteReader {
+    private final byte[] bytes;
+    private int position;
+
+    public ByteReader(byte[] bytes) {
+        this(bytes, 0);
+    }
+
+    public ByteReader(byte[] bytes, int position) {
+        this.bytes = bytes;
+        this.position = position;
+    }
+
+    public long number() {
+        long value = 0;
+        for (int shift = 0; shift < Long.SIZE && position < bytes.length; shift += 7) {
+            byte next = bytes[position++];
+            value |= (next & 0x7FL) << shift;
+            if (next >= 0) {
+                return value;
+            }
+        }
+        throw ErrorCode.MALFORMED.exception("expected a number to end by byte %d; found that it goes on", position);
+    }
+
+    /** A number from 0 to {@code most}. */
+    public int upTo(int most) {
+        return (int) Limits.between("an encoded number", number(), 0, most);
+    }
+
+    public long signed() {
+        long value = number();
+        return (value >>> 1) ^ -(value & 1);
+    }
+
+    public boolean flag() {
+        return upTo(1) == 1;
+    }
+
+    public String text() {
+        int length = length();
+        position += length;
+        return new String(bytes, position - length, length, UTF_8);
+    }
+
+    public byte[] bytes() {
+        int length = length();
+        position += length;
+        return Arrays.copyOfRange(bytes, position - length, position);
+    }
+
+    public <T> List<T> list(Function<ByteReader, T> item) {
+        int size = length();
+        List<T> items = new ArrayList<>();
+        while (items.size() < size) {
+            items.add(item.apply(this));
+        }
+        return items;
+    }
+
+    /** One of {@code values}, by its index. */
+    public <T> T oneOf(List<T> values) {
+        return values.get(upTo(values.size() - 1));
+    }
+
+    public int remaining() {
+        return bytes.length - position;
+    }
+
+    private int length() {
+        long length = number();
+        return (int) Limits.between("an encoded length", length, 0, remaining());
+    }
+}

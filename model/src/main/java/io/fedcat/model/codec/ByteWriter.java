@@ -1,0 +1,80 @@
+package io.fedcat.model.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.function.BiConsumer;
+
+/** Builds the compact binary forms. {@link ByteReader} reads them. */
+public final class ByteWriter {
+    private static final int LONGEST_NUMBER = 10;
+
+    private byte[] bytes;
+    private int size;
+
+    public ByteWriter() {
+        this(128);
+    }
+
+    public ByteWriter(int expectedSize) {
+        bytes = new byte[expectedSize];
+    }
+
+    /** Seven bits a byte, lowest first. Small numbers are short; negative ones take ten bytes. */
+    public ByteWriter number(long value) {
+        reserve(LONGEST_NUMBER);
+        long rest = value;
+        while ((rest & ~0x7FL) != 0) {
+            bytes[size++] = (byte) (rest | 0x80);
+            rest >>>= 7;
+        }
+        bytes[size++] = (byte) rest;
+        return this;
+    }
+
+    /** A number that is short when it is near 0, on either side. */
+    public ByteWriter signed(long value) {
+        return number((value << 1) ^ (value >> 63));
+    }
+
+    public ByteWriter flag(boolean value) {
+        return number(value ? 1 : 0);
+    }
+
+    public ByteWriter text(String value) {
+        return bytes(value.getBytes(UTF_8));
+    }
+
+    /** The length, then the bytes. */
+    public ByteWriter bytes(byte[] value) {
+        return number(value.length).raw(value);
+    }
+
+    public ByteWriter raw(byte[] value) {
+        reserve(value.length);
+        System.arraycopy(value, 0, bytes, size, value.length);
+        size += value.length;
+        return this;
+    }
+
+    public <T> ByteWriter list(Collection<T> items, BiConsumer<ByteWriter, T> item) {
+        number(items.size());
+        items.forEach(each -> item.accept(this, each));
+        return this;
+    }
+
+    public int size() {
+        return size;
+    }
+
+    public byte[] toArray() {
+        return Arrays.copyOf(bytes, size);
+    }
+
+    private void reserve(int more) {
+        if (more > bytes.length - size) {
+            bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, size + more));
+        }
+    }
+}

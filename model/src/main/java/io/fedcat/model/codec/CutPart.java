@@ -1,0 +1,56 @@
+package io.fedcat.model.codec;
+
+import io.fedcat.model.table.Table;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How one table is sent in a binary cut. The cut is its version and {@code pinned_for_ms}, then for each table asked
+ * for, in order, one of these by its index and, for the last three, a {@link TableDelta}.
+ */
+public enum CutPart {
+    /** There is no such table at this version. */
+    ABSENT,
+    /** It is the table that the client holds. */
+    UNCHANGED,
+    /** The difference from the table that the client holds. */
+    DELTA,
+    /** All the bounds. The schema and mappings are those that the client holds. */
+    BOUNDS,
+    WHOLE;
+
+    public static final String MEDIA_TYPE = "application/vnd.fedcat.cut.v1";
+
+    private static final List<CutPart> ALL = List.of(values());
+
+    /** Encodes {@code table} for a client that holds {@code held}. Only a delta looks at what it holds. */
+    public byte[] encode(Table held, Table table) {
+        ByteWriter out = new ByteWriter().number(ALL.indexOf(this));
+        if (this != ABSENT && this != UNCHANGED) {
+            TableDelta.write(out, base(this == DELTA ? held : table), table);
+        }
+        return out.toArray();
+    }
+
+    /**
+     * Reads one table, or null if it is absent.
+     *
+     * @param held what the request said that the client holds, or a {@link TableDelta#blank}
+     */
+    public static @Nullable Table decode(ByteReader in, Table held) {
+        CutPart part = in.oneOf(ALL);
+        return switch (part) {
+            case ABSENT -> null;
+            case UNCHANGED -> held;
+            case DELTA, BOUNDS, WHOLE -> TableDelta.read(in, part.base(held));
+        };
+    }
+
+    private Table base(Table held) {
+        return switch (this) {
+            case BOUNDS -> TableDelta.withoutBounds(held);
+            case WHOLE -> TableDelta.blank(held.name());
+            default -> held;
+        };
+    }
+}

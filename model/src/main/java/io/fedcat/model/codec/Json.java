@@ -1,0 +1,130 @@
+package io.fedcat.model.codec;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.BeanDescription;
+import com.fasterxml.jackson.databind.DeserializationConfig;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.MapperFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
+import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.error.ErrorCode;
+import java.io.IOException;
+
+/** The JSON form of the model: keys in snake case, and nothing guessed or coerced. */
+public final class Json {
+    private static final ObjectMapper STRICT = mapper(new JsonFactory());
+    private static final ObjectMapper LENIENT =
+            STRICT.copy().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+
+    private Json() {}
+
+    /** A mapper with the model's rules over any syntax, such as YAML. */
+    public static ObjectMapper mapper(JsonFactory syntax) {
+        return JsonMapper.builder(syntax)
+                .annotationIntrospector(new OmittableRules())
+                .addModule(new SimpleModule().setDeserializerModifier(new EmptyValues()))
+                .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+                .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                .enable(
+                        DeserializationFeature.FAIL_ON_TRAILING_TOKENS,
+                        DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
+                .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+                .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
+                .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
+                .build();
+    }
+
+    public static byte[] write(Object value) {
+        try {
+            return STRICT.writeValueAsBytes(value);
+        } catch (JsonProcessingException e) {
+            throw new IllegalArgumentException("No JSON form for " + value.getClass(), e);
+        }
+    }
+
+    /** Reads input. An unknown key is an error, since it is most likely a misspelt one. */
+    public static <T> T read(byte[] json, Class<T> type) {
+        return read(STRICT, json, type);
+    }
+
+    /** Reads a node's reply. Unknown keys are skipped, so that newer nodes can say more. */
+    public static <T> T readReply(byte[] json, Class<T> type) {
+        return read(LENIENT, json, type);
+    }
+
+    /** @throws CatalogException saying where the input is wrong and how */
+    public static <T> T read(ObjectMapper mapper, byte[] input, Class<T> type) {
+        T value;
+        try {
+            value = mapper.readValue(input, type);
+        } catch (JsonMappingException e) {
+            throw explain(e);
+        } catch (IOException e) {
+            throw ErrorCode.MALFORMED.exception(
+                    "expected well-formed input; %.300s",
+                    e instanceof JsonProcessingException syntax ? syntax.getOriginalMessage() : e.getMessage());
+        }
+        if (value == null) {
+            throw ErrorCode.MALFORMED.exception("expected an object; found null");
+        }
+        return value;
+    }
+
+    private static CatalogException explain(JsonMappingException e) {
+        StringBuilder path = new StringBuilder("$");
+        e.getPath()
+                .forEach(step -> path.append(
+                        step.getFieldName() == null ? "[" + step.getIndex() + "]" : "." + step.getFieldName()));
+        if (e.getCause() instanceof CatalogException invalid) {
+            return invalid.code()
+                    .exception("at %.200s: %s", path, invalid.problem().message());
+        }
+        if (e instanceof UnrecognizedPropertyException unknown) {
+            return ErrorCode.MALFORMED.exception(
+                    "at %.200s: expected one of the keys %s; found '%.200s'",
+                    path, unknown.getKnownPropertyIds(), unknown.getPropertyName());
+        }
+        return ErrorCode.MALFORMED.exception("at %.200s: %.400s", path, e.getOriginalMessage());
+    }
+
+    /** Gives the model's own collections their empty values. */
+    private static final class EmptyValues extends BeanDeserializerModifier {
+        @Override
+        public JsonDeserializer<?> modifyDeserializer(
+                DeserializationConfig config, BeanDescription type, JsonDeserializer<?> deserializer) {
+            Object empty = OmittableRules.EMPTY.get(type.getBeanClass());
+            return empty == null ? deserializer : new WithEmpty(deserializer, empty);
+        }
+    }
+
+    private static final class WithEmpty extends DelegatingDeserializer {
+        private final Object empty;
+
+        WithEmpty(JsonDeserializer<?> delegate, Object empty) {
+            super(delegate);
+            this.empty = empty;
+        }
+
+        @Override
+        protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> delegate) {
+            return new WithEmpty(delegate, empty);
+        }
+
+        @Override
+        public Object getEmptyValue(DeserializationContext context) {
+            return empty;
+        }
+    }
+}

@@ -1,0 +1,170 @@
+package io.fedcat.model.codec;
+
+import io.fedcat.model.Limits;
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.Field;
+import io.fedcat.model.schema.Schema;
+import io.fedcat.model.table.Bounds;
+import io.fedcat.model.table.FileBounds;
+import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.Manifest;
+import io.fedcat.model.table.Snapshot;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
+import java.util.List;
+
+/**
+ * The binary form of a table, as its difference from any other. One encoding serves a warm cut (from what the client
+ * holds), a cold cut and a snapshot (from {@link #blank}), and history (from each version back to the one before).
+ *
+ * <p>What did not change is shared with the base after reading, not copied. The name is not encoded.
+ */
+public final class TableDelta {
+    private static final List<SourceKind> KINDS = List.of(SourceKind.values());
+    private static final Schema NO_SCHEMA = new Schema(0, List.of());
+
+    private TableDelta() {}
+
+    /** The base to use when the reader holds nothing. */
+    public static Table blank(TableName name) {
+        return new Table(name, 0, 0, NO_SCHEMA, List.of());
+    }
+
+    /** The base to use when all that is known of the reader's table is its schema id. */
+    public static Table withoutBounds(Table table) {
+        List<Source> sources = table.sources().stream()
+                .map(source -> source.with(noBounds(source.kind())))
+                .toList();
+        return new Table(table.name(), table.id(), 0, table.schema(), sources);
+    }
+
+    public static void write(ByteWriter out, Table base, Table target) {
+        out.number(target.id())
+                .number(target.changedAt())
+                .number(target.schema().id());
+        ListDelta.write(out, base.schema().columns(), target.schema().columns(), TableDelta::writeColumn);
+        out.number(target.sources().size());
+        for (int i = 0; i < target.sources().size(); i++) {
+            Source source = target.sources().get(i);
+            boolean known =
+                    i < base.sources().size() && isSameStore(base.sources().get(i), source);
+            out.flag(known);
+            if (!known) {
+                out.text(source.name())
+                        .number(KINDS.indexOf(source.kind()))
+                        .text(source.location())
+                        .number(source.fieldOffset());
+            }
+            ListDelta.write(
+                    out, known ? base.sources().get(i).mapping() : List.of(), source.mapping(), TableDelta::writeField);
+            writeBounds(out, known ? base.sources().get(i).bounds() : noBounds(source.kind()), source.bounds());
+        }
+    }
+
+    public static Table read(ByteReader in, Table base) {
+        long id = in.number();
+        long changedAt = in.number();
+        Schema schema = new Schema(
+                in.number(),
+                ListDelta.read(in, base.schema().columns(), Limits.COLUMNS_PER_TABLE, TableDelta::readColumn));
+        Source[] sources = new Source[in.upTo(Limits.SOURCES_PER_TABLE)];
+        for (int i = 0; i < sources.length; i++) {
+            boolean known = in.upTo(i < base.sources().size() ? 1 : 0) == 1;
+            Source old = known ? base.sources().get(i) : readStore(in);
+            List<Field> mapping = ListDelta.read(in, old.mapping(), Limits.COLUMNS_PER_TABLE, TableDelta::readField);
+            sources[i] = new Source(
+                    old.name(), old.kind(), old.location(), old.fieldOffset(), mapping, readBounds(in, old.bounds()));
+        }
+        return new Table(base.name(), id, changedAt, schema, List.of(sources));
+    }
+
+    private static boolean isSameStore(Source a, Source b) {
+        return a.name().equals(b.name())
+                && a.kind() == b.kind()
+                && a.location().equals(b.location())
+                && a.fieldOffset() == b.fieldOffset();
+    }
+
+    private static Source readStore(ByteReader in) {
+        String name = in.text();
+        SourceKind kind = in.oneOf(KINDS);
+        return new Source(name, kind, in.text(), in.upTo(Integer.MAX_VALUE), List.of(), noBounds(kind));
+    }
+
+    private static Bounds noBounds(SourceKind kind) {
+        return kind == SourceKind.FILES ? FileBounds.NONE : LaneBounds.NONE;
+    }
+
+    private static void writeBounds(ByteWriter out, Bounds base, Bounds target) {
+        if (target instanceof LaneBounds lanes) {
+            LaneBounds old = (LaneBounds) base;
+            VectorDelta.write(out, old.start(), lanes.start());
+            // With no earlier ends to go by, the starts are the nearest numbers that the reader has.
+            VectorDelta.write(out, old.count() == 0 ? lanes.start() : old.end(), lanes.end());
+            VectorDelta.write(out, old.revision(), lanes.revision());
+        } else {
+            FileBounds old = (FileBounds) base;
+            FileBounds files = (FileBounds) target;
+            ListDelta.write(out, snapshotOf(old), snapshotOf(files), TableDelta::writeSnapshot);
+            ListDelta.write(out, old.manifests(), files.manifests(), TableDelta::writeManifest);
+        }
+    }
+
+    private static Bounds readBounds(ByteReader in, Bounds base) {
+        if (base instanceof LaneBounds old) {
+            LaneVector start = VectorDelta.read(in, old.start());
+            LaneVector end = VectorDelta.read(in, old.count() == 0 ? start : old.end());
+            return new LaneBounds(start, end, VectorDelta.read(in, old.revision()));
+        }
+        FileBounds old = (FileBounds) base;
+        List<Snapshot> snapshot = ListDelta.read(in, snapshotOf(old), 1, TableDelta::readSnapshot);
+        return new FileBounds(
+                snapshot.isEmpty() ? null : snapshot.get(0),
+                ListDelta.read(in, old.manifests(), Limits.MANIFESTS_PER_SOURCE, TableDelta::readManifest));
+    }
+
+    private static List<Snapshot> snapshotOf(FileBounds files) {
+        return files.snapshot() == null ? List.of() : List.of(files.snapshot());
+    }
+
+    private static void writeColumn(ByteWriter out, Column column) {
+        out.number(column.id())
+                .text(column.name())
+                .text(column.type().toString())
+                .flag(column.key());
+    }
+
+    private static Column readColumn(ByteReader in) {
+        return new Column(in.upTo(Integer.MAX_VALUE), in.text(), ColumnType.parse(in.text()), in.flag());
+    }
+
+    private static void writeField(ByteWriter out, Field field) {
+        out.number(field.column()).text(field.name()).number(field.since()).flag(field.exposed());
+        VectorDelta.write(out, LaneVector.EMPTY, field.from());
+    }
+
+    private static Field readField(ByteReader in) {
+        return new Field(
+                in.upTo(Integer.MAX_VALUE), in.text(), in.number(), in.flag(), VectorDelta.read(in, LaneVector.EMPTY));
+    }
+
+    private static void writeSnapshot(ByteWriter out, Snapshot snapshot) {
+        out.number(snapshot.id()).text(snapshot.metadata()).number(snapshot.schemaId());
+    }
+
+    private static Snapshot readSnapshot(ByteReader in) {
+        return new Snapshot(in.number(), in.text(), in.number());
+    }
+
+    private static void writeManifest(ByteWriter out, Manifest manifest) {
+        out.text(manifest.path()).number(manifest.rows()).number(manifest.schemaId());
+    }
+
+    private static Manifest readManifest(ByteReader in) {
+        return new Manifest(in.text(), in.number(), in.number());
+    }
+}

@@ -1,0 +1,11 @@
+package io.fedcat.model.report;
+
+import io.fedcat.model.claim.Claim;
+import java.util.List;
+
+/** A table's live claims, in the order of their tokens. */
+public record ClaimList(long clockMs, List<Claim> claims) {
+    public ClaimList {
+        claims = List.copyOf(claims);
+    }
+}

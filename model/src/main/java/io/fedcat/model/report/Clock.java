@@ -1,0 +1,10 @@
+package io.fedcat.model.report;
+
+/**
+ * Where the catalog stands.
+ *
+ * @param clockMs the catalog clock, which starts at 0 and may run slow but never fast
+ * @param horizon the oldest version that may be pinned
+ * @param retentionMs how long a cut is pinned by being served
+ */
+public record Clock(long version, long clockMs, long horizon, long retentionMs) {}

@@ -1,0 +1,32 @@
+package io.fedcat.model.report;
+
+import io.fedcat.model.codec.Omittable;
+import java.util.List;
+
+/**
+ * Consecutive commits to one table, oldest first. History reaches back to the horizon.
+ *
+ * @param through every commit to the table from the first one listed (or from the version asked after) up to this
+ *     version is listed. Ask after it next, to miss nothing.
+ */
+public record History(long through, List<Entry> entries) {
+    public History {
+        entries = List.copyOf(entries);
+    }
+
+    /** One commit, with its changes to this table. */
+    public record Entry(long version, long clockMs, String author, List<Note> changes) {
+        public Entry {
+            changes = List.copyOf(changes);
+        }
+    }
+
+    /**
+     * One change.
+     *
+     * @param type as in the commit: {@code publish}, {@code hand_off} and so on
+     * @param token the token that it was made under, or 0 if it needed none
+     * @param summary what it did, for people
+     */
+    public record Note(String type, @Omittable long token, String summary) {}
+}

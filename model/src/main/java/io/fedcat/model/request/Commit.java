@@ -1,0 +1,21 @@
+package io.fedcat.model.request;
+
+import io.fedcat.model.Limits;
+import io.fedcat.model.change.Change;
+import java.util.List;
+
+/**
+ * Changes to one or more tables that apply together, as one new version, or not at all.
+ *
+ * @param author who made them, for the tables' history
+ */
+public record Commit(String author, List<Change> changes) implements Request<Receipt.Committed> {
+    public Commit {
+        Limits.text("an author", author);
+        changes = Limits.some("changes", changes, Limits.CHANGES_PER_COMMIT);
+    }
+
+    public static Commit of(String author, Change... changes) {
+        return new Commit(author, List.of(changes));
+    }
+}

@@ -1,0 +1,4 @@
+package io.fedcat.model.request;
+
+/** Ends a live claim. */
+public record ReleaseClaim(long token) implements Request<Receipt.Released> {}

@@ -1,0 +1,11 @@
+package io.fedcat.model.request;
+
+import io.fedcat.model.Limits;
+
+/** Makes a live pin last at least {@code ttlMs} from now. It never shortens one. */
+public record RenewPin(String name, long ttlMs) implements Request<Receipt.Pinned> {
+    public RenewPin {
+        Limits.text("a pin name", name);
+        Limits.between("ttl_ms", ttlMs, 1, Limits.TTL_MS);
+    }
+}

@@ -1,0 +1,9 @@
+package io.fedcat.model.request;
+
+/**
+ * Something that a client asks the state machine to do. It is sent under a {@link RequestId} and has an {@link Outcome}.
+ *
+ * @param <R> what the client gets if it is saved
+ */
+public sealed interface Request<R extends Receipt>
+        permits Commit, AcquireClaim, RenewClaims, ReleaseClaim, TakePin, RenewPin, ReleasePin {}

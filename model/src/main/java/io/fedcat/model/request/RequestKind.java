@@ -1,0 +1,37 @@
+package io.fedcat.model.request;
+
+/** The kinds of request, with where each is posted. The Raft log stores the ordinal, so new kinds go at the end. */
+public enum RequestKind {
+    COMMIT(Commit.class, "/v1/commits"),
+    ACQUIRE_CLAIM(AcquireClaim.class, "/v1/claims"),
+    RENEW_CLAIMS(RenewClaims.class, "/v1/claims/renew"),
+    RELEASE_CLAIM(ReleaseClaim.class, "/v1/claims/release"),
+    TAKE_PIN(TakePin.class, "/v1/pins"),
+    RENEW_PIN(RenewPin.class, "/v1/pins/renew"),
+    RELEASE_PIN(ReleasePin.class, "/v1/pins/release");
+
+    private final Class<? extends Request<?>> type;
+    private final String path;
+
+    RequestKind(Class<? extends Request<?>> type, String path) {
+        this.type = type;
+        this.path = path;
+    }
+
+    public static RequestKind of(Request<?> request) {
+        for (RequestKind kind : values()) {
+            if (kind.type.isInstance(request)) {
+                return kind;
+            }
+        }
+        throw new AssertionError("No kind is listed for " + request.getClass());
+    }
+
+    public Class<? extends Request<?>> type() {
+        return type;
+    }
+
+    public String path() {
+        return path;
+    }
+}

@@ -1,0 +1,47 @@
+package io.fedcat.model.retention;
+
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.Snapshot;
+import io.fedcat.model.table.SourceKind;
+import java.util.List;
+
+/**
+ * All that the collector needs to know about one table, read at one version: what the versions from the horizon to
+ * that one use. It covers dropped tables of the same name and detached sources for as long as the horizon does.
+ *
+ * @param lastToken the highest token issued so far
+ * @param liveTokens those of the live claims on the table
+ */
+public record Retention(long version, long horizon, long lastToken, List<Long> liveTokens, List<Store> stores) {
+    public Retention {
+        liveTokens = List.copyOf(liveTokens);
+        stores = List.copyOf(stores);
+    }
+
+    /**
+     * What those versions use of the store at one location.
+     *
+     * @param start each lane's lowest {@code start}; empty for a file store
+     * @param revision each lane's lowest revision; empty but for a row store
+     * @param fields the name of every field that is mapped
+     */
+    public record Store(
+            SourceKind kind,
+            String location,
+            LaneVector start,
+            LaneVector revision,
+            List<String> fields,
+            List<Snapshot> snapshots,
+            List<String> manifests) {
+        public Store {
+            fields = List.copyOf(fields);
+            snapshots = List.copyOf(snapshots);
+            manifests = List.copyOf(manifests);
+        }
+    }
+
+    /** Whether the token has been issued and has ended, so that no later commit can add a file that carries it. */
+    public boolean hasEnded(long token) {
+        return token <= lastToken && !liveTokens.contains(token);
+    }
+}

@@ -1,0 +1,30 @@
+package io.fedcat.model.schema;
+
+import io.fedcat.model.codec.Omittable;
+import io.fedcat.model.table.LaneVector;
+
+/**
+ * Where one source keeps one column. A source's fields, one for each column in the schema's order, are its mapping.
+ *
+ * @param column the column's id
+ * @param name the store's own name for it: a key in a log's records, a row store's SQL column, or a file store's
+ *     Iceberg field id in decimal
+ * @param since the id of the schema that last set this field
+ * @param exposed whether setting it may have changed what rows already in the source read as. A remap does; adding a
+ *     column does not.
+ * @param from set for a column that was added later, with one entry a lane. In a log it holds each lane's {@code end}
+ *     at that moment, and <b>positions below it read as null</b> whatever their records hold. In a row store it holds
+ *     each lane's revision at that moment, which readers can ignore because the field was new. A lane with no entry is
+ *     mapped throughout. A log's entries are dropped by a later alter once every lane's {@code start} has passed them.
+ */
+public record Field(
+        int column,
+        String name,
+        long since,
+        boolean exposed,
+        @Omittable LaneVector from) {
+    /** The first position of a log lane at which this field has values. */
+    public long firstPosition(int lane) {
+        return lane < from.size() ? from.get(lane) : 0;
+    }
+}

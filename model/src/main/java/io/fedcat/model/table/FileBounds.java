@@ -1,0 +1,18 @@
+package io.fedcat.model.table;
+
+import io.fedcat.model.codec.Omittable;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The bounds of a file store: the rows of a snapshot, plus those of the manifests added since.
+ *
+ * @param snapshot absent until the first fold, unless the store was attached with one
+ */
+public record FileBounds(@Omittable @Nullable Snapshot snapshot, List<Manifest> manifests) implements Bounds {
+    public static final FileBounds NONE = new FileBounds(null, List.of());
+
+    public FileBounds {
+        manifests = List.copyOf(manifests);
+    }
+}

@@ -1,0 +1,136 @@
+package io.fedcat.model.table;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable number for each lane. It is stored in chunks that successive values share, so that changing a lane, and
+ * finding what changed, costs little however many lanes there are.
+ */
+public final class LaneVector {
+    public static final LaneVector EMPTY = new LaneVector(new long[0][], 0);
+
+    private static final int CHUNK = 64;
+
+    /** Every chunk but the last is full. */
+    private final long[][] chunks;
+
+    private final int size;
+
+    private LaneVector(long[][] chunks, int size) {
+        this.chunks = chunks;
+        this.size = size;
+    }
+
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    public static LaneVector of(long... values) {
+        Editor editor = EMPTY.edit(values.length);
+        for (int lane = 0; lane < values.length; lane++) {
+            editor.set(lane, values[lane]);
+        }
+        return editor.build();
+    }
+
+    public static LaneVector zeros(int size) {
+        return EMPTY.edit(size).build();
+    }
+
+    public int size() {
+        return size;
+    }
+
+    public long get(int lane) {
+        return chunks[lane / CHUNK][lane % CHUNK];
+    }
+
+    public LaneVector with(int lane, long value) {
+        return edit(size).set(lane, value).build();
+    }
+
+    /** Starts a changed copy with {@code newSize} lanes. Lanes beyond the present ones start at 0. */
+    public Editor edit(int newSize) {
+        return new Editor(this, newSize);
+    }
+
+    /**
+     * The first lane at or after {@code from} whose value differs in {@code other}, or {@link #size} if there is none.
+     * Lanes that {@code other} lacks count as 0 there.
+     */
+    public int nextDifference(LaneVector other, int from) {
+        int lane = from;
+        while (lane < size) {
+            int chunk = lane / CHUNK;
+            if (lane < other.size && chunks[chunk] == other.chunks[chunk]) {
+                lane = (chunk + 1) * CHUNK;
+            } else if (get(lane) == (lane < other.size ? other.get(lane) : 0)) {
+                lane++;
+            } else {
+                return lane;
+            }
+        }
+        return size;
+    }
+
+    @JsonValue
+    public long[] toArray() {
+        long[] values = new long[size];
+        for (int chunk = 0; chunk < chunks.length; chunk++) {
+            System.arraycopy(chunks[chunk], 0, values, chunk * CHUNK, chunks[chunk].length);
+        }
+        return values;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof LaneVector vector && size == vector.size && nextDifference(vector, 0) == size;
+    }
+
+    @Override
+    public int hashCode() {
+        return Arrays.deepHashCode(chunks);
+    }
+
+    @Override
+    public String toString() {
+        return Arrays.toString(toArray());
+    }
+
+    /** Copies each chunk the first time that it is written to. It must not be used after {@link #build}. */
+    public static final class Editor {
+        private static final long[] NO_LANES = {};
+
+        private final long[][] shared;
+        private final long[][] chunks;
+        private final int size;
+
+        private Editor(LaneVector base, int size) {
+            this.shared = base.chunks;
+            this.size = size;
+            this.chunks = Arrays.copyOf(shared, (size + CHUNK - 1) / CHUNK);
+            for (int chunk = Math.max(0, Math.min(shared.length, chunks.length) - 1); chunk < chunks.length; chunk++) {
+                long[] old = chunk < shared.length ? shared[chunk] : NO_LANES;
+                int length = Math.min(CHUNK, size - chunk * CHUNK);
+                chunks[chunk] = old.length == length ? old : Arrays.copyOf(old, length);
+            }
+        }
+
+        public long get(int lane) {
+            return chunks[lane / CHUNK][lane % CHUNK];
+        }
+
+        public Editor set(int lane, long value) {
+            int chunk = lane / CHUNK;
+            if (chunk < shared.length && chunks[chunk] == shared[chunk]) {
+                chunks[chunk] = chunks[chunk].clone();
+            }
+            chunks[chunk][lane % CHUNK] = value;
+            return this;
+        }
+
+        public LaneVector build() {
+            return size == 0 ? EMPTY : new LaneVector(chunks, size);
+        }
+    }
+}

@@ -1,0 +1,52 @@
+package io.fedcat.model.table;
+
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.Field;
+import java.util.List;
+
+/**
+ * One store's share of a table.
+ *
+ * @param location where to find the store. The catalog never opens it. It must hold no credentials.
+ * @param fieldOffset how many field numbers the store had used before it was attached. See {@link #freshField}.
+ * @param mapping one field for each column, in the schema's order
+ */
+public record Source(
+        String name, SourceKind kind, String location, int fieldOffset, List<Field> mapping, Bounds bounds) {
+    public Source {
+        mapping = List.copyOf(mapping);
+    }
+
+    /**
+     * The field that a column gets when nobody names one. In a log that is the column's name, which producers know. In
+     * the other stores it comes from the column's id, so that it has never held another column's values.
+     */
+    public static String freshField(SourceKind kind, int fieldOffset, Column column) {
+        return switch (kind) {
+            case LOG -> column.name();
+            case ROWS -> "c" + (fieldOffset + column.id());
+            case FILES -> Integer.toString(fieldOffset + column.id());
+        };
+    }
+
+    /** The bounds of a log or a row store. */
+    public LaneBounds lanes() {
+        if (bounds instanceof LaneBounds lanes) {
+            return lanes;
+        }
+        throw ErrorCode.WRONG_SOURCE_KIND.exception("expected '%s' to be a log or a row store; found %s", name, kind);
+    }
+
+    /** The bounds of a file store. */
+    public FileBounds files() {
+        if (bounds instanceof FileBounds files) {
+            return files;
+        }
+        throw ErrorCode.WRONG_SOURCE_KIND.exception("expected '%s' to be a file store; found %s", name, kind);
+    }
+
+    public Source with(Bounds newBounds) {
+        return new Source(name, kind, location, fieldOffset, mapping, newBounds);
+    }
+}

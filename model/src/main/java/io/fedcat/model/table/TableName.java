@@ -1,0 +1,35 @@
+package io.fedcat.model.table;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import io.fedcat.model.Limits;
+import io.fedcat.model.error.ErrorCode;
+
+/** A table's name, written {@code namespace.name}. */
+public record TableName(String namespace, String name) implements Comparable<TableName> {
+    public TableName {
+        Limits.identifier("a namespace", namespace);
+        Limits.identifier("a table name", name);
+    }
+
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    public static TableName parse(String text) {
+        int dot = text.indexOf('.');
+        if (dot < 0) {
+            throw ErrorCode.MALFORMED.exception("expected a table as namespace.name; found '%.200s'", text);
+        }
+        return new TableName(text.substring(0, dot), text.substring(dot + 1));
+    }
+
+    @Override
+    public int compareTo(TableName other) {
+        int byNamespace = namespace.compareTo(other.namespace);
+        return byNamespace != 0 ? byNamespace : name.compareTo(other.name);
+    }
+
+    @JsonValue
+    @Override
+    public String toString() {
+        return namespace + "." + name;
+    }
+}
