@@ -1,0 +1,81 @@
+package io.fedcat.client;
+
+import io.fedcat.client.transport.Loop;
+import io.fedcat.model.claim.Claim;
+import io.fedcat.model.request.Outcome;
+import io.fedcat.model.request.Receipt;
+import io.fedcat.model.request.RenewClaims;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Renews held claims three times a lifetime. Those that fall due together share a request. */
+final class ClaimKeeper {
+    private static final int RENEWALS_PER_LIFETIME = 3;
+    private static final int GATHER_MS = 20;
+
+    private final Loop loop;
+    private final Writer writer;
+    private final List<HeldClaim> due = new ArrayList<>();
+    private boolean closed;
+
+    ClaimKeeper(Loop loop, Writer writer) {
+        this.loop = loop;
+        this.writer = writer;
+    }
+
+    HeldClaim keep(Claim claim) {
+        HeldClaim held = new HeldClaim(claim, writer);
+        loop.execute(() -> schedule(held));
+        return held;
+    }
+
+    void close() {
+        closed = true;
+    }
+
+    private void schedule(HeldClaim held) {
+        loop.after(held.claim().ttlMs() / RENEWALS_PER_LIFETIME, () -> fallDue(held));
+    }
+
+    private void fallDue(HeldClaim held) {
+        if (closed || !held.isRenewing()) {
+            return;
+        }
+        due.add(held);
+        if (due.size() == RenewClaims.MOST_TOKENS) {
+            renewDue();
+        } else if (due.size() == 1) {
+            loop.after(GATHER_MS, this::renewDue);
+        }
+    }
+
+    private void renewDue() {
+        List<HeldClaim> batch = due.stream().filter(HeldClaim::isRenewing).toList();
+        due.clear();
+        if (batch.isEmpty()) {
+            return;
+        }
+        writer.submit(new RenewClaims(batch.stream().map(HeldClaim::token).toList()))
+                .whenComplete((outcome, failure) -> loop.execute(() -> {
+                    if (outcome instanceof Outcome.Saved<Receipt.Renewed> saved) {
+                        renewed(batch, new HashSet<>(saved.receipt().ended()));
+                    } else {
+                        // The catalog clock stands still without a majority, so the claims may well be live yet.
+                        batch.forEach(this::fallDue);
+                    }
+                }));
+    }
+
+    private void renewed(List<HeldClaim> batch, Set<Long> ended) {
+        for (HeldClaim held : batch) {
+            if (!ended.contains(held.token())) {
+                schedule(held);
+            } else if (held.isRenewing()) {
+                held.stopRenewing();
+                held.lost().complete(null);
+            }
+        }
+    }
+}

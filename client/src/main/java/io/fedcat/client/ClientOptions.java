@@ -1,0 +1,44 @@
+package io.fedcat.client;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * How a client finds the catalog and how long it tries.
+ *
+ * @param nodes URLs of any of the nodes
+ * @param timeout how long a call is retried before it fails, or its outcome is reported as unknown
+ * @param discover whether to use the nodes that the cluster names too. Turn it off behind a proxy.
+ * @param heldTables how many tables' last cuts are kept, so that only their changes need be sent
+ */
+public record ClientOptions(List<URI> nodes, Duration timeout, boolean discover, int heldTables) {
+    public ClientOptions {
+        nodes = List.copyOf(nodes);
+        if (nodes.isEmpty()
+                || !nodes.stream().allMatch(node -> "http".equals(node.getScheme()) && node.getHost() != null)) {
+            throw new IllegalArgumentException(
+                    "Expected one or more URLs such as http://127.0.0.1:7400; found " + nodes);
+        }
+    }
+
+    public static ClientOptions of(List<URI> nodes) {
+        return new ClientOptions(nodes, Duration.ofSeconds(5), true, 64);
+    }
+
+    /** From URLs between commas, as in {@code FEDCAT_URL}. */
+    public static ClientOptions parse(String urls) {
+        return of(Arrays.stream(urls.split(",", -1))
+                .map(url -> URI.create(url.strip()))
+                .toList());
+    }
+
+    public ClientOptions withTimeout(Duration newTimeout) {
+        return new ClientOptions(nodes, newTimeout, discover, heldTables);
+    }
+
+    public ClientOptions withoutDiscovery() {
+        return new ClientOptions(nodes, timeout, false, heldTables);
+    }
+}

@@ -1,0 +1,43 @@
+package io.fedcat.client;
+
+import io.fedcat.client.transport.Loop;
+import io.vertx.core.ThreadingModel;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.http.HttpClientAgent;
+import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.internal.VertxInternal;
+import java.util.concurrent.TimeUnit;
+
+/** Event loops that any number of clients can run on. Clients that share them share no connection and no state. */
+public final class ClientThreads implements AutoCloseable {
+    private final VertxInternal vertx;
+    private final HttpClientAgent http;
+
+    public ClientThreads(int eventLoops) {
+        vertx = (VertxInternal) Vertx.vertx(new VertxOptions()
+                .setEventLoopPoolSize(eventLoops)
+                .setPreferNativeTransport(true)
+                .setUseDaemonThread(true)
+                // A frozen process is an everyday event here, not a sign of a blocked loop.
+                .setMaxEventLoopExecuteTime(TimeUnit.HOURS.toNanos(1))
+                .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+        http = vertx.createHttpClient(
+                new HttpClientOptions().setConnectTimeout(2000).setTcpNoDelay(true));
+    }
+
+    /** A new client on the next event loop in turn. Closing it leaves these threads running. */
+    public FedcatClient connect(ClientOptions options) {
+        return connect(options, () -> {});
+    }
+
+    FedcatClient connect(ClientOptions options, Runnable onClose) {
+        return new FedcatClient(new Loop(vertx.createContext(ThreadingModel.EVENT_LOOP)), http, options, onClose);
+    }
+
+    @Override
+    public void close() {
+        vertx.close();
+    }
+}

@@ -1,0 +1,70 @@
+package io.fedcat.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fedcat.client.transport.Call;
+import io.fedcat.client.transport.Caller;
+import io.fedcat.client.transport.Query;
+import io.fedcat.model.cluster.Member;
+import io.fedcat.model.cluster.NodeStatus;
+import io.fedcat.model.cluster.Voters;
+import io.vertx.core.http.HttpMethod;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** Looks at and changes the cluster itself. Calls that take a URL go to that node alone. */
+public final class ClusterAdmin {
+    /** A new voter catches up before it is added, which may mean copying a snapshot. */
+    private static final Duration SLOW = Duration.ofMinutes(2);
+
+    private final Caller caller;
+
+    ClusterAdmin(Caller caller) {
+        this.caller = caller;
+    }
+
+    public CompletableFuture<Voters> voters() {
+        return caller.get(new Query("/v1/voters"), Voters.class);
+    }
+
+    /** Makes a running node a voter, once it has caught up. Adding a voter again changes nothing. */
+    public CompletableFuture<Voters> addVoter(Member member) {
+        return changeVoters(HttpMethod.PUT, member.toString());
+    }
+
+    /** Removes a voter, which may be down. Removing it again changes nothing. */
+    public CompletableFuture<Voters> removeVoter(String name) {
+        return changeVoters(HttpMethod.DELETE, name);
+    }
+
+    public CompletableFuture<NodeStatus> status(URI node) {
+        return caller.json(Call.read(new Query("/v1/node")).onlyAt(node), NodeStatus.class);
+    }
+
+    /**
+     * Tells a waiting node that the disks that it can reach hold everything that was ever saved. If that is untrue,
+     * saved commits are lost.
+     */
+    public CompletableFuture<NodeStatus> vouch(URI node) {
+        return caller.json(
+                Call.write(HttpMethod.POST, "/v1/node/vouch", null, null).onlyAt(node), NodeStatus.class);
+    }
+
+    /** Makes a node write a snapshot now. Its log is truncated up to the snapshot before that one. */
+    public CompletableFuture<NodeStatus> snapshot(URI node) {
+        return caller.json(
+                Call.write(HttpMethod.POST, "/v1/node/snapshot", null, null)
+                        .onlyAt(node)
+                        .taking(SLOW),
+                NodeStatus.class);
+    }
+
+    private CompletableFuture<Voters> changeVoters(HttpMethod method, String voter) {
+        return caller.json(
+                Call.write(method, "/v1/voters/" + URLEncoder.encode(voter, UTF_8), null, null)
+                        .taking(SLOW),
+                Voters.class);
+    }
+}

@@ -1,0 +1,182 @@
+package io.fedcat.client;
+
+import io.fedcat.client.transport.Call;
+import io.fedcat.client.transport.Caller;
+import io.fedcat.client.transport.Loop;
+import io.fedcat.client.transport.Reply;
+import io.fedcat.model.Limits;
+import io.fedcat.model.codec.ByteReader;
+import io.fedcat.model.codec.CutPart;
+import io.fedcat.model.codec.TableDelta;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.table.Cut;
+import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Fetches cuts, one request at a time. Cuts asked for meanwhile go together in the next request, never in the one under
+ * way, which may have been answered before they were asked. Linearizable reads that do not overlap cannot go back in
+ * version, so this also keeps the client's cuts in order whichever nodes serve them.
+ */
+final class CutReader {
+    private record Ask(List<TableName> tables, long askedAtNanos, CompletableFuture<PinnedCut> cut) {}
+
+    private final Loop loop;
+    private final Caller caller;
+    private final int mostHeld;
+
+    /** The last cut of each table, least recently used first. */
+    private final Map<TableName, Table> held = new LinkedHashMap<>(4, 0.75f, true);
+
+    private final Set<TableName> toForget = new HashSet<>();
+    private final Deque<Ask> waiting = new ArrayDeque<>(2);
+    private boolean underWay;
+    private long highestVersion;
+
+    CutReader(Loop loop, Caller caller, int mostHeld) {
+        this.loop = loop;
+        this.caller = caller;
+        this.mostHeld = mostHeld;
+    }
+
+    CompletableFuture<PinnedCut> read(List<TableName> tables) {
+        Ask ask = new Ask(tables, System.nanoTime(), new CompletableFuture<>());
+        loop.execute(ask.cut, () -> {
+            waiting.add(ask);
+            sendNext();
+        });
+        return ask.cut;
+    }
+
+    /** It takes effect with the next request, since the one under way would bring the table back. */
+    void forget(TableName table) {
+        loop.execute(() -> {
+            if (underWay) {
+                toForget.add(table);
+            } else {
+                held.remove(table);
+            }
+        });
+    }
+
+    private void sendNext() {
+        if (underWay || waiting.isEmpty()) {
+            return;
+        }
+        underWay = true;
+        long firstAskedAt = waiting.element().askedAtNanos;
+        List<Ask> batch = new ArrayList<>(2);
+        Map<TableName, Table> tables = new LinkedHashMap<>(4);
+        while (!waiting.isEmpty() && tables.size() + waiting.element().tables.size() <= Limits.TABLES_PER_CUT) {
+            Ask ask = waiting.remove();
+            batch.add(ask);
+            ask.tables.forEach(name -> tables.computeIfAbsent(name, this::heldOrBlank));
+        }
+        caller.call(Call.cut(uriOf(tables.values())), firstAskedAt).whenComplete((reply, failure) -> {
+            try {
+                if (failure == null) {
+                    deliver(batch, tables, reply);
+                } else {
+                    failOverdue(batch, failure);
+                }
+            } catch (CatalogException e) {
+                batch.forEach(ask -> ask.cut.completeExceptionally(e));
+            } finally {
+                toForget.forEach(held::remove);
+                toForget.clear();
+                underWay = false;
+                sendNext();
+            }
+        });
+    }
+
+    private Table heldOrBlank(TableName name) {
+        Table table = held.get(name);
+        return table != null ? table : TableDelta.blank(name);
+    }
+
+    private static String uriOf(Collection<Table> tables) {
+        StringBuilder uri = new StringBuilder(64).append("/v1/cut");
+        char separator = '?';
+        for (Table table : tables) {
+            uri.append(separator)
+                    .append("table=")
+                    .append(table.name())
+                    .append('@')
+                    .append(table.changedAt());
+            separator = '&';
+        }
+        return uri.toString();
+    }
+
+    private void deliver(List<Ask> batch, Map<TableName, Table> bases, Reply reply) {
+        ByteReader in = new ByteReader(reply.bodyIfOk());
+        long version = in.number();
+        long pinnedForMs = in.number();
+        if (version < highestVersion) {
+            throw ErrorCode.UNAVAILABLE.exception(
+                    "expected version %d or later, which this client has seen; found %d. Has the cluster been replaced?",
+                    highestVersion, version);
+        }
+        highestVersion = version;
+        Map<TableName, Table> found = new HashMap<>(4);
+        bases.forEach((name, base) -> {
+            Table table = CutPart.decode(in, base);
+            if (table != null) {
+                found.put(name, table);
+                hold(table);
+            }
+        });
+        for (Ask ask : batch) {
+            complete(ask, version, pinnedForMs, found);
+        }
+    }
+
+    private void hold(Table table) {
+        held.put(table.name(), table);
+        if (held.size() > mostHeld) {
+            held.remove(held.keySet().iterator().next());
+        }
+    }
+
+    private static void complete(Ask ask, long version, long pinnedForMs, Map<TableName, Table> found) {
+        Table[] tables = new Table[ask.tables.size()];
+        for (int i = 0; i < tables.length; i++) {
+            tables[i] = found.get(ask.tables.get(i));
+            if (tables[i] == null) {
+                ask.cut.completeExceptionally(ErrorCode.UNKNOWN_TABLE.exception(
+                        "expected a table of version %d; found '%s'", version, ask.tables.get(i)));
+                return;
+            }
+        }
+        ask.cut.complete(new PinnedCut(new Cut(version, pinnedForMs, List.of(tables)), ask.askedAtNanos));
+    }
+
+    /** The request ran out of its first cut's time. The later ones keep their place in the line. */
+    private void failOverdue(List<Ask> batch, Throwable failure) {
+        for (int i = batch.size() - 1; i >= 0; i--) {
+            Ask ask = batch.get(i);
+            if (i > 0 && caller.hasTimeLeft(ask.askedAtNanos)) {
+                waiting.addFirst(ask);
+            } else {
+                ask.cut.completeExceptionally(failure);
+            }
+        }
+        // A loop, because a long line of overdue cuts would otherwise fail by recursion through sendNext.
+        while (!waiting.isEmpty() && !caller.hasTimeLeft(waiting.element().askedAtNanos)) {
+            waiting.remove().cut.completeExceptionally(failure);
+        }
+    }
+}

@@ -1,0 +1,176 @@
+package io.fedcat.client;
+
+import io.fedcat.client.transport.Call;
+import io.fedcat.client.transport.Caller;
+import io.fedcat.client.transport.Loop;
+import io.fedcat.client.transport.Query;
+import io.fedcat.model.Limits;
+import io.fedcat.model.claim.Claim;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.report.ClaimList;
+import io.fedcat.model.report.Clock;
+import io.fedcat.model.report.History;
+import io.fedcat.model.report.PinList;
+import io.fedcat.model.report.TableList;
+import io.fedcat.model.request.Outcome;
+import io.fedcat.model.request.Receipt;
+import io.fedcat.model.request.Request;
+import io.fedcat.model.request.RequestId;
+import io.fedcat.model.request.TakePin;
+import io.fedcat.model.retention.Retention;
+import io.fedcat.model.table.Cut;
+import io.fedcat.model.table.TableName;
+import io.vertx.core.http.HttpClientAgent;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A connection to a catalog cluster. It is safe for any number of threads.
+ *
+ * <p>Every call tries node after node until its timeout. A read that fails does so with a {@link CatalogException},
+ * whose code is {@code unavailable} if no majority answered. A write ends in an {@link Outcome}, and fails only if it is
+ * malformed. Futures complete on the client's event loop, so callbacks must not block.
+ */
+public final class FedcatClient implements AutoCloseable {
+    private final Loop loop;
+    private final Caller caller;
+    private final CutReader cuts;
+    private final Writer writer;
+    private final ClaimKeeper keeper;
+    private final Runnable onClose;
+
+    FedcatClient(Loop loop, HttpClientAgent http, ClientOptions options, Runnable onClose) {
+        this.loop = loop;
+        this.caller = new Caller(loop, http, options.nodes(), options.discover(), options.timeout());
+        this.cuts = new CutReader(loop, caller, options.heldTables());
+        this.writer = new Writer(caller);
+        this.keeper = new ClaimKeeper(loop, writer);
+        this.onClose = onClose;
+    }
+
+    /** A client with an event loop of its own. It opens connections as it needs them. */
+    public static FedcatClient connect(ClientOptions options) {
+        ClientThreads threads = new ClientThreads(1);
+        return threads.connect(options, threads::close);
+    }
+
+    /** From URLs between commas, with the default options. */
+    public static FedcatClient connect(String urls) {
+        return connect(ClientOptions.parse(urls));
+    }
+
+    /** See {@link #cut(List)}. */
+    public CompletableFuture<PinnedCut> cut(TableName table) {
+        return cut(List.of(table));
+    }
+
+    /**
+     * These tables at one version, which includes every commit saved before this call. It is never older than a cut
+     * that this method has delivered before, also when calls overlap.
+     */
+    public CompletableFuture<PinnedCut> cut(List<TableName> tables) {
+        return cuts.read(Limits.some("tables", tables, Limits.TABLES_PER_CUT));
+    }
+
+    /** These tables at the version of a named pin. Only such cuts may be older than earlier ones. */
+    public CompletableFuture<PinnedCut> cutAtPin(String pin, List<TableName> tables) {
+        long askedAt = System.nanoTime();
+        Query query = new Query("/v1/cut").with("pin", pin);
+        tables.forEach(table -> query.with("table", table));
+        return caller.get(query, Cut.class).thenApply(cut -> new PinnedCut(cut, askedAt));
+    }
+
+    /** These tables at any version from the horizon on, under a new named pin that expires after {@code pinFor}. */
+    public CompletableFuture<PinnedCut> cutAt(long version, List<TableName> tables, String holder, Duration pinFor) {
+        TakePin pin = new TakePin("cut-" + UUID.randomUUID(), version, holder, pinFor.toMillis());
+        return submit(pin)
+                .thenCompose(outcome -> cutAtPin(outcome.orThrow().pin().name(), tables));
+    }
+
+    /** Drops what the client holds of a table, so that its next cut is sent whole. */
+    public void forget(TableName table) {
+        cuts.forget(table);
+    }
+
+    /** Sends a commit, or a request about claims or pins, under a new id. */
+    public <R extends Receipt> CompletableFuture<Outcome<R>> submit(Request<R> request) {
+        return writer.submit(request);
+    }
+
+    /** Sends a request under a given id: one from {@link #newRequestId}, or from an unknown outcome. */
+    public <R extends Receipt> CompletableFuture<Outcome<R>> submit(RequestId id, Request<R> request) {
+        return writer.submit(id, request);
+    }
+
+    /** An id for a caller that must record it before sending. It should be used within minutes. */
+    public CompletableFuture<RequestId> newRequestId() {
+        return writer.newId();
+    }
+
+    /** Renews a claim that was just granted, in the background, until it is released or ends. */
+    public HeldClaim keepRenewed(Claim claim) {
+        return keeper.keep(claim);
+    }
+
+    public CompletableFuture<Clock> clock() {
+        return caller.get(new Query("/v1/clock"), Clock.class);
+    }
+
+    /** One page of tables, of one namespace or of all, starting after a given name or at the first. */
+    public CompletableFuture<TableList> tables(@Nullable String namespace, @Nullable TableName after, int limit) {
+        return caller.get(
+                new Query("/v1/tables")
+                        .with("namespace", namespace)
+                        .with("after", after)
+                        .with("limit", limit),
+                TableList.class);
+    }
+
+    public CompletableFuture<ClaimList> claims(TableName table) {
+        return caller.get(Query.of(table, "claims"), ClaimList.class);
+    }
+
+    public CompletableFuture<PinList> pins() {
+        return caller.get(new Query("/v1/pins"), PinList.class);
+    }
+
+    /** A table's last commits: of all, or of those before a version. */
+    public CompletableFuture<History> history(TableName table, @Nullable Long before, int limit) {
+        return caller.get(Query.of(table, "history").with("before", before).with("limit", limit), History.class);
+    }
+
+    /**
+     * A table's first commits after a version, waiting up to {@code wait} (a minute at most) if there are none yet. To
+     * follow a table without missing a change, ask again after {@link History#through}.
+     */
+    public CompletableFuture<History> changesAfter(TableName table, long version, int limit, Duration wait) {
+        Query query = Query.of(table, "history")
+                .with("after", version)
+                .with("limit", limit)
+                .with("wait_ms", wait.toMillis());
+        return caller.json(Call.read(query).taking(wait), History.class);
+    }
+
+    /** What the collector must keep of a table. */
+    public CompletableFuture<Retention> retention(TableName table) {
+        return caller.json(Call.read(Query.of(table, "retention")).taking(Duration.ofSeconds(5)), Retention.class);
+    }
+
+    /** The operator's calls. */
+    public ClusterAdmin cluster() {
+        return new ClusterAdmin(caller);
+    }
+
+    /** Closes the connections. Calls under way fail or end unknown, and claims are left to expire. */
+    @Override
+    public void close() {
+        loop.execute(() -> {
+            keeper.close();
+            caller.close();
+            onClose.run();
+        });
+    }
+}

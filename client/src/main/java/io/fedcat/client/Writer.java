@@ -1,0 +1,93 @@
+package io.fedcat.client;
+
+import io.fedcat.client.transport.Call;
+import io.fedcat.client.transport.Caller;
+import io.fedcat.client.transport.Query;
+import io.fedcat.client.transport.Reply;
+import io.fedcat.model.Headers;
+import io.fedcat.model.Limits;
+import io.fedcat.model.codec.Json;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.report.Clock;
+import io.fedcat.model.request.Outcome;
+import io.fedcat.model.request.Receipt;
+import io.fedcat.model.request.Request;
+import io.fedcat.model.request.RequestId;
+import io.fedcat.model.request.RequestKind;
+import io.vertx.core.http.HttpMethod;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Sends requests to the state machine, each under one id however often it is tried. */
+final class Writer {
+    /** An id made from an older reading would be forgotten that much sooner. */
+    private static final long READING_LIFE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    private record Reading(long clockMs, long takenAtNanos) {}
+
+    private final Caller caller;
+    private volatile Reading reading = new Reading(0, System.nanoTime() - READING_LIFE_NANOS);
+    private @Nullable CompletableFuture<Long> refresh;
+
+    Writer(Caller caller) {
+        this.caller = caller;
+    }
+
+    CompletableFuture<RequestId> newId() {
+        Reading last = reading;
+        return System.nanoTime() - last.takenAtNanos < READING_LIFE_NANOS
+                ? CompletableFuture.completedFuture(RequestId.random(last.clockMs))
+                : readClock().thenApply(RequestId::random);
+    }
+
+    <R extends Receipt> CompletableFuture<Outcome<R>> submit(Request<R> request) {
+        return newId().handle((id, failure) -> failure == null
+                        ? submit(id, request)
+                        : CompletableFuture.completedFuture(
+                                Writer.<R>unknown(RequestId.random(reading.clockMs), failure)))
+                .thenCompose(outcome -> outcome);
+    }
+
+    <R extends Receipt> CompletableFuture<Outcome<R>> submit(RequestId id, Request<R> request) {
+        byte[] body = Json.write(request);
+        if (body.length > Limits.REQUEST_BYTES) {
+            return CompletableFuture.failedFuture(ErrorCode.TOO_LARGE.exception(
+                    "expected at most %d bytes in a request; found %d", Limits.REQUEST_BYTES, body.length));
+        }
+        return caller.call(Call.write(HttpMethod.POST, RequestKind.of(request).path(), id, body))
+                .handle((reply, failure) -> failure == null ? outcomeOf(reply) : unknown(id, failure));
+    }
+
+    /** Writes that start together share one reading. */
+    private synchronized CompletableFuture<Long> readClock() {
+        if (refresh == null || refresh.isDone()) {
+            refresh = caller.get(new Query("/v1/clock"), Clock.class).thenApply(clock -> note(clock.clockMs()));
+        }
+        return refresh;
+    }
+
+    private long note(long clockMs) {
+        reading = new Reading(Math.max(clockMs, reading.clockMs), System.nanoTime());
+        return clockMs;
+    }
+
+    @SuppressWarnings("unchecked") // Each kind of request has one kind of receipt.
+    private <R extends Receipt> Outcome<R> outcomeOf(Reply reply) {
+        // The header comes with every answer of the state machine. Without it, the request never got that far.
+        String clock = reply.headers().get(Headers.CLOCK);
+        if (clock == null) {
+            throw new CatalogException(reply.problem());
+        }
+        note(Long.parseLong(clock));
+        return Json.readReply(reply.body(), Outcome.class);
+    }
+
+    private static <R extends Receipt> Outcome<R> unknown(RequestId id, Throwable failure) {
+        Throwable cause =
+                failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+        return new Outcome.Unknown<>(id, false, String.valueOf(cause.getMessage()));
+    }
+}

@@ -1,0 +1,66 @@
+package io.fedcat.client.transport;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.fedcat.model.codec.Json;
+import io.vertx.core.http.HttpClientAgent;
+import java.net.URI;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** Makes a client's calls. Any thread may start one; all else happens on the loop. */
+public final class Caller {
+    private final Loop loop;
+    private final Nodes nodes;
+    private final long timeoutNanos;
+    private final Set<Exchange> underWay = new HashSet<>(4);
+    private boolean closed;
+
+    public Caller(Loop loop, HttpClientAgent http, List<URI> urls, boolean discover, Duration timeout) {
+        this.loop = loop;
+        this.nodes = new Nodes(urls, discover, url -> new NodeConnections(loop, http, url));
+        this.timeoutNanos = timeout.toNanos();
+    }
+
+    public <T> CompletableFuture<T> get(Query query, Class<T> type) {
+        return json(Call.read(query), type);
+    }
+
+    public <T> CompletableFuture<T> json(Call call, Class<T> type) {
+        return call(call).thenApply(reply -> Json.readReply(reply.bodyIfOk(), type));
+    }
+
+    public CompletableFuture<Reply> call(Call call) {
+        return call(call, System.nanoTime());
+    }
+
+    /** The first reply that does not ask for a retry. It fails as {@code unavailable} if none comes in time. */
+    public CompletableFuture<Reply> call(Call call, long startedAtNanos) {
+        CompletableFuture<Reply> reply = new CompletableFuture<>();
+        loop.execute(reply, () -> {
+            if (closed) {
+                reply.completeExceptionally(Loop.closed());
+                return;
+            }
+            long deadline = startedAtNanos + timeoutNanos + MILLISECONDS.toNanos(call.extraMs());
+            Exchange exchange = new Exchange(loop, nodes, call, deadline, reply, underWay::remove);
+            underWay.add(exchange);
+            exchange.advance();
+        });
+        return reply;
+    }
+
+    public boolean hasTimeLeft(long startedAtNanos) {
+        return !closed && System.nanoTime() - startedAtNanos < timeoutNanos;
+    }
+
+    /** Must be called on the loop. */
+    public void close() {
+        closed = true;
+        List.copyOf(underWay).forEach(exchange -> exchange.fail(Loop.closed()));
+        nodes.close();
+    }
+}

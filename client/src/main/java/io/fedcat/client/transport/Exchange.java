@@ -1,0 +1,115 @@
+package io.fedcat.client.transport;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.error.ErrorCode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sees one call through. A node that fails is followed by the next at once. A node that stays silent is left to answer
+ * while the next is asked too, because a frozen node cannot be told from a slow one, and giving up on slow ones would
+ * turn a busy moment into a storm of new connections.
+ */
+final class Exchange {
+    private static final long FIRST_PAUSE_MS = 10;
+    private static final long LONGEST_PAUSE_MS = 100;
+
+    private final Loop loop;
+    private final Nodes nodes;
+    private final Call call;
+    private final long deadlineNanos;
+    private final CompletableFuture<Reply> result;
+    private final Consumer<Exchange> onEnd;
+
+    private final List<NodeConnections> asked = new ArrayList<>(2);
+    private @Nullable NodeConnections last;
+    private @Nullable ScheduledFuture<?> timer;
+    private int failures;
+    private String lastFailure = "no node answered";
+
+    Exchange(
+            Loop loop,
+            Nodes nodes,
+            Call call,
+            long deadlineNanos,
+            CompletableFuture<Reply> result,
+            Consumer<Exchange> onEnd) {
+        this.loop = loop;
+        this.nodes = nodes;
+        this.call = call;
+        this.deadlineNanos = deadlineNanos;
+        this.result = result;
+        this.onEnd = onEnd;
+    }
+
+    /** Asks one more node, if any has not been asked yet, or gives up if the time is over. */
+    void advance() {
+        if (System.nanoTime() - deadlineNanos >= 0) {
+            giveUp();
+            return;
+        }
+        advanceAfter(call.patienceMs());
+        NodeConnections node = nodes.next(call, last, asked);
+        if (node != null) {
+            last = node;
+            asked.add(node);
+            node.send(call, nodes.wantsNews(), result).onComplete((reply, failure) -> answered(node, reply, failure));
+        }
+    }
+
+    void fail(CatalogException why) {
+        end();
+        result.completeExceptionally(why);
+    }
+
+    private void answered(NodeConnections node, Reply reply, @Nullable Throwable failure) {
+        asked.remove(node);
+        if (result.isDone()) {
+            return;
+        }
+        if (failure == null && !reply.asksForRetry()) {
+            nodes.answered(node, call, reply);
+            end();
+            result.complete(reply);
+            return;
+        }
+        lastFailure = node.url() + ": " + (failure == null ? reply.problem().message() : failure.getMessage());
+        failures++;
+        if (call.node() != null) {
+            giveUp();
+        } else if (failures < nodes.count()) {
+            advance();
+        } else {
+            long pauseMs = Math.min(LONGEST_PAUSE_MS, FIRST_PAUSE_MS * (failures / nodes.count()));
+            advanceAfter(ThreadLocalRandom.current().nextLong(pauseMs / 2, pauseMs + 1));
+        }
+    }
+
+    private void advanceAfter(long delayMs) {
+        cancelTimer();
+        timer = loop.after(
+                Math.min(delayMs, NANOSECONDS.toMillis(deadlineNanos - System.nanoTime()) + 1), this::advance);
+    }
+
+    private void giveUp() {
+        fail(ErrorCode.UNAVAILABLE.exception("the catalog did not answer in time (%s)", lastFailure));
+    }
+
+    private void end() {
+        cancelTimer();
+        onEnd.accept(this);
+    }
+
+    private void cancelTimer() {
+        if (timer != null) {
+            timer.cancel(false);
+        }
+    }
+}

@@ -1,0 +1,41 @@
+package io.fedcat.client.transport;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.error.ErrorCode;
+import io.vertx.core.internal.ContextInternal;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledFuture;
+
+/** The one thread that touches a client's state. */
+public final class Loop {
+    private final ContextInternal context;
+
+    public Loop(ContextInternal context) {
+        this.context = context;
+    }
+
+    /** Runs a task on the loop, at once if this is it. Once the loop has stopped, the task is dropped. */
+    public void execute(Runnable task) {
+        execute(new CompletableFuture<>(), task);
+    }
+
+    /** Likewise, for a task that leads to {@code result}. Once the loop has stopped, that fails. */
+    public void execute(CompletableFuture<?> result, Runnable task) {
+        try {
+            context.emit(unused -> task.run());
+        } catch (RejectedExecutionException e) {
+            result.completeExceptionally(closed());
+        }
+    }
+
+    public ScheduledFuture<?> after(long delayMs, Runnable task) {
+        return context.nettyEventLoop().schedule(() -> execute(task), delayMs, MILLISECONDS);
+    }
+
+    static CatalogException closed() {
+        return ErrorCode.UNAVAILABLE.exception("the client was closed");
+    }
+}

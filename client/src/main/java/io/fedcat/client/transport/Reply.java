@@ -1,0 +1,31 @@
+package io.fedcat.client.transport;
+
+import io.fedcat.model.codec.Json;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.error.Problem;
+import io.vertx.core.MultiMap;
+
+/** A node's answer. */
+@SuppressWarnings("ArrayRecordComponent") // Never compared, and a copy would cost every cut.
+public record Reply(int status, MultiMap headers, byte[] body) {
+    public byte[] bodyIfOk() {
+        if (status != 200) {
+            throw new CatalogException(problem());
+        }
+        return body;
+    }
+
+    public Problem problem() {
+        try {
+            return Json.readReply(body, Problem.class);
+        } catch (CatalogException notOurs) {
+            return new Problem(ErrorCode.UNAVAILABLE, "expected a fedcat node; found a server that answered " + status);
+        }
+    }
+
+    /** Whether another node, or this one later, may answer differently. A proxy says so with 502 or 504. */
+    boolean asksForRetry() {
+        return status >= 502 && status <= 504;
+    }
+}
