@@ -19,6 +19,7 @@
   <modules>
     <module>model</module>
     <module>client</module>
+    <module>server</module>
   </modules>
 
   <properties>
