@@ -1,0 +1,1208 @@
+openapi: 3.1.0
+info:
+  title: fedcat
+  version: "1"
+  summary: A transactional federated table catalog.
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+  description: |
+    Any node takes any request. Reads under `/v1` are linearizable, except for `/v1/node`. A node that reaches no
+    majority answers 503 within 2 seconds. `promises.md` states exactly what each answer promises.
+
+    Input is strict: an unknown or repeated key, a missing one, or a fraction in place of an integer is `malformed`.
+    Replies may gain keys, so skip those that you do not know. A key that is not required is left out when its value is
+    0, false or empty. Integers take 64 bits.
+
+    Any request may carry the header `Fedcat-Nodes`, with any value. Its reply then lists the nodes' URLs.
+servers:
+  - url: http://127.0.0.1:7400
+tags:
+  - {name: cuts, description: What a query needs to scan tables at one version.}
+  - {name: tables, description: "Commits, listing and history."}
+  - {name: claims, description: The fenced right to write to a source or to move rows from it.}
+  - {name: pins, description: "Named pins, the horizon and the catalog clock."}
+  - {name: cluster, description: "Voters, and one node's own state."}
+
+paths:
+  /v1/tables/{table}/cut:
+    get:
+      operationId: getTableCut
+      tags: [cuts]
+      summary: A cut of one table.
+      parameters:
+        - $ref: "#/components/parameters/Table"
+        - $ref: "#/components/parameters/Pin"
+        - $ref: "#/components/parameters/Nodes"
+      responses:
+        "200":
+          description: The table, at a version that includes every commit saved before this request was sent.
+          headers:
+            Fedcat-Nodes: {$ref: "#/components/headers/Nodes"}
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/TableCut"}
+              example:
+                version: 9
+                pinned_for_ms: 600000
+                name: tidewater.shipment_events
+                id: 1
+                changed_at: 3
+                schema:
+                  id: 1
+                  columns: [{id: 1, name: event_id, type: long, key: true}]
+                sources:
+                  - name: log
+                    kind: log
+                    location: /data/log
+                    field_offset: 0
+                    mapping: [{column: 1, name: event_id, since: 1, exposed: false}]
+                    bounds: {type: lanes, start: [60, 0], end: [100, 0]}
+                  - name: files
+                    kind: files
+                    location: /data/files
+                    field_offset: 0
+                    mapping: [{column: 1, name: "1", since: 1, exposed: false}]
+                    bounds:
+                      type: files
+                      manifests: [{path: t2-a.avro, rows: 60, schema_id: 1}]
+        "400": {$ref: "#/components/responses/Malformed"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/cut:
+    get:
+      operationId: getCut
+      tags: [cuts]
+      summary: A cut of several tables at one version.
+      description: |
+        With `Accept: application/vnd.fedcat.cut.v1` the reply is binary, and leaves out what the client holds already.
+        See `binary-cuts.md`. There a missing table is marked absent; in JSON it is `unknown_table`.
+      parameters:
+        - name: table
+          in: query
+          required: true
+          description: Once for each table. For a binary cut, `name@changed_at` names the cut that the client holds.
+          schema:
+            type: array
+            minItems: 1
+            maxItems: 128
+            items: {type: string, pattern: '^[A-Za-z_]\w{0,127}\.[A-Za-z_]\w{0,127}(@\d+)?$'}
+          example: [tidewater.shipment_events, tidewater.ports]
+        - $ref: "#/components/parameters/Pin"
+        - $ref: "#/components/parameters/Nodes"
+      responses:
+        "200":
+          description: The tables, in the order asked for.
+          headers:
+            Fedcat-Nodes: {$ref: "#/components/headers/Nodes"}
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Cut"}
+            application/vnd.fedcat.cut.v1: {}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/tables:
+    get:
+      operationId: listTables
+      tags: [tables]
+      summary: One page of tables, in the order of their names.
+      parameters:
+        - {name: namespace, in: query, description: Only this namespace., schema: {$ref: "#/components/schemas/Identifier"}}
+        - {name: after, in: query, description: The last table of the page before., schema: {$ref: "#/components/schemas/TableName"}}
+        - $ref: "#/components/parameters/Limit"
+      responses:
+        "200":
+          description: The page. Each page is read at its own version.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/TableList"}
+              example:
+                version: 9
+                tables: [{name: tidewater.shipment_events, id: 1, changed_at: 3, columns: 1, sources: 2}]
+                more: false
+        "400": {$ref: "#/components/responses/Malformed"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/tables/{table}/history:
+    get:
+      operationId: getHistory
+      tags: [tables]
+      summary: Who changed a table, under which token; or wait for its next change.
+      description: |
+        Without `after`, these are the table's last commits, of all or of those `before` a version. With `after`, they
+        are its first commits after that version. To follow a table, ask again after the reply's `through`.
+      parameters:
+        - $ref: "#/components/parameters/Table"
+        - $ref: "#/components/parameters/Limit"
+        - {name: before, in: query, description: Not with `after`., schema: {$ref: "#/components/schemas/Version"}}
+        - {name: after, in: query, schema: {$ref: "#/components/schemas/Version"}}
+        - name: wait_ms
+          in: query
+          description: With `after`, how long to wait if there is no such commit yet. The list is empty if none comes.
+          schema: {type: integer, minimum: 0, maximum: 60000}
+      responses:
+        "200":
+          description: Consecutive commits, oldest first.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/History"}
+              example:
+                through: 9
+                entries:
+                  - version: 3
+                    clock_ms: 5120
+                    author: mover-7
+                    changes: [{type: hand_off, token: 2, summary: 60 rows from log to files}]
+        "400": {$ref: "#/components/responses/Malformed"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "410": {$ref: "#/components/responses/BelowHorizon"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/commits:
+    post:
+      operationId: commit
+      tags: [tables]
+      summary: Change one or more tables, as one new version or not at all.
+      description: The receipt is `committed`.
+      parameters: [$ref: "#/components/parameters/RequestId"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Commit"}
+            examples:
+              create:
+                value:
+                  author: ana
+                  changes:
+                    - type: create_table
+                      table: tidewater.shipment_events
+                      columns: [{name: event_id, type: long, key: true}]
+                      sources:
+                        - {name: log, kind: log, location: /data/log, lanes: 2}
+                        - {name: files, kind: files, location: /data/files}
+              hand_off:
+                value:
+                  author: mover-7
+                  changes:
+                    - type: hand_off
+                      table: tidewater.shipment_events
+                      source: log
+                      token: 2
+                      schema_id: 1
+                      ranges: [{lane: 0, from: 0, to: 60}]
+                      into: {type: files, source: files, manifest: t2-a.avro, rows: 60}
+              add_column:
+                value:
+                  author: ana
+                  changes:
+                    - type: alter
+                      table: tidewater.shipment_events
+                      schema_id: 1
+                      edits: [{op: add, column: weight, type: "decimal(9,2)"}]
+      responses: &outcomes
+        "200": {$ref: "#/components/responses/Saved"}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "409": {$ref: "#/components/responses/Refused"}
+        "410": {$ref: "#/components/responses/Forgotten"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/IdReused"}
+        "503": {$ref: "#/components/responses/Undecided"}
+
+  /v1/tables/{table}/claims:
+    get:
+      operationId: listClaims
+      tags: [claims]
+      summary: A table's live claims, in the order of their tokens.
+      parameters: [$ref: "#/components/parameters/Table"]
+      responses:
+        "200":
+          description: The claims.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/ClaimList"}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/claims:
+    post:
+      operationId: acquireClaim
+      tags: [claims]
+      summary: Ask for a claim, or take one over.
+      description: The receipt is `granted`.
+      parameters: [$ref: "#/components/parameters/RequestId"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/AcquireClaim"}
+            example: {table: tidewater.shipment_events, source: log, kind: move, lanes: 0-1, holder: mover-7, ttl_ms: 15000}
+      responses: *outcomes
+
+  /v1/claims/renew:
+    post:
+      operationId: renewClaims
+      tags: [claims]
+      summary: Give each of these claims that is still live its full lifetime again.
+      description: The receipt is `renewed`, and names the others.
+      parameters: [$ref: "#/components/parameters/RequestId"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/RenewClaims"}
+            example: {tokens: [2]}
+      responses: *outcomes
+
+  /v1/claims/release:
+    post:
+      operationId: releaseClaim
+      tags: [claims]
+      summary: End a live claim.
+      description: The receipt is `released`.
+      parameters: [$ref: "#/components/parameters/RequestId"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/ReleaseClaim"}
+            example: {token: 2}
+      responses: *outcomes
+
+  /v1/pins:
+    get:
+      operationId: listPins
+      tags: [pins]
+      summary: The live named pins, in the order of their names.
+      responses:
+        "200":
+          description: The pins.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/PinList"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    post:
+      operationId: takePin
+      tags: [pins]
+      summary: Hold a version under a name, for a long job or to read an older version.
+      description: The receipt is `pinned`. Read the version by passing `pin` when you ask for a cut.
+      parameters: [$ref: "#/components/parameters/RequestId"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/TakePin"}
+            example: {name: month-end, version: 3, holder: billing, ttl_ms: 3600000}
+      responses: *outcomes
+
+  /v1/pins/renew:
+    post:
+      operationId: renewPin
+      tags: [pins]
+      summary: Make a live pin last at least this long from now. It never shortens one.
+      description: The receipt is `pinned`.
+      parameters: [$ref: "#/components/parameters/RequestId"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/RenewPin"}
+            example: {name: month-end, ttl_ms: 3600000}
+      responses: *outcomes
+
+  /v1/pins/release:
+    post:
+      operationId: releasePin
+      tags: [pins]
+      summary: End a live pin, and with it the protection of the cuts that were read through it.
+      description: The receipt is `released`.
+      parameters: [$ref: "#/components/parameters/RequestId"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/ReleasePin"}
+            example: {name: month-end}
+      responses: *outcomes
+
+  /v1/tables/{table}/retention:
+    get:
+      operationId: getRetention
+      tags: [pins]
+      summary: What the collector must keep of a table's stores.
+      description: It covers dropped tables of this name, and detached sources, for as long as the horizon does.
+      parameters: [$ref: "#/components/parameters/Table"]
+      responses:
+        "200":
+          description: What the versions from the horizon to the newest use.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Retention"}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/clock:
+    get:
+      operationId: getClock
+      tags: [pins]
+      summary: The newest version, the catalog clock and the horizon.
+      responses:
+        "200":
+          description: Where the catalog stands.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Clock"}
+              example: {version: 9, clock_ms: 7300, horizon: 0, retention_ms: 600000}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/voters:
+    get:
+      operationId: listVoters
+      tags: [cluster]
+      summary: The voters, as a majority has confirmed them.
+      responses:
+        "200": {$ref: "#/components/responses/Voters"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/voters/{voter}:
+    put:
+      operationId: addVoter
+      tags: [cluster]
+      summary: Make a running node a voter, once it has caught up. Adding a voter again changes nothing.
+      parameters:
+        - {name: voter, in: path, required: true, schema: {$ref: "#/components/schemas/Member"}}
+      responses: &voterChange
+        "200": {$ref: "#/components/responses/Voters"}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    delete:
+      operationId: removeVoter
+      tags: [cluster]
+      summary: Remove a voter, which may be down or be the leader. Removing it again changes nothing.
+      parameters:
+        - {name: voter, in: path, required: true, description: Its name., schema: {type: string, pattern: '^[\w-]{1,63}$'}}
+      responses: *voterChange
+
+  /v1/node:
+    get:
+      operationId: getNode
+      tags: [cluster]
+      summary: What this node knows by itself. It needs no majority, and no majority has confirmed it.
+      responses:
+        "200": {$ref: "#/components/responses/NodeStatus"}
+
+  /v1/node/vouch:
+    post:
+      operationId: vouch
+      tags: [cluster]
+      summary: Tell a waiting node that the disks it can reach hold everything that was ever saved.
+      description: If that is untrue, saved commits are lost. See "Old and empty disks" in `promises.md`.
+      responses: &nodeCommand
+        "200": {$ref: "#/components/responses/NodeStatus"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/node/snapshot:
+    post:
+      operationId: snapshot
+      tags: [cluster]
+      summary: Write a snapshot now. The log is truncated up to the snapshot before it.
+      responses: *nodeCommand
+
+  /healthz:
+    get:
+      operationId: getHealth
+      tags: [cluster]
+      summary: Whether the process lives.
+      responses:
+        "200": {$ref: "#/components/responses/Text"}
+
+  /readyz:
+    get:
+      operationId: getReadiness
+      tags: [cluster]
+      summary: Whether this node can serve a cut now.
+      responses:
+        "200": {$ref: "#/components/responses/Text"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /metrics:
+    get:
+      operationId: getMetrics
+      tags: [cluster]
+      summary: This node's metrics, in Prometheus's text format. The catalog's own begin with `fedcat_`.
+      responses:
+        "200": {$ref: "#/components/responses/Text"}
+
+components:
+  parameters:
+    Table: {name: table, in: path, required: true, schema: {$ref: "#/components/schemas/TableName"}}
+    Pin:
+      name: pin
+      in: query
+      description: Read at this named pin's version. Only such cuts may be older than earlier ones.
+      schema: {$ref: "#/components/schemas/Text"}
+    Limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000}}
+    RequestId:
+      name: Idempotency-Key
+      in: header
+      description: |
+        Makes the request safe to retry: send the same request under the same id, to any node, and get the first
+        outcome. Without one the node makes an id, which is of no use if the reply is lost.
+      schema: {$ref: "#/components/schemas/RequestId"}
+    Nodes: {name: Fedcat-Nodes, in: header, description: Any value asks for the nodes' URLs., schema: {type: string}}
+
+  headers:
+    RequestId:
+      description: The id that the request was sent under, or was given.
+      required: true
+      schema: {$ref: "#/components/schemas/RequestId"}
+    Clock:
+      description: A recent reading of the catalog clock, for making the next id.
+      required: true
+      schema: {type: integer, format: int64, minimum: 0}
+    Leader:
+      description: The leader's URL. Writes sent there save a hop.
+      schema: {type: string, format: uri}
+    Nodes:
+      description: If the request asked, the nodes' URLs between commas.
+      schema: {type: string}
+
+  responses:
+    Saved:
+      description: A majority holds it. Every cut asked for from now on includes it.
+      headers: &outcomeHeaders
+        Idempotency-Key: {$ref: "#/components/headers/RequestId"}
+        Fedcat-Clock: {$ref: "#/components/headers/Clock"}
+        Fedcat-Leader: {$ref: "#/components/headers/Leader"}
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Saved"}
+          example: {outcome: saved, receipt: {type: committed, version: 3}}
+    Refused:
+      description: No attempt under this id took effect, and none will. The status is 409 whatever the code.
+      headers: *outcomeHeaders
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Refused"}
+          example: {outcome: refused, code: claim_ended, message: "expected a live claim; found that token 2 has ended"}
+    Forgotten:
+      description: The id is too old to be remembered. No retry will tell its outcome, and none will take effect.
+      headers: *outcomeHeaders
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Unknown"}
+          example: {outcome: unknown, id: 5120-mover-7-41, forgotten: true, message: the id is too old to be remembered}
+    Undecided:
+      description: "`unavailable` or `overloaded`. The outcome is unknown: it may yet apply. Retry under the same id."
+      content: &problem
+        application/json:
+          schema: {$ref: "#/components/schemas/Problem"}
+    Unavailable: {description: "`unavailable` or `overloaded`. Retry, on any node.", content: *problem}
+    Malformed: {description: "`malformed`. This attempt changed nothing.", content: *problem}
+    TooLarge: {description: "`too_large`. This attempt changed nothing. A body may have 4 MiB.", content: *problem}
+    IdReused: {description: "`id_reused`. The id belongs to a different request. Nothing changed.", content: *problem}
+    NotFound: {description: "`unknown_table` or `unknown_pin`.", content: *problem}
+    Conflict: {description: "`future_version` or `bad_membership`.", content: *problem}
+    BelowHorizon: {description: "`below_horizon`. Some of the commits asked for are no longer known.", content: *problem}
+    Voters:
+      description: The voters.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Voters"}
+          example:
+            leader: a@10.0.0.1:7400:7401
+            voters: ["a@10.0.0.1:7400:7401", "b@10.0.0.2:7400:7401", "c@10.0.0.3:7400:7401"]
+    NodeStatus:
+      description: The node's status.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/NodeStatus"}
+    Text:
+      description: Plain text.
+      content:
+        text/plain: {}
+
+  schemas:
+    # ---- Scalars
+    Identifier: {type: string, pattern: '^[A-Za-z_]\w{0,127}$'}
+    TableName: {type: string, pattern: '^[A-Za-z_]\w{0,127}\.[A-Za-z_]\w{0,127}$', examples: [tidewater.shipment_events]}
+    Text: {type: string, minLength: 1, maxLength: 1024, description: Printable text.}
+    Number: {type: integer, format: int64, minimum: 0}
+    Version: {type: integer, format: int64, minimum: 0, description: "One number for the whole catalog, raised by every commit."}
+    SchemaId: {type: integer, format: int64, description: "The version that last changed the table's columns, mappings or sources."}
+    Token: {type: integer, format: int64, description: A claim's token. It is higher than that of every earlier claim.}
+    ClockMs: {type: integer, format: int64, minimum: 0, description: "Milliseconds on the catalog clock, which starts at 0."}
+    TtlMs: {type: integer, format: int64, minimum: 1, maximum: 86400000}
+    SnapshotId: {type: integer, format: int64, description: An Iceberg snapshot id.}
+    Lane: {type: integer, minimum: 0}
+    LaneVector: {type: array, maxItems: 65536, items: {$ref: "#/components/schemas/Number"}, description: A number for each lane.}
+    LaneSet: {type: string, pattern: '^(\d+(-\d+)?(,\d+(-\d+)?)*)?$', examples: ["0-63,70"]}
+    SourceKind: {type: string, enum: [log, rows, files]}
+    ClaimKind:
+      type: string
+      enum: [write, move]
+      description: "`write`: publish, correct, take rows in, or fold. `move`: seal and hand off."
+    ColumnType:
+      type: string
+      pattern: '^(boolean|int|long|float|double|date|time|timestamp|timestamptz|string|uuid|binary|decimal\(\s*\d+\s*,\s*\d+\s*\))$'
+    Member:
+      type: string
+      pattern: '^[\w-]{1,63}@[\w.-]{1,253}:\d{1,5}:\d{1,5}$'
+      description: "`name@host:httpPort:peerPort`"
+    RequestId:
+      type: string
+      pattern: '^\d{1,18}-[\w-]{1,64}$'
+      description: |
+        `<born>-<nonce>`: a recent reading of the catalog clock, and a nonce that no other request uses. A reading from
+        the future is `malformed`.
+      examples: [5120-mover-7-41]
+
+    # ---- Cuts
+    Cut:
+      type: object
+      required: [version, pinned_for_ms, tables]
+      properties:
+        version: {$ref: "#/components/schemas/Version"}
+        pinned_for_ms: &pinnedFor
+          {type: integer, format: int64, minimum: 0, description: "How long its data is sure to stay, counted from when the cut was asked for."}
+        tables: {type: array, items: {$ref: "#/components/schemas/Table"}}
+    TableCut:
+      description: A cut of one table, with the table's keys beside its own.
+      type: object
+      required: [version, pinned_for_ms, name, id, changed_at, schema, sources]
+      properties:
+        version: {$ref: "#/components/schemas/Version"}
+        pinned_for_ms: *pinnedFor
+        name: {$ref: "#/components/schemas/TableName"}
+        id: {$ref: "#/components/schemas/Number"}
+        changed_at: {$ref: "#/components/schemas/Version"}
+        schema: {$ref: "#/components/schemas/Schema"}
+        sources: {type: array, items: {$ref: "#/components/schemas/Source"}}
+    Table:
+      type: object
+      required: [name, id, changed_at, schema, sources]
+      properties:
+        name: {$ref: "#/components/schemas/TableName"}
+        id: {$ref: "#/components/schemas/Number", description: "Never reused, even when the name is."}
+        changed_at: {$ref: "#/components/schemas/Version", description: The version at which the table last changed.}
+        schema: {$ref: "#/components/schemas/Schema"}
+        sources: {type: array, items: {$ref: "#/components/schemas/Source"}}
+    Schema:
+      type: object
+      required: [id, columns]
+      properties:
+        id: {$ref: "#/components/schemas/SchemaId"}
+        columns: {type: array, items: {$ref: "#/components/schemas/Column"}}
+    Column:
+      type: object
+      required: [id, name, type, key]
+      properties:
+        id: {type: integer, description: It survives renames and is never reused in its table.}
+        name: {$ref: "#/components/schemas/Identifier"}
+        type: {$ref: "#/components/schemas/ColumnType"}
+        key: {type: boolean, description: Key columns are never null and cannot be dropped.}
+    Source:
+      type: object
+      required: [name, kind, location, field_offset, mapping, bounds]
+      properties:
+        name: {$ref: "#/components/schemas/Identifier"}
+        kind: {$ref: "#/components/schemas/SourceKind"}
+        location: {$ref: "#/components/schemas/Text", description: Where to find the store. The catalog never opens it.}
+        field_offset: {type: integer, description: How many field numbers the store had used before it was attached.}
+        mapping:
+          description: One field for each column, in the schema's order.
+          type: array
+          items: {$ref: "#/components/schemas/Field"}
+        bounds:
+          oneOf: [$ref: "#/components/schemas/LaneBounds", $ref: "#/components/schemas/FileBounds"]
+    Field:
+      type: object
+      required: [column, name, since, exposed]
+      properties:
+        column: {type: integer, description: The column's id.}
+        name: {type: string, description: "A key in a log's records, a row store's SQL column, or an Iceberg field id."}
+        since: {$ref: "#/components/schemas/SchemaId", description: The schema that last set this field.}
+        exposed: {type: boolean, description: Whether setting it may have changed what existing rows read as.}
+        from:
+          $ref: "#/components/schemas/LaneVector"
+          description: In a log, positions below these read as null, whatever their records hold. Ignore it in a row store.
+    LaneBounds:
+      description: Of a log or row store. Lane `i` shows the positions from `start[i]` up to, but not including, `end[i]`.
+      type: object
+      required: [type, start, end]
+      properties:
+        type: {const: lanes}
+        start: {$ref: "#/components/schemas/LaneVector"}
+        end: {$ref: "#/components/schemas/LaneVector"}
+        revision: {$ref: "#/components/schemas/LaneVector", description: A row store's lanes are read as of these.}
+    FileBounds:
+      description: Of a file store. It shows the rows of the snapshot, plus those of the manifests added since.
+      type: object
+      required: [type, manifests]
+      properties:
+        type: {const: files}
+        snapshot: {$ref: "#/components/schemas/Snapshot"}
+        manifests: {type: array, maxItems: 4096, items: {$ref: "#/components/schemas/Manifest"}}
+    Snapshot:
+      type: object
+      required: [id, metadata, schema_id]
+      properties:
+        id: {$ref: "#/components/schemas/SnapshotId"}
+        metadata: {type: string, description: "Its metadata file, absolute or relative to the source's location."}
+        schema_id: {$ref: "#/components/schemas/SchemaId"}
+    Manifest:
+      type: object
+      required: [path, rows, schema_id]
+      properties:
+        path: {type: string, description: Absolute or relative to the source's location.}
+        rows: {$ref: "#/components/schemas/Number"}
+        schema_id: {$ref: "#/components/schemas/SchemaId", description: The schema that its files were written under.}
+
+    # ---- Commits
+    Commit:
+      type: object
+      required: [author, changes]
+      properties:
+        author: {$ref: "#/components/schemas/Text"}
+        changes:
+          description: They apply in order, each seeing those before it.
+          type: array
+          minItems: 1
+          maxItems: 1024
+          items: {$ref: "#/components/schemas/Change"}
+    Change:
+      oneOf:
+        - $ref: "#/components/schemas/Publish"
+        - $ref: "#/components/schemas/Correct"
+        - $ref: "#/components/schemas/Seal"
+        - $ref: "#/components/schemas/HandOff"
+        - $ref: "#/components/schemas/Fold"
+        - $ref: "#/components/schemas/Alter"
+        - $ref: "#/components/schemas/CreateTable"
+        - $ref: "#/components/schemas/DropTable"
+        - $ref: "#/components/schemas/AttachSource"
+        - $ref: "#/components/schemas/DetachSource"
+        - $ref: "#/components/schemas/AddLanes"
+    LaneRanges: {type: array, minItems: 1, maxItems: 65536, items: {$ref: "#/components/schemas/LaneRange"}}
+    LaneRange:
+      description: The positions of one lane from `from` up to, but not including, `to`.
+      type: object
+      required: [lane, from, to]
+      properties:
+        lane: {$ref: "#/components/schemas/Lane"}
+        from: {$ref: "#/components/schemas/Number"}
+        to: {$ref: "#/components/schemas/Number"}
+        revision: {$ref: "#/components/schemas/Number", description: "In a row store, the revision that was extended or copied."}
+    Publish:
+      description: Raises each lane's `end`, and in a row store its revision by one. It needs a write claim on the lanes.
+      type: object
+      required: [type, table, source, token, ranges]
+      properties:
+        type: {const: publish}
+        table: {$ref: "#/components/schemas/TableName"}
+        source: {$ref: "#/components/schemas/Identifier"}
+        token: {$ref: "#/components/schemas/Token"}
+        schema_id: {$ref: "#/components/schemas/SchemaId", description: What a row store's rows were written under. A log ignores it.}
+        ranges: {$ref: "#/components/schemas/LaneRanges"}
+    Correct:
+      description: Shows updates and deletions in one row-store lane, by raising its revision by one. It needs a write claim.
+      type: object
+      required: [type, table, source, token, schema_id, lane, end, revision, positions]
+      properties:
+        type: {const: correct}
+        table: {$ref: "#/components/schemas/TableName"}
+        source: {$ref: "#/components/schemas/Identifier"}
+        token: {$ref: "#/components/schemas/Token"}
+        schema_id: {$ref: "#/components/schemas/SchemaId"}
+        lane: {$ref: "#/components/schemas/Lane"}
+        end: {$ref: "#/components/schemas/Number", description: The lane's current end.}
+        revision: {$ref: "#/components/schemas/Number", description: The lane's current revision.}
+        positions: {type: array, minItems: 1, maxItems: 100000, items: {$ref: "#/components/schemas/Number"}}
+    Seal:
+      description: Stops corrections below `to` in one row-store lane, for as long as its move claim lasts.
+      type: object
+      required: [type, table, source, token, lane, to]
+      properties:
+        type: {const: seal}
+        table: {$ref: "#/components/schemas/TableName"}
+        source: {$ref: "#/components/schemas/Identifier"}
+        token: {$ref: "#/components/schemas/Token"}
+        lane: {$ref: "#/components/schemas/Lane"}
+        to: {$ref: "#/components/schemas/Number"}
+    HandOff:
+      description: Raises each lane's `start` and shows the copy, in one step. It needs a move claim on the lanes.
+      type: object
+      required: [type, table, source, token, schema_id, ranges, into]
+      properties:
+        type: {const: hand_off}
+        table: {$ref: "#/components/schemas/TableName"}
+        source: {$ref: "#/components/schemas/Identifier", description: The source that the rows leave.}
+        token: {$ref: "#/components/schemas/Token"}
+        schema_id: {$ref: "#/components/schemas/SchemaId", description: What they were copied under.}
+        ranges: {$ref: "#/components/schemas/LaneRanges"}
+        into:
+          oneOf:
+            - $ref: "#/components/schemas/ToFiles"
+            - $ref: "#/components/schemas/ToRows"
+            - $ref: "#/components/schemas/Nowhere"
+    ToFiles:
+      type: object
+      required: [type, source, manifest, rows]
+      properties:
+        type: {const: files}
+        source: {$ref: "#/components/schemas/Identifier"}
+        manifest: {$ref: "#/components/schemas/Text", description: "Its file name must start with `t<token>-`."}
+        rows: {$ref: "#/components/schemas/Number"}
+    ToRows:
+      description: Extends a row store's lanes as a publish would, under a write claim.
+      type: object
+      required: [type, source, token, ranges]
+      properties:
+        type: {const: rows}
+        source: {$ref: "#/components/schemas/Identifier"}
+        token: {$ref: "#/components/schemas/Token"}
+        ranges: {$ref: "#/components/schemas/LaneRanges"}
+    Nowhere:
+      description: The ranges held no rows.
+      type: object
+      required: [type]
+      properties:
+        type: {const: nowhere}
+    Fold:
+      description: Swaps a file store's snapshot for one that takes in these manifests. It needs the store's write claim.
+      type: object
+      required: [type, table, source, token, schema_id, manifests, snapshot_id, metadata]
+      properties:
+        type: {const: fold}
+        table: {$ref: "#/components/schemas/TableName"}
+        source: {$ref: "#/components/schemas/Identifier"}
+        token: {$ref: "#/components/schemas/Token"}
+        schema_id: {$ref: "#/components/schemas/SchemaId"}
+        base: {$ref: "#/components/schemas/SnapshotId", description: "The current snapshot, if there is one."}
+        manifests: {type: array, maxItems: 4096, items: {$ref: "#/components/schemas/Text"}}
+        snapshot_id: {$ref: "#/components/schemas/SnapshotId"}
+        metadata: {$ref: "#/components/schemas/Text", description: "Its file name must start with `t<token>-`."}
+    Alter:
+      description: Changes the schema and every mapping together.
+      type: object
+      required: [type, table, schema_id, edits]
+      properties:
+        type: {const: alter}
+        table: {$ref: "#/components/schemas/TableName"}
+        schema_id: &currentSchema {$ref: "#/components/schemas/SchemaId", description: The current schema.}
+        edits:
+          type: array
+          minItems: 1
+          maxItems: 256
+          items:
+            oneOf:
+              - $ref: "#/components/schemas/Add"
+              - $ref: "#/components/schemas/Rename"
+              - $ref: "#/components/schemas/Drop"
+              - $ref: "#/components/schemas/Widen"
+              - $ref: "#/components/schemas/Remap"
+    Add:
+      description: Appends a column that is null in every existing row.
+      type: object
+      required: [op, column, type]
+      properties:
+        op: {const: add}
+        column: {$ref: "#/components/schemas/Identifier"}
+        type: {$ref: "#/components/schemas/ColumnType"}
+    Rename:
+      description: Changes the name that queries use. No mapping changes.
+      type: object
+      required: [op, column, to]
+      properties:
+        op: {const: rename}
+        column: {$ref: "#/components/schemas/Identifier"}
+        to: {$ref: "#/components/schemas/Identifier"}
+    Drop:
+      type: object
+      required: [op, column]
+      properties:
+        op: {const: drop}
+        column: {$ref: "#/components/schemas/Identifier"}
+    Widen:
+      description: From int to long, from float to double, or to a decimal of higher precision and the same scale.
+      type: object
+      required: [op, column, type]
+      properties:
+        op: {const: widen}
+        column: {$ref: "#/components/schemas/Identifier"}
+        type: {$ref: "#/components/schemas/ColumnType"}
+    Remap:
+      description: Reads a column from another field of one source. Work in flight on that source is refused.
+      type: object
+      required: [op, column, source, field]
+      properties:
+        op: {const: remap}
+        column: {$ref: "#/components/schemas/Identifier"}
+        source: {$ref: "#/components/schemas/Identifier"}
+        field: {$ref: "#/components/schemas/Text"}
+    CreateTable:
+      description: Its columns get the ids 1, 2, 3 and so on.
+      type: object
+      required: [type, table, columns]
+      properties:
+        type: {const: create_table}
+        table: {$ref: "#/components/schemas/TableName"}
+        columns: {type: array, minItems: 1, maxItems: 32768, items: {$ref: "#/components/schemas/ColumnSpec"}}
+        sources: {type: array, maxItems: 16, items: {$ref: "#/components/schemas/SourceSpec"}}
+    ColumnSpec:
+      type: object
+      required: [name, type]
+      properties:
+        name: {$ref: "#/components/schemas/Identifier"}
+        type: {$ref: "#/components/schemas/ColumnType"}
+        key: {type: boolean}
+    SourceSpec:
+      description: A source to attach. Its lanes start empty.
+      type: object
+      required: [name, kind, location]
+      properties:
+        name: {$ref: "#/components/schemas/Identifier"}
+        kind: {$ref: "#/components/schemas/SourceKind"}
+        location: {$ref: "#/components/schemas/Text", description: It must hold no credentials.}
+        lanes: {type: integer, minimum: 0, maximum: 65536, description: At least 1 for a log or row store; none for files.}
+        start: {$ref: "#/components/schemas/LaneVector", description: "Each lane's first position, if not 0."}
+        snapshot: {$ref: "#/components/schemas/ExistingSnapshot"}
+        field_offset: {type: integer, minimum: 0, maximum: 1073741824}
+        mapping:
+          description: The field of every column, by the column's name. Without it the catalog names the fields.
+          type: object
+          additionalProperties: {$ref: "#/components/schemas/Text"}
+    ExistingSnapshot:
+      description: The history that a file store already holds.
+      type: object
+      required: [id, metadata]
+      properties:
+        id: {$ref: "#/components/schemas/SnapshotId"}
+        metadata: {$ref: "#/components/schemas/Text"}
+    DropTable:
+      description: Ends the table's claims too. Pinned cuts stay readable, and the stores keep their data.
+      type: object
+      required: [type, table, schema_id]
+      properties:
+        type: {const: drop_table}
+        table: {$ref: "#/components/schemas/TableName"}
+        schema_id: *currentSchema
+    AttachSource:
+      type: object
+      required: [type, table, schema_id, source]
+      properties:
+        type: {const: attach_source}
+        table: {$ref: "#/components/schemas/TableName"}
+        schema_id: *currentSchema
+        source: {$ref: "#/components/schemas/SourceSpec"}
+    DetachSource:
+      description: Removes a source that shows no rows, and ends its claims.
+      type: object
+      required: [type, table, schema_id, source]
+      properties:
+        type: {const: detach_source}
+        table: {$ref: "#/components/schemas/TableName"}
+        schema_id: *currentSchema
+        source: {$ref: "#/components/schemas/Identifier"}
+    AddLanes:
+      description: Appends empty lanes to a log or row store. No claim covers them yet.
+      type: object
+      required: [type, table, schema_id, source, first_lane, start]
+      properties:
+        type: {const: add_lanes}
+        table: {$ref: "#/components/schemas/TableName"}
+        schema_id: *currentSchema
+        source: {$ref: "#/components/schemas/Identifier"}
+        first_lane: {$ref: "#/components/schemas/Lane", description: The present number of lanes.}
+        start: {$ref: "#/components/schemas/LaneVector", minItems: 1, description: Each new lane's first position.}
+
+    # ---- Claims
+    AcquireClaim:
+      type: object
+      required: [table, source, kind, holder, ttl_ms]
+      properties:
+        table: {$ref: "#/components/schemas/TableName"}
+        source: {$ref: "#/components/schemas/Identifier"}
+        kind: {$ref: "#/components/schemas/ClaimKind"}
+        lanes: {$ref: "#/components/schemas/LaneSet", description: Left out for all the lanes that the source has now.}
+        holder: {$ref: "#/components/schemas/Text"}
+        ttl_ms: {$ref: "#/components/schemas/TtlMs"}
+        force: {type: boolean, description: "Take over: every live claim of this kind on any of the lanes ends, as a whole."}
+    RenewClaims:
+      type: object
+      required: [tokens]
+      properties:
+        tokens: {type: array, minItems: 1, maxItems: 4096, items: {$ref: "#/components/schemas/Token"}}
+    ReleaseClaim:
+      type: object
+      required: [token]
+      properties:
+        token: {$ref: "#/components/schemas/Token"}
+    Claim:
+      type: object
+      required: [token, table, source, kind, lanes, holder, ttl_ms, expires_at_ms]
+      properties:
+        token: {$ref: "#/components/schemas/Token"}
+        table: {$ref: "#/components/schemas/TableName"}
+        source: {$ref: "#/components/schemas/Identifier"}
+        kind: {$ref: "#/components/schemas/ClaimKind"}
+        lanes: {$ref: "#/components/schemas/LaneSet", description: Empty for a file store.}
+        holder: {$ref: "#/components/schemas/Text"}
+        ttl_ms: {$ref: "#/components/schemas/TtlMs"}
+        expires_at_ms: {$ref: "#/components/schemas/ClockMs"}
+    ClaimList:
+      type: object
+      required: [clock_ms, claims]
+      properties:
+        clock_ms: {$ref: "#/components/schemas/ClockMs"}
+        claims: {type: array, items: {$ref: "#/components/schemas/Claim"}}
+
+    # ---- Pins
+    TakePin:
+      type: object
+      required: [name, holder, ttl_ms]
+      properties:
+        name: {$ref: "#/components/schemas/Text", description: One that no live pin has.}
+        version: {$ref: "#/components/schemas/Version", description: Any from the horizon on. Left out for the newest.}
+        holder: {$ref: "#/components/schemas/Text"}
+        ttl_ms: {$ref: "#/components/schemas/TtlMs"}
+    RenewPin:
+      type: object
+      required: [name, ttl_ms]
+      properties:
+        name: {$ref: "#/components/schemas/Text"}
+        ttl_ms: {$ref: "#/components/schemas/TtlMs"}
+    ReleasePin:
+      type: object
+      required: [name]
+      properties:
+        name: {$ref: "#/components/schemas/Text"}
+    Pin:
+      type: object
+      required: [name, version, holder, expires_at_ms]
+      properties:
+        name: {$ref: "#/components/schemas/Text"}
+        version: {$ref: "#/components/schemas/Version"}
+        holder: {$ref: "#/components/schemas/Text"}
+        expires_at_ms: {$ref: "#/components/schemas/ClockMs"}
+    PinList:
+      type: object
+      required: [clock_ms, horizon, pins]
+      properties:
+        clock_ms: {$ref: "#/components/schemas/ClockMs"}
+        horizon: {$ref: "#/components/schemas/Version"}
+        pins: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Pin"}}
+    Clock:
+      type: object
+      required: [version, clock_ms, horizon, retention_ms]
+      properties:
+        version: {$ref: "#/components/schemas/Version"}
+        clock_ms: {$ref: "#/components/schemas/ClockMs"}
+        horizon: {$ref: "#/components/schemas/Version", description: The oldest version that may be pinned.}
+        retention_ms: {$ref: "#/components/schemas/Number", description: How long a cut is pinned by being served.}
+    Retention:
+      type: object
+      required: [version, horizon, last_token, live_tokens, stores]
+      properties:
+        version: {$ref: "#/components/schemas/Version"}
+        horizon: {$ref: "#/components/schemas/Version"}
+        last_token: {$ref: "#/components/schemas/Token", description: The highest issued so far.}
+        live_tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}
+        stores: {type: array, items: {$ref: "#/components/schemas/RetainedStore"}}
+    RetainedStore:
+      type: object
+      required: [kind, location, start, revision, fields, snapshots, manifests]
+      properties:
+        kind: {$ref: "#/components/schemas/SourceKind"}
+        location: {$ref: "#/components/schemas/Text"}
+        start: {$ref: "#/components/schemas/LaneVector", description: Each lane's lowest start.}
+        revision: {$ref: "#/components/schemas/LaneVector", description: Each row-store lane's lowest revision.}
+        fields: {type: array, items: {type: string}}
+        snapshots: {type: array, items: {$ref: "#/components/schemas/Snapshot"}}
+        manifests: {type: array, items: {type: string}}
+
+    # ---- Listing and history
+    TableList:
+      type: object
+      required: [version, tables, more]
+      properties:
+        version: {$ref: "#/components/schemas/Version"}
+        tables: {type: array, items: {$ref: "#/components/schemas/ListedTable"}}
+        more: {type: boolean, description: Whether others follow the last one.}
+    ListedTable:
+      type: object
+      required: [name, id, changed_at, columns, sources]
+      properties:
+        name: {$ref: "#/components/schemas/TableName"}
+        id: {$ref: "#/components/schemas/Number"}
+        changed_at: {$ref: "#/components/schemas/Version"}
+        columns: {type: integer}
+        sources: {type: integer}
+    History:
+      type: object
+      required: [through, entries]
+      properties:
+        through:
+          $ref: "#/components/schemas/Version"
+          description: Every commit to the table from the first one listed (or from `after`) up to this version is listed.
+        entries: {type: array, items: {$ref: "#/components/schemas/HistoryEntry"}}
+    HistoryEntry:
+      type: object
+      required: [version, clock_ms, author, changes]
+      properties:
+        version: {$ref: "#/components/schemas/Version"}
+        clock_ms: {$ref: "#/components/schemas/ClockMs"}
+        author: {$ref: "#/components/schemas/Text"}
+        changes: {type: array, items: {$ref: "#/components/schemas/Note"}}
+    Note:
+      type: object
+      required: [type, summary]
+      properties:
+        type: {type: string, description: As in the commit.}
+        token: {$ref: "#/components/schemas/Token"}
+        summary: {type: string, description: For people.}
+
+    # ---- Outcomes
+    Saved:
+      type: object
+      required: [outcome, receipt]
+      properties:
+        outcome: {const: saved}
+        receipt:
+          oneOf:
+            - $ref: "#/components/schemas/Committed"
+            - $ref: "#/components/schemas/Granted"
+            - $ref: "#/components/schemas/Renewed"
+            - $ref: "#/components/schemas/Pinned"
+            - $ref: "#/components/schemas/Released"
+    Refused:
+      type: object
+      required: [outcome, code, message]
+      properties:
+        outcome: {const: refused}
+        code: {$ref: "#/components/schemas/ErrorCode"}
+        message: {type: string}
+    Unknown:
+      type: object
+      required: [outcome, id, forgotten, message]
+      properties:
+        outcome: {const: unknown}
+        id: {$ref: "#/components/schemas/RequestId"}
+        forgotten: {type: boolean}
+        message: {type: string}
+    Committed:
+      type: object
+      required: [type, version]
+      properties:
+        type: {const: committed}
+        version: {$ref: "#/components/schemas/Version"}
+    Granted:
+      type: object
+      required: [type, claim]
+      properties:
+        type: {const: granted}
+        claim: {$ref: "#/components/schemas/Claim"}
+    Renewed:
+      type: object
+      required: [type, ended]
+      properties:
+        type: {const: renewed}
+        ended: {type: array, items: {$ref: "#/components/schemas/Token"}, description: The claims that were not renewed.}
+    Pinned:
+      type: object
+      required: [type, pin]
+      properties:
+        type: {const: pinned}
+        pin: {$ref: "#/components/schemas/Pin"}
+    Released:
+      type: object
+      required: [type]
+      properties:
+        type: {const: released}
+
+    # ---- The cluster
+    Voters:
+      type: object
+      required: [leader, voters]
+      properties:
+        leader: {$ref: "#/components/schemas/Member"}
+        voters: {type: array, items: {$ref: "#/components/schemas/Member"}}
+    NodeStatus:
+      type: object
+      required: [cluster, member, role, term, voters, version, first_log_index, last_log_index]
+      properties:
+        cluster: {type: string, description: The cluster's id.}
+        member: {$ref: "#/components/schemas/Member"}
+        role:
+          type: string
+          enum: [leader, follower, candidate, closed, catching_up, outsider]
+          description: |
+            `closed`: starting, and passing no Raft traffic until it has heard from the other voters.
+            `catching_up`: behind what the cluster may have saved with its help.
+            `outsider`: waiting to be added, or removed.
+        term: {$ref: "#/components/schemas/Number"}
+        leader: {$ref: "#/components/schemas/Member"}
+        voters: {type: array, items: {$ref: "#/components/schemas/Member"}}
+        waiting_for: {type: string, description: "What keeps it from answering clients, and what to do about it."}
+        version: {$ref: "#/components/schemas/Version", description: The newest that it has applied.}
+        first_log_index: {$ref: "#/components/schemas/Number"}
+        last_log_index: {$ref: "#/components/schemas/Number"}
+
+    # ---- Errors
+    Problem:
+      type: object
+      required: [code, message]
+      properties:
+        code: {$ref: "#/components/schemas/ErrorCode"}
+        message: {type: string, description: What was expected and what was found. Programs must not branch on it.}
+      examples:
+        - {code: malformed, message: "expected a table as namespace.name; found 'events'"}
+    ErrorCode:
+      description: Stable. Each begins with the status that it has in a problem. A refusal's status is always 409.
+      type: string
+      oneOf:
+        - {const: malformed, description: "400. The request cannot be parsed, or a value is out of range."}
+        - {const: too_large, description: "413. The request, or what it would create, passes a limit."}
+        - {const: unknown_route, description: 404. No operation has this method and path.}
+        - {const: id_reused, description: "422. The request id was used before, for a different request."}
+        - {const: unknown_table, description: "404."}
+        - {const: unknown_source, description: "404."}
+        - {const: unknown_lane, description: "404."}
+        - {const: unknown_column, description: "404."}
+        - {const: unknown_pin, description: "404. It was released, has expired, or was never taken."}
+        - {const: table_exists, description: "409."}
+        - {const: source_exists, description: "409."}
+        - {const: column_exists, description: 409. Names must differ in more than case.}
+        - {const: pin_exists, description: "409."}
+        - {const: wrong_source_kind, description: 409. The change does not apply to that kind of source.}
+        - {const: source_not_empty, description: 409. Only a source that shows no rows can be detached.}
+        - {const: claim_held, description: 409. Another live claim of the same kind covers one of the lanes.}
+        - {const: claim_ended, description: "409. The claim was taken over, released or has expired, or was never granted."}
+        - {const: claim_mismatch, description: "409. The claim is live, but for another table, source, kind or lane."}
+        - {const: backward_range, description: 409. A range ends before it begins.}
+        - {const: overlapping_ranges, description: 409. A change names one lane twice.}
+        - {const: bound_behind, description: 409. The bound or revision has moved past the one named.}
+        - {const: bound_ahead, description: 409. The lane has not reached that position or revision.}
+        - {const: snapshot_moved, description: "409. A fold names a snapshot that is not current, or a manifest that is not listed."}
+        - {const: foreign_file, description: "409. A file's name does not carry the change's token, or the file is listed already."}
+        - {const: too_many_manifests, description: 409. Hand-offs resume once the file store is folded.}
+        - {const: range_corrected, description: 409. A row of the range was corrected after the revision that was copied.}
+        - {const: row_sealed, description: 409. A mover has sealed the row.}
+        - {const: row_left, description: 409. The row has left the row store.}
+        - {const: schema_changed, description: 409. The change was made against a schema that is no longer good for it.}
+        - {const: narrowing_type, description: 409. The new type is not a widening of the old one.}
+        - {const: bad_mapping, description: "409. A mapping misses a column, names an unknown one, or uses a field that it may not."}
+        - {const: bad_schema, description: "409. The schema would have no column, or would lose a key column."}
+        - {const: below_horizon, description: 410. The version is older than the horizon.}
+        - {const: future_version, description: 409. The catalog has not reached that version.}
+        - {const: bad_membership, description: "409. The voters cannot be changed that way, or the node is in the wrong state."}
+        - {const: unavailable, description: "503. No majority was reached in time. Retry, on any node."}
+        - {const: overloaded, description: 503. The node has too much waiting. Retry after a pause.}
+        - {const: internal, description: 500. A bug in fedcat. Nothing was changed.}
