@@ -19,6 +19,7 @@
   <modules>
     <module>model</module>
     <module>client</module>
+    <module>stores/api</module>
     <module>server</module>
   </modules>
 

@@ -1,0 +1,28 @@
+package io.fedcat.stores;
+
+import java.util.Map;
+
+/**
+ * A Parquet file of a file store. Its columns go by field id, which is a mapping's field name read as a number. A field
+ * that the file lacks is null, and one may have a narrower type than its column has now.
+ *
+ * @param path absolute: a plain path on the local disk, or else a URL
+ * @param ranges by column id. A column that has none may hold any value.
+ */
+public record DataFile(String path, long rows, long bytes, Map<Integer, Range> ranges) {
+    /** The field ids that keep each row's {@link io.fedcat.stores.row.Origin}. Attached files lack them. */
+    public static final int ORIGIN_SOURCE = 2_000_000_001;
+
+    public static final int ORIGIN_LANE = 2_000_000_002;
+    public static final int ORIGIN_POSITION = 2_000_000_003;
+
+    /**
+     * Every value of a column in the file, but for nulls, lies between these two, inclusive. They are of the column's
+     * {@link io.fedcat.stores.row.Values class}. Strings are ordered by code point.
+     */
+    public record Range(Object least, Object most) {}
+
+    public DataFile {
+        ranges = Map.copyOf(ranges);
+    }
+}

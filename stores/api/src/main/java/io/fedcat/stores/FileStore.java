@@ -1,0 +1,57 @@
+package io.fedcat.stores;
+
+import io.fedcat.model.table.FileBounds;
+import io.fedcat.model.table.Manifest;
+import io.fedcat.model.table.Snapshot;
+import io.fedcat.stores.row.Projection;
+import io.fedcat.stores.row.RowReader;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Immutable Parquet files, listed by manifests and snapshots. The store has no current state of its own: the catalog
+ * holds the pointers. Every file that it writes has a new name that carries the writer's token, and lies in a directory
+ * of the table's own. The collector deletes no other file.
+ *
+ * <p>Where a method takes {@code columns} and writes, they must be all of the table's.
+ */
+public interface FileStore extends Store {
+    /**
+     * Writes all of a reader's rows, with their origins, and a manifest that lists the files. To abandon it, throw from the reader.
+     *
+     * @param token of the move claim that the hand-off will carry
+     * @return empty if there were no rows
+     */
+    Optional<Manifest> write(long token, Projection columns, RowReader rows);
+
+    /**
+     * Lists the files within the bounds, lazily. Close the stream.
+     *
+     * @param columns those whose {@link DataFile#ranges} are wanted
+     */
+    Stream<DataFile> list(FileBounds bounds, Projection columns);
+
+    /** Streams the rows of one file. An engine with a Parquet reader of its own has no need of this. */
+    RowReader read(DataFile file, Projection columns);
+
+    /**
+     * Writes a snapshot with the rows of the bounds' snapshot and of all their manifests. No row is copied.
+     *
+     * @param token of the write claim on the file store
+     */
+    Snapshot fold(long token, Projection columns, FileBounds bounds);
+
+    /**
+     * Writes a snapshot with the same rows and origins as {@code base}, in which some small files have become one of
+     * about {@code targetBytes} at most. Call it again for more.
+     *
+     * @return empty if no files are worth rewriting
+     */
+    Optional<Snapshot> compact(long token, Projection columns, Snapshot base, long targetBytes);
+
+    /** Found by {@link java.util.ServiceLoader}. */
+    interface Provider extends StoreProvider<FileStore> {
+        /** See {@link Stores#inspect}. */
+        ExistingTable inspect(Location metadata);
+    }
+}

@@ -1,0 +1,24 @@
+package io.fedcat.stores;
+
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.stores.row.Projection;
+import io.fedcat.stores.row.RowReader;
+import java.time.Instant;
+
+/** A store whose rows have positions in lanes: a log or a row store. */
+public interface LaneStore extends Store {
+    /**
+     * Streams the rows of a range in the order of their positions. A row store reads as of the range's revision.
+     * Positions may have no row: the row was deleted by a correction, or the log has gaps.
+     *
+     * <p>This call or the reader throws {@link io.fedcat.stores.error.MissingDataException} if any of the range was
+     * collected, is damaged or was never written. An empty range can always be read.
+     */
+    RowReader read(LaneRange range, Projection columns);
+
+    /**
+     * The first position of a range that reached this store at or after {@code time}, or the range's end. It tells a
+     * mover what is old enough to move. It goes by the writers' wall clocks, so nothing else may depend on it.
+     */
+    long positionAt(LaneRange range, Instant time);
+}

@@ -1,0 +1,55 @@
+package io.fedcat.stores;
+
+import io.fedcat.stores.error.StoreException;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Where a store is: an absolute path on the local disk, with or without {@code file:} before it, or an address whose
+ * scheme names another kind of store. A relative path is refused, since it would name another store in each process.
+ */
+public record Location(String text) {
+    /** The scheme of the stores on the local disk. */
+    public static final String LOCAL = "file";
+
+    private static final Pattern SCHEME = Pattern.compile("([a-z][a-z0-9+.-]+):");
+
+    public String scheme() {
+        Matcher scheme = SCHEME.matcher(text);
+        return scheme.lookingAt() ? scheme.group(1) : LOCAL;
+    }
+
+    public boolean isLocal() {
+        return scheme().equals(LOCAL);
+    }
+
+    /** The path of a local location. */
+    public Path path() {
+        Path path = Path.of(text.replaceFirst("^file:", ""));
+        if (!path.isAbsolute()) {
+            throw new StoreException("expected a location that is an absolute path; found '%s'".formatted(text));
+        }
+        return path.normalize();
+    }
+
+    /** Whether both name one store, however they are spelled. */
+    public boolean isSameStore(Location other) {
+        return (isLocal() && other.isLocal()) ? canonical().equals(other.canonical()) : equals(other);
+    }
+
+    private File canonical() {
+        try {
+            return path().toFile().getCanonicalFile();
+        } catch (IOException e) {
+            throw new StoreException("could not resolve " + text, e);
+        }
+    }
+
+    @Override
+    public String toString() {
+        return text;
+    }
+}

@@ -1,0 +1,27 @@
+package io.fedcat.stores;
+
+import io.fedcat.stores.row.Row;
+import java.util.List;
+
+/**
+ * The next revision of one row-store lane. Its writer must read the lane's bounds after its claim was granted, and may
+ * stage again only once it knows the outcome of its last commit.
+ *
+ * @param token of the write claim on the lane
+ * @param attempt higher than that of the writer's earlier stagings under this token
+ * @param end the lane's committed {@code end}
+ * @param base the lane's committed revision. This one is {@code base + 1}.
+ * @param rows those from {@code end} on are new, and one below it replaces the row at its position
+ * @param deleted positions below {@code end}
+ */
+public record Revision(long token, long attempt, int lane, long end, long base, List<Row> rows, List<Long> deleted) {
+    public Revision {
+        rows = List.copyOf(rows);
+        deleted = List.copyOf(deleted);
+    }
+
+    /** The lane's {@code end} once this revision is committed. */
+    public long newEnd() {
+        return rows.stream().mapToLong(row -> row.position() + 1).reduce(end, Math::max);
+    }
+}

@@ -1,0 +1,33 @@
+package io.fedcat.stores;
+
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.stores.row.Projection;
+import io.fedcat.stores.row.Row;
+import java.util.List;
+
+/**
+ * A store of rows that can be corrected. It keeps old revisions for pinned cuts, and adds and drops its physical columns
+ * by itself. Each table has its own rows, even if several name one location.
+ */
+public interface RowStore extends LaneStore {
+    /**
+     * Stages a lane's next revision. In one transaction it checks the writer, erases whatever was staged above the
+     * committed revision, and stores the new rows. A publish, correction or hand-off then makes them visible.
+     *
+     * @param columns all of the table's columns, in which the rows have their values
+     * @throws io.fedcat.stores.error.FencedException if the lane has seen a later writer, or later bounds
+     * @throws io.fedcat.stores.error.MisfitException if a row does not fit the columns
+     */
+    void stage(Revision revision, Projection columns);
+
+    /**
+     * The rows of a range that have this key, found through an index. Nothing makes keys unique, so there may be several.
+     *
+     * @param columns they must include every key column
+     * @param key the values of the key columns, in the order of {@code columns}
+     */
+    List<Row> find(LaneRange range, Projection columns, List<?> key);
+
+    /** Found by {@link java.util.ServiceLoader}. */
+    interface Provider extends StoreProvider<RowStore> {}
+}

@@ -1,0 +1,27 @@
+package io.fedcat.stores;
+
+import io.fedcat.model.retention.Retention;
+
+/**
+ * What every store promises.
+ *
+ * <ul>
+ *   <li>Any number of threads and processes may use it at once. One that is killed or frozen at any point corrupts
+ *       nothing, and holds up the others for seconds at most.
+ *   <li>What a method has written is durable when it returns, and invisible until a commit names it.
+ *   <li>A read gives exactly the rows that its bounds name, or throws. It never gives fewer.
+ *   <li>Failures are {@link io.fedcat.stores.error.StoreException}s.
+ * </ul>
+ */
+public interface Store extends AutoCloseable {
+    /**
+     * Frees what no retained version of the table uses, and nothing that another table uses. The retention may be of
+     * any age: an old one only frees less. One that does not mention this store frees nothing.
+     *
+     * @return about how many bytes were freed
+     */
+    long collect(Retention retention);
+
+    @Override
+    void close();
+}

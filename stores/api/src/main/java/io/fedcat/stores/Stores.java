@@ -1,0 +1,84 @@
+package io.fedcat.stores;
+
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.error.StoreException;
+import java.util.Map;
+import java.util.ServiceLoader;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Opens the stores behind sources, through the providers on the class path, and keeps each open until it is closed
+ * itself. A process needs one of these. It is safe for any number of threads.
+ */
+public final class Stores implements AutoCloseable {
+    private final Map<Tenancy, Store> opened = new ConcurrentHashMap<>();
+
+    public LogStore log(Table table, Source source) {
+        return open(table, source, LogStore.class);
+    }
+
+    public RowStore rows(Table table, Source source) {
+        return open(table, source, RowStore.class);
+    }
+
+    /** A log or a row store. */
+    public LaneStore lanes(Table table, Source source) {
+        return open(table, source, LaneStore.class);
+    }
+
+    public FileStore files(Table table, Source source) {
+        return open(table, source, FileStore.class);
+    }
+
+    /** A store of any kind. */
+    public Store open(Table table, Source source) {
+        return opened.computeIfAbsent(Tenancy.of(table, source), Stores::open);
+    }
+
+    /**
+     * Looks at an Iceberg table that is to be attached as history.
+     *
+     * @param metadata its current metadata file; or its directory, if that shows which one is current
+     * @throws StoreException if fedcat could not read its rows right, as when it has delete files
+     */
+    public static ExistingTable inspect(String metadata) {
+        Location location = new Location(metadata);
+        return provider(FileStore.Provider.class, SourceKind.FILES, location).inspect(location);
+    }
+
+    private <S extends Store> S open(Table table, Source source, Class<S> expected) {
+        Store store = open(table, source);
+        if (!expected.isInstance(store)) {
+            throw new StoreException("expected '%s' to be a %s; found a source of kind %s"
+                    .formatted(source.name(), expected.getSimpleName(), source.kind()));
+        }
+        return expected.cast(store);
+    }
+
+    private static Store open(Tenancy tenancy) {
+        Class<? extends StoreProvider<?>> type = switch (tenancy.kind()) {
+            case LOG -> LogStore.Provider.class;
+            case ROWS -> RowStore.Provider.class;
+            case FILES -> FileStore.Provider.class;
+        };
+        return provider(type, tenancy.kind(), tenancy.location()).open(tenancy);
+    }
+
+    private static <P extends StoreProvider<?>> P provider(Class<P> type, SourceKind kind, Location location) {
+        for (P provider : ServiceLoader.load(type, Stores.class.getClassLoader())) {
+            if (provider.opens(location)) {
+                return provider;
+            }
+        }
+        throw new StoreException("no store of kind %s on the class path opens '%s'; check the location's scheme"
+                .formatted(kind, location));
+    }
+
+    @Override
+    public void close() {
+        opened.values().forEach(Store::close);
+        opened.clear();
+    }
+}

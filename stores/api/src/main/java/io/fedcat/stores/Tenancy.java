@@ -1,0 +1,25 @@
+package io.fedcat.stores;
+
+import io.fedcat.model.retention.Retention;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
+import java.util.List;
+
+/**
+ * One table's use of one store. The catalog lets any number of tables name a location, so a store is always opened for
+ * a tenancy, and keeps what each one needs safe from the others.
+ */
+public record Tenancy(TableName table, long tableId, String source, SourceKind kind, Location location) {
+    public static Tenancy of(Table table, Source source) {
+        return new Tenancy(table.name(), table.id(), source.name(), source.kind(), new Location(source.location()));
+    }
+
+    /** The entries of {@code retention} that are about this store, under any spelling of its location. */
+    public List<Retention.Store> retainedBy(Retention retention) {
+        return retention.stores().stream()
+                .filter(store -> store.kind() == kind && location.isSameStore(new Location(store.location())))
+                .toList();
+    }
+}

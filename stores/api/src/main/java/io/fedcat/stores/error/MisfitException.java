@@ -1,0 +1,22 @@
+package io.fedcat.stores.error;
+
+/** A row does not fit the schema. Trying again cannot help until the schema or the mapping changes. */
+public final class MisfitException extends StoreException {
+    private final int lane;
+    private final long position;
+
+    public MisfitException(String source, int lane, long position, String reason) {
+        super("the row at position %d of lane %d of '%s' does not fit the schema: %s"
+                .formatted(position, lane, source, reason));
+        this.lane = lane;
+        this.position = position;
+    }
+
+    public int lane() {
+        return lane;
+    }
+
+    public long position() {
+        return position;
+    }
+}

@@ -1,0 +1,11 @@
+package io.fedcat.stores.row;
+
+/**
+ * Where a row entered its table. Hand-offs, corrections and compaction keep it, so no two rows of a cut share one.
+ *
+ * @param source the name of the log or row store that first published it
+ */
+public record Origin(String source, int lane, long position) {
+    /** The origin of the rows in files that were attached. */
+    public static final Origin UNKNOWN = new Origin("", -1, -1);
+}

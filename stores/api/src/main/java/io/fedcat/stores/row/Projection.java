@@ -1,0 +1,74 @@
+package io.fedcat.stores.row;
+
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.Field;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.error.MisfitException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Some of a table's columns, with the fields that one source keeps them in. Every row of a log or a row store becomes
+ * the table's through {@link #fit}, for movers and queries alike. That is why a hand-off can change no row.
+ *
+ * @param fields one for each column
+ */
+public record Projection(long schemaId, String source, SourceKind kind, List<Column> columns, List<Field> fields) {
+    public Projection {
+        columns = List.copyOf(columns);
+        fields = List.copyOf(fields);
+    }
+
+    /** Every column, in the schema's order. */
+    public static Projection all(Table table, Source source) {
+        return new Projection(
+                table.schema().id(),
+                source.name(),
+                source.kind(),
+                table.schema().columns(),
+                source.mapping());
+    }
+
+    /** These columns of the table's schema, in this order. There may be none. */
+    public static Projection of(Table table, Source source, List<Column> columns) {
+        List<Field> fields = columns.stream()
+                .map(column -> source.mapping().get(table.schema().columns().indexOf(column)))
+                .toList();
+        return new Projection(table.schema().id(), source.name(), source.kind(), columns, fields);
+    }
+
+    public int size() {
+        return columns.size();
+    }
+
+    /**
+     * Turns what a store holds in each field into the value of its column, in place.
+     *
+     * @throws MisfitException if a value is not of its column's type, or a key is null
+     */
+    public void fit(int lane, long position, @Nullable Object[] values) {
+        if (values.length != size()) {
+            throw misfit(lane, position, "expected %d values; found %d".formatted(size(), values.length));
+        }
+        for (int i = 0; i < values.length; i++) {
+            Column column = columns.get(i);
+            // A log's records may have used this key before the column was added, for something else.
+            boolean mapped = kind != SourceKind.LOG || position >= fields.get(i).firstPosition(lane);
+            Object stored = mapped ? values[i] : null;
+            if (stored == null && column.key()) {
+                throw misfit(lane, position, "expected a value for the key '%s'; found none".formatted(column.name()));
+            }
+            try {
+                values[i] = stored == null ? null : Values.fit(stored, column.type());
+            } catch (IllegalArgumentException e) {
+                throw misfit(lane, position, "in column '%s', %s".formatted(column.name(), e.getMessage()));
+            }
+        }
+    }
+
+    MisfitException misfit(int lane, long position, String reason) {
+        return new MisfitException(source, lane, position, reason);
+    }
+}
