@@ -21,6 +21,7 @@
     <module>client</module>
     <module>stores/api</module>
     <module>server</module>
+    <module>local</module>
   </modules>
 
   <properties>

@@ -1,0 +1,187 @@
+package io.fedcat.local;
+
+import io.fedcat.model.cluster.Member;
+import io.fedcat.model.cluster.NodeConfig;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.IntStream;
+
+/** Founds a {@link LocalCluster}. What is not set here has the server's default. */
+public final class ClusterBuilder {
+    private static final List<String> NODE_FLAGS = List.of(
+            "-XX:MaxGCPauseMillis=10",
+            "-XX:+ExitOnOutOfMemoryError",
+            // A killed JVM would leave this file behind, and writing to it can stall a pause on a busy disk.
+            "-XX:+PerfDisableSharedMem",
+            "--enable-native-access=ALL-UNNAMED",
+            "-Dlogback.configurationFile=logback.xml",
+            "-Dfedcat.log=INFO");
+
+    private final Path dir;
+    private final List<String> jvmFlags = new ArrayList<>();
+    private int nodes = 3;
+    private int basePort;
+    private boolean basePortRequired;
+    private Duration retention = Duration.ZERO;
+    private long snapshotEvery;
+    private Duration electionTimeout = Duration.ZERO;
+    private int eventLoops;
+    private String heap = "1g";
+    private boolean detached;
+    private boolean proxied;
+    private int spareNodes = 2;
+
+    ClusterBuilder(Path dir) {
+        this.dir = dir;
+    }
+
+    /** How many voters found it; 3 if not set. */
+    public ClusterBuilder nodes(int count) {
+        if (count < 1 || count > 9) {
+            throw new LocalClusterException("Expected 1 to 9 nodes; found " + count);
+        }
+        nodes = count;
+        return this;
+    }
+
+    /** The first node's HTTP port. The other HTTP ports follow it, and then the peer ports. Any are used if not set. */
+    public ClusterBuilder basePort(int port) {
+        basePortRequired = true;
+        return preferBasePort(port);
+    }
+
+    /** As {@link #basePort}, but other ports will do if those are taken. */
+    public ClusterBuilder preferBasePort(int port) {
+        if (port < 1 || port > 65_500) {
+            throw new LocalClusterException("Expected a base port from 1 to 65500; found " + port);
+        }
+        basePort = port;
+        return this;
+    }
+
+    /** How long a served cut stays pinned. */
+    public ClusterBuilder retention(Duration duration) {
+        retention = duration;
+        return this;
+    }
+
+    /** How many log entries pass between snapshots. */
+    public ClusterBuilder snapshotEvery(long entries) {
+        snapshotEvery = entries;
+        return this;
+    }
+
+    public ClusterBuilder electionTimeout(Duration duration) {
+        electionTimeout = duration;
+        return this;
+    }
+
+    /** How many threads serve HTTP on each node. */
+    public ClusterBuilder eventLoops(int count) {
+        eventLoops = count;
+        return this;
+    }
+
+    /** Each node's greatest heap, as {@code -Xmx} takes it; 1g if not set. */
+    public ClusterBuilder heap(String size) {
+        heap = size;
+        return this;
+    }
+
+    /** Adds flags for each node's JVM. They come last, so they win. */
+    public ClusterBuilder jvmFlags(String... flags) {
+        jvmFlags.addAll(List.of(flags));
+        return this;
+    }
+
+    /** Lets the nodes outlive this JVM. Otherwise they are owned by it, and die with it. */
+    public ClusterBuilder detached() {
+        detached = true;
+        return this;
+    }
+
+    /** Leads the traffic between nodes through this JVM, so that {@link LocalCluster#network} can disturb it. */
+    public ClusterBuilder proxied() {
+        proxied = true;
+        return this;
+    }
+
+    /** How many nodes can be added to a proxied cluster, whose routes must be laid beforehand; 2 if not set. */
+    public ClusterBuilder spareNodes(int count) {
+        spareNodes = count;
+        return this;
+    }
+
+    /** Founds the cluster and starts it. Returns once every node serves. */
+    public LocalCluster start() {
+        LocalCluster cluster = found();
+        try {
+            cluster.start();
+            return cluster;
+        } catch (RuntimeException e) {
+            cluster.close();
+            throw e;
+        }
+    }
+
+    /** Founds the cluster and starts nothing. */
+    public LocalCluster found() {
+        if (proxied && detached) {
+            throw new LocalClusterException(
+                    "A detached cluster cannot be proxied: the proxies would end with this JVM");
+        }
+        if (LocalCluster.existsIn(dir)) {
+            throw new LocalClusterException(dir + " holds a cluster already");
+        }
+        Addresses addresses = new Addresses();
+        List<Member> founders = founders(addresses);
+        List<Member> planned = new ArrayList<>(founders);
+        if (proxied) {
+            IntStream.range(nodes, nodes + spareNodes).forEach(index -> planned.add(addresses.anywhere(index)));
+        }
+        Network network = proxied ? new Network(planned) : null;
+        String id = "local-" + UUID.randomUUID().toString().substring(0, 13);
+        Path root = Directories.create(dir);
+        for (Member member : founders) {
+            NodeHome home = new NodeHome(root.resolve(member.name()));
+            NodeConfig config = new NodeConfig(
+                    id,
+                    member,
+                    home.data().toString(),
+                    founders,
+                    null,
+                    null,
+                    network == null ? Map.of() : network.routesOf(member.name()),
+                    retention.toMillis(),
+                    snapshotEvery,
+                    Math.toIntExact(electionTimeout.toMillis()),
+                    eventLoops);
+            home.found(config, flags());
+        }
+        return new LocalCluster(root, !detached, addresses, planned, network);
+    }
+
+    private List<Member> founders(Addresses addresses) {
+        List<Member> members = basePort == 0 ? List.of() : addresses.from(basePort, nodes);
+        if (!members.isEmpty()) {
+            return members;
+        }
+        if (basePortRequired) {
+            throw new LocalClusterException(
+                    "Expected ports %d to %d to be free, but one is in use; choose another base port"
+                            .formatted(basePort, basePort + 2 * nodes - 1));
+        }
+        return IntStream.range(0, nodes).mapToObj(addresses::anywhere).toList();
+    }
+
+    private List<String> flags() {
+        List<String> flags = new ArrayList<>(NODE_FLAGS);
+        flags.add("-Xmx" + heap);
+        flags.addAll(jvmFlags);
+        return flags;
+    }
+}

@@ -1,0 +1,233 @@
+package io.fedcat.local;
+
+import static java.util.stream.Collectors.joining;
+
+import io.fedcat.client.ClientOptions;
+import io.fedcat.client.FedcatClient;
+import io.fedcat.model.cluster.Member;
+import io.fedcat.model.cluster.NodeConfig;
+import io.fedcat.model.cluster.NodeStatus;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster of real node processes on this machine, under one directory and on this JVM's class path.
+ *
+ * <pre>{@code
+ * try (LocalCluster cluster = LocalCluster.in(dir).nodes(3).proxied().start();
+ *         FedcatClient client = cluster.connect()) {
+ *     cluster.network().isolate(cluster.leader());
+ * }
+ * }</pre>
+ */
+public final class LocalCluster implements AutoCloseable {
+    private record Sighting(LocalNode node, NodeStatus status) {}
+
+    private final Path dir;
+    private final Addresses addresses;
+    private final List<Member> planned;
+    private final @Nullable Network network;
+    private final @Nullable Reaper reaper;
+    private final List<LocalNode> nodes = new CopyOnWriteArrayList<>();
+
+    LocalCluster(Path dir, boolean owned, Addresses addresses, List<Member> planned, @Nullable Network network) {
+        this.dir = dir;
+        this.addresses = addresses;
+        this.planned = List.copyOf(planned);
+        this.network = network;
+        this.reaper = owned ? new Reaper(witnessPrefix(home(dir, 0).readConfig())) : null;
+        while (Files.exists(home(dir, nodes.size()).config())) {
+            nodes.add(new LocalNode(home(dir, nodes.size()), reaper));
+        }
+    }
+
+    /** Begins to describe a new cluster, whose files will be under that directory. */
+    public static ClusterBuilder in(Path dir) {
+        return new ClusterBuilder(dir);
+    }
+
+    public static boolean existsIn(Path dir) {
+        return Files.exists(home(dir, 0).config());
+    }
+
+    /** Takes up a detached cluster, whether its nodes are running or not. */
+    public static LocalCluster open(Path dir) {
+        if (!existsIn(dir)) {
+            throw new LocalClusterException("Expected a cluster in " + dir + "; found none. 'cluster up' makes one");
+        }
+        return new LocalCluster(Directories.create(dir), false, new Addresses(), List.of(), null);
+    }
+
+    public Path dir() {
+        return dir;
+    }
+
+    /** All its nodes, running or not, voters or not, in the order in which they were made. */
+    public List<LocalNode> nodes() {
+        return List.copyOf(nodes);
+    }
+
+    /** The node at that place in {@link #nodes}: n1 is at 0. */
+    public LocalNode node(int index) {
+        return nodes.get(index);
+    }
+
+    public LocalNode node(String name) {
+        return nodes.stream()
+                .filter(node -> node.name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new LocalClusterException("Expected one of the nodes " + nodes + "; found " + name));
+    }
+
+    public List<URI> urls() {
+        return nodes.stream().map(LocalNode::url).toList();
+    }
+
+    /** The URLs as {@code FEDCAT_URL} and {@code --catalog} take them. */
+    public String catalogUrl() {
+        return urls().stream().map(URI::toString).collect(joining(","));
+    }
+
+    public ClientOptions clientOptions() {
+        return ClientOptions.of(urls());
+    }
+
+    /** A new client, for the caller to close. */
+    public FedcatClient connect() {
+        return FedcatClient.connect(clientOptions());
+    }
+
+    public Network network() {
+        if (network == null) {
+            throw new LocalClusterException("Only a cluster that was built with proxied() has a network to disturb");
+        }
+        return network;
+    }
+
+    /** Starts every node that is down, and returns once the voters serve. */
+    public void start() {
+        nodes.stream().filter(node -> !node.isRunning()).forEach(LocalNode::start);
+        // A node that dies at once is reported at once, rather than as a cluster that never found a leader.
+        if (!Patience.until(Patience.LONG, () -> anyDown() || findLeader().isPresent()) || anyDown()) {
+            throw failure("every node to run, and one to lead");
+        }
+        awaitServing();
+    }
+
+    /** Waits for a leader, and until each of its voters serves, but for those that are down or frozen. */
+    public void awaitServing() {
+        votersOf(awaitLeader()).stream()
+                .filter(node -> node.isRunning() && !node.isFrozen())
+                .forEach(LocalNode::awaitServing);
+    }
+
+    /** Waits for a leader that a majority confirms. */
+    public LocalNode leader() {
+        return awaitLeader().node();
+    }
+
+    /** Waits for a leader, and returns the other voters, running or not. */
+    public List<LocalNode> followers() {
+        Sighting leader = awaitLeader();
+        return votersOf(leader).stream()
+                .filter(node -> !node.equals(leader.node()))
+                .toList();
+    }
+
+    /** Makes and starts a node with an empty disk. It is an outsider until it is added to the voters. */
+    public synchronized LocalNode addNode() {
+        int index = nodes.size();
+        if (network != null && index == planned.size()) {
+            throw new LocalClusterException("The proxied cluster has no route for another node; raise spareNodes");
+        }
+        Member member = index < planned.size() ? planned.get(index) : addresses.anywhere(index);
+        NodeHome home = home(dir, index);
+        NodeConfig first = node(0).config();
+        home.createLike(
+                home(dir, 0),
+                new NodeConfig(
+                        first.cluster(),
+                        member,
+                        home.data().toString(),
+                        nodes.stream().map(LocalNode::member).toList(),
+                        first.witnessDir(),
+                        null,
+                        network == null ? Map.of() : network.routesOf(member.name()),
+                        first.retentionMs(),
+                        first.snapshotEvery(),
+                        first.electionTimeoutMs(),
+                        first.eventLoops()));
+        LocalNode node = new LocalNode(home, reaper);
+        nodes.add(node);
+        node.start();
+        if (!Patience.until(Patience.LONG, () -> node.status().isPresent())) {
+            throw failure(node + " to answer");
+        }
+        return node;
+    }
+
+    /** Kills the nodes, also detached ones, and erases their witnesses. The directory stays, with disks and logs. */
+    @Override
+    public void close() {
+        nodes.forEach(node -> node.process().ifPresent(ProcessHandle::destroyForcibly));
+        for (LocalNode node : nodes) {
+            node.kill();
+            node.forgetWitness();
+        }
+        if (network != null) {
+            network.close();
+        }
+        if (reaper != null) {
+            reaper.close();
+        }
+        addresses.close();
+    }
+
+    private boolean anyDown() {
+        return !nodes.stream().allMatch(LocalNode::isRunning);
+    }
+
+    private Sighting awaitLeader() {
+        return Patience.poll(Patience.LONG, this::findLeader).orElseThrow(() -> failure("a leader"));
+    }
+
+    /** A leader that is cut off goes on calling itself one for a while, but cannot serve. */
+    private Optional<Sighting> findLeader() {
+        return nodes.stream()
+                .flatMap(node -> node.status().map(status -> new Sighting(node, status)).stream())
+                .filter(seen -> seen.status().role() == NodeStatus.Role.LEADER)
+                .max(Comparator.comparingLong(seen -> seen.status().term()))
+                .filter(seen -> seen.node().isServing())
+                .filter(seen -> seen.node()
+                        .status()
+                        .filter(now -> now.role() == NodeStatus.Role.LEADER)
+                        .isPresent());
+    }
+
+    private List<LocalNode> votersOf(Sighting leader) {
+        return nodes.stream()
+                .filter(node -> leader.status().voters().contains(node.member()))
+                .toList();
+    }
+
+    private LocalClusterException failure(String expected) {
+        return new LocalClusterException(nodes.stream()
+                .map(LocalNode::describe)
+                .collect(joining("\n  ", "Expected " + expected + ", but:\n  ", "")));
+    }
+
+    private static NodeHome home(Path dir, int index) {
+        return new NodeHome(dir.resolve(Addresses.name(index)));
+    }
+
+    private static Path witnessPrefix(NodeConfig config) {
+        return config.witnessFile().resolveSibling("fedcat-" + config.cluster() + "-");
+    }
+}

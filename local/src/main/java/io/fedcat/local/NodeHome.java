@@ -1,0 +1,103 @@
+package io.fedcat.local;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+
+import com.fasterxml.jackson.dataformat.yaml.YAMLFactory;
+import io.fedcat.model.cluster.NodeConfig;
+import io.fedcat.model.codec.Json;
+import io.fedcat.server.ConfigFile;
+import io.fedcat.server.disk.DataDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** A node's directory. Only {@link #data} is the node's disk; the rest survives when that is erased or rolled back. */
+record NodeHome(Path root) {
+    private static final int TAIL_LINES = 15;
+
+    Path config() {
+        return root.resolve("config.yaml");
+    }
+
+    Path data() {
+        return root.resolve("data");
+    }
+
+    Path log() {
+        return root.resolve("node.log");
+    }
+
+    Path pid() {
+        return root.resolve("pid");
+    }
+
+    /** Kept from founding, so that a node is restarted as it was started. */
+    Path jvmOptions() {
+        return root.resolve("jvm.options");
+    }
+
+    /** Written at each start. In a file, it keeps the command line short enough to be read back from the kernel. */
+    Path classPath() {
+        return root.resolve("classpath.options");
+    }
+
+    NodeConfig readConfig() {
+        try {
+            return ConfigFile.read(config());
+        } catch (IOException e) {
+            throw new LocalClusterException("Could not read " + config(), e);
+        }
+    }
+
+    /** Creates it as one of the first voters. */
+    void found(NodeConfig config, List<String> jvmFlags) {
+        try {
+            DataDirectory.found(config);
+        } catch (IOException e) {
+            throw new LocalClusterException("Could not found " + config.member().name(), e);
+        }
+        create(config, jvmFlags);
+    }
+
+    private void create(NodeConfig config, List<String> jvmFlags) {
+        try {
+            Files.createDirectories(root);
+            writeOptions(jvmOptions(), jvmFlags);
+            Files.write(config(), Json.mapper(new YAMLFactory()).writeValueAsBytes(config));
+        } catch (IOException e) {
+            throw new LocalClusterException("Could not write to " + root, e);
+        }
+    }
+
+    /** Creates it with the JVM options of another. */
+    void createLike(NodeHome other, NodeConfig config) {
+        create(config, List.of());
+        try {
+            Files.copy(other.jvmOptions(), jvmOptions(), REPLACE_EXISTING);
+        } catch (IOException e) {
+            throw new LocalClusterException("Could not write to " + root, e);
+        }
+    }
+
+    /** Writes arguments as {@code java @file} reads them. */
+    static void writeOptions(Path file, List<String> arguments) throws IOException {
+        Files.write(
+                file,
+                arguments.stream()
+                        .map(argument -> '"' + argument.replace("\\", "\\\\").replace("\"", "\\\"") + '"')
+                        .toList());
+    }
+
+    String logTail() {
+        try {
+            List<String> lines =
+                    new String(Files.readAllBytes(log()), UTF_8).lines().toList();
+            return log() + " ends:\n    "
+                    + String.join("\n    ", lines.subList(Math.max(0, lines.size() - TAIL_LINES), lines.size()));
+        } catch (IOException e) {
+            return "it has no log at " + log();
+        }
+    }
+}

@@ -1,0 +1,79 @@
+package io.fedcat.local.net;
+
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * A loopback TCP port, set aside for a process that will come and go.
+ *
+ * <p>The TCP port itself cannot be held while that process is down, so the UDP port of the same number is held in its
+ * place. Everyone who reserves ports this way respects that, and the kernel lets go of it if we die.
+ */
+public final class Port implements AutoCloseable {
+    public static final String HOST = "127.0.0.1";
+
+    private static final int LOWEST = 12_000;
+    /** From here on the kernel hands ports to outgoing connections, and one could take a dead node's place. */
+    private static final int FIRST_EPHEMERAL = 32_768;
+
+    private final DatagramSocket marker;
+    private final int number;
+
+    private Port(DatagramSocket marker) {
+        this.marker = marker;
+        this.number = marker.getLocalPort();
+    }
+
+    public static Port reserveAny() {
+        return ThreadLocalRandom.current()
+                .ints(1000, LOWEST, FIRST_EPHEMERAL)
+                .mapToObj(Port::reserve)
+                .flatMap(Optional::stream)
+                .findFirst()
+                .orElseThrow(() -> new IllegalStateException("Found no free port on " + HOST));
+    }
+
+    /** That port, unless it is in use or reserved. */
+    public static Optional<Port> reserve(int number) {
+        Port port;
+        try {
+            port = new Port(new DatagramSocket(loopback(number)));
+        } catch (IOException reserved) {
+            return Optional.empty();
+        }
+        if (!isFree(number)) {
+            port.close();
+            return Optional.empty();
+        }
+        return Optional.of(port);
+    }
+
+    /** Whether a process could listen on that port now. */
+    public static boolean isFree(int number) {
+        try (ServerSocket probe = new ServerSocket()) {
+            probe.setReuseAddress(true);
+            probe.bind(loopback(number));
+            return true;
+        } catch (IOException inUse) {
+            return false;
+        }
+    }
+
+    static InetSocketAddress loopback(int number) {
+        return new InetSocketAddress(NetUtil.LOCALHOST4, number);
+    }
+
+    public int number() {
+        return number;
+    }
+
+    @Override
+    public void close() {
+        marker.close();
+    }
+}
