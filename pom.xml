@@ -20,6 +20,7 @@
     <module>model</module>
     <module>client</module>
     <module>stores/api</module>
+    <module>engines/splits</module>
     <module>server</module>
     <module>local</module>
   </modules>

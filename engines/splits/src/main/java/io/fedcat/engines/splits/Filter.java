@@ -1,0 +1,109 @@
+package io.fedcat.engines.splits;
+
+import io.fedcat.model.schema.Column;
+import io.fedcat.stores.DataFile;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+
+/**
+ * What an engine knows of the rows that it wants. A filter only rules out whole files, so the engine must still test
+ * each row. It may therefore leave out any condition that it cannot translate.
+ */
+public sealed interface Filter {
+    /** Rules out nothing. */
+    Filter ANY_ROW = new And(List.of());
+
+    /** False only if no row of the file can pass. */
+    boolean mayMatch(DataFile file);
+
+    /** The columns that it looks at. */
+    Stream<Column> columns();
+
+    record And(List<Filter> parts) implements Filter {
+        public And {
+            parts = List.copyOf(parts);
+        }
+
+        @Override
+        public boolean mayMatch(DataFile file) {
+            return parts.stream().allMatch(part -> part.mayMatch(file));
+        }
+
+        @Override
+        public Stream<Column> columns() {
+            return parts.stream().flatMap(Filter::columns);
+        }
+    }
+
+    record Or(List<Filter> parts) implements Filter {
+        public Or {
+            parts = List.copyOf(parts);
+        }
+
+        @Override
+        public boolean mayMatch(DataFile file) {
+            return parts.stream().anyMatch(part -> part.mayMatch(file));
+        }
+
+        @Override
+        public Stream<Column> columns() {
+            return parts.stream().flatMap(Filter::columns);
+        }
+    }
+
+    enum Operator {
+        EQUAL,
+        LESS,
+        AT_MOST,
+        GREATER,
+        AT_LEAST
+    }
+
+    /**
+     * A column on the left and a constant on the right. As in SQL, a null passes no comparison.
+     *
+     * @param value of the column's {@link io.fedcat.stores.row.Values class}
+     */
+    record Compare(Column column, Operator operator, Object value) implements Filter {
+        @Override
+        public boolean mayMatch(DataFile file) {
+            DataFile.Range range = file.ranges().get(column.id());
+            if (range == null || !hasAgreedOrder()) {
+                return true;
+            }
+            return switch (operator) {
+                case EQUAL -> compare(range.least()) <= 0 && compare(range.most()) >= 0;
+                case LESS -> compare(range.least()) < 0;
+                case AT_MOST -> compare(range.least()) <= 0;
+                case GREATER -> compare(range.most()) > 0;
+                case AT_LEAST -> compare(range.most()) >= 0;
+            };
+        }
+
+        @Override
+        public Stream<Column> columns() {
+            return Stream.of(column);
+        }
+
+        /** Engines and file writers differ on where NaN and -0.0 go, and on whether bytes have a sign. */
+        private boolean hasAgreedOrder() {
+            return switch (column.type().kind()) {
+                case FLOAT, DOUBLE, UUID, BINARY -> false;
+                default -> true;
+            };
+        }
+
+        @SuppressWarnings("unchecked") // Both are of the column's class.
+        private int compare(Object bound) {
+            if (bound instanceof String text) {
+                // String.compareTo goes by UTF-16 units, which puts some characters in another order.
+                return Arrays.compare(
+                        text.codePoints().toArray(),
+                        ((String) value).codePoints().toArray());
+            }
+            return ((Comparable<Object>) bound).compareTo(value);
+        }
+    }
+}

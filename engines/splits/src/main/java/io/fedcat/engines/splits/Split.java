@@ -1,0 +1,42 @@
+package io.fedcat.engines.splits;
+
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.stores.DataFile;
+
+/**
+ * A piece of a table that one thread can read, with no help from the catalog. Every row of a cut is in exactly one of
+ * its splits.
+ */
+public sealed interface Split {
+    /** The name of the source that holds it. */
+    String source();
+
+    /** How many rows it has at most. A lane's positions may have lost their rows to corrections. */
+    long mostRows();
+
+    /** Positions of a log, or of a row store as of a revision. */
+    record OfLane(String source, LaneRange range) implements Split {
+        @Override
+        public long mostRows() {
+            return range.to() - range.from();
+        }
+
+        @Override
+        public String toString() {
+            return "positions [%d, %d) of lane %d of '%s'".formatted(range.from(), range.to(), range.lane(), source);
+        }
+    }
+
+    /** One file of a file store. */
+    record OfFile(String source, DataFile file) implements Split {
+        @Override
+        public long mostRows() {
+            return file.rows();
+        }
+
+        @Override
+        public String toString() {
+            return "the file %s of '%s'".formatted(file.path(), source);
+        }
+    }
+}

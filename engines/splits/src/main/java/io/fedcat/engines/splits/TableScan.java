@@ -1,0 +1,103 @@
+package io.fedcat.engines.splits;
+
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.table.FileBounds;
+import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.Stores;
+import io.fedcat.stores.row.Projection;
+import io.fedcat.stores.row.RowReader;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Turns one table of a cut into splits, and reads them. It never calls the catalog, so it works while the catalog is
+ * down, and on any machine that was given the table.
+ *
+ * <p>Listing and reading throw {@link io.fedcat.stores.error.MissingDataException} if data is gone. They never give fewer rows.
+ *
+ * @param columns those that rows will have, in this order. There may be none.
+ */
+public record TableScan(Table table, List<Column> columns, Filter filter) {
+    /** Long lanes are cut up, so that one busy partition does not leave all threads but one idle. */
+    static final long SPLIT_POSITIONS = 250_000;
+
+    public TableScan {
+        columns = List.copyOf(columns);
+    }
+
+    /** Every row and every column. */
+    public static TableScan of(Table table) {
+        return new TableScan(table, table.schema().columns(), Filter.ANY_ROW);
+    }
+
+    public TableScan select(List<Column> wanted) {
+        return new TableScan(table, wanted, filter);
+    }
+
+    public TableScan select(String... names) {
+        return select(Stream.of(names).map(table.schema()::column).toList());
+    }
+
+    public TableScan where(Filter wanted) {
+        return new TableScan(table, columns, wanted);
+    }
+
+    /** The splits of every source. Close the stream. */
+    public Stream<Split> splits(Stores stores) {
+        return table.sources().stream().flatMap(source -> splits(stores, source));
+    }
+
+    /** The splits of one source, listed lazily. A source that shows no rows is not even opened. Close the stream. */
+    public Stream<Split> splits(Stores stores, Source source) {
+        return source.kind() == SourceKind.FILES ? fileSplits(stores, source) : laneSplits(source);
+    }
+
+    public RowReader read(Stores stores, Split split) {
+        Source source = table.source(split.source());
+        Projection projection = Projection.of(table, source, columns);
+        if (split instanceof Split.OfFile ofFile) {
+            return stores.files(table, source).read(ofFile.file(), projection);
+        }
+        return stores.lanes(table, source).read(((Split.OfLane) split).range(), projection);
+    }
+
+    /** The rows of every split in turn, for a caller that needs no engine. */
+    public RowReader rows(Stores stores) {
+        try (Stream<Split> splits = splits(stores)) {
+            return RowReader.concat(splits.toList(), split -> read(stores, split));
+        }
+    }
+
+    private Stream<Split> fileSplits(Stores stores, Source source) {
+        if (source.files().equals(FileBounds.NONE)) {
+            return Stream.empty();
+        }
+        Projection filtered =
+                Projection.of(table, source, filter.columns().distinct().toList());
+        return stores.files(table, source)
+                .list(source.files(), filtered)
+                .filter(filter::mayMatch)
+                .map(file -> new Split.OfFile(source.name(), file));
+    }
+
+    private static Stream<Split> laneSplits(Source source) {
+        LaneBounds bounds = source.lanes();
+        return IntStream.range(0, bounds.count()).boxed().flatMap(lane -> {
+            long end = bounds.end().get(lane);
+            long revision = source.kind() == SourceKind.ROWS ? bounds.revision().get(lane) : 0;
+            return LongStream.iterate(bounds.start().get(lane), from -> from < end, from -> stop(from, end))
+                    .mapToObj(from ->
+                            new Split.OfLane(source.name(), new LaneRange(lane, from, stop(from, end), revision)));
+        });
+    }
+
+    private static long stop(long from, long end) {
+        return from + Math.min(SPLIT_POSITIONS, end - from);
+    }
+}
