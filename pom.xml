@@ -18,6 +18,7 @@
 
   <modules>
     <module>model</module>
+    <module>catalog</module>
     <module>client</module>
     <module>stores/api</module>
     <module>engines/splits</module>

@@ -43,8 +43,8 @@ public sealed interface SchemaEdit {
     }
 
     /**
-     * Gives a column a wider type. From float to double it exposes the column in logs, whose records may hold digits
-     * that a copy made as floats has rounded away.
+     * Gives a column a wider type. From float to double it exposes the column in logs and row stores, which may
+     * hold digits that a copy made as floats has rounded away.
      */
     record Widen(String column, ColumnType type) implements SchemaEdit {
         public Widen {

@@ -1,0 +1,12 @@
+package io.fedcat.catalog;
+
+import io.fedcat.model.error.Problem;
+import io.fedcat.model.request.Outcome;
+
+/** What to tell the client that submitted a request. */
+public sealed interface Answer {
+    record Decided(Outcome<?> outcome) implements Answer {}
+
+    /** The id is at fault. The request was not looked at, and nothing about it is remembered. */
+    record Rejected(Problem problem) implements Answer {}
+}

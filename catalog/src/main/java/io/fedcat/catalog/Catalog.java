@@ -1,0 +1,173 @@
+package io.fedcat.catalog;
+
+import io.fedcat.catalog.history.Timeline;
+import io.fedcat.catalog.outcomes.Outcomes;
+import io.fedcat.catalog.retention.StoreUse;
+import io.fedcat.catalog.tables.TableState;
+import io.fedcat.model.Limits;
+import io.fedcat.model.claim.Claim;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.report.ClaimList;
+import io.fedcat.model.report.Clock;
+import io.fedcat.model.report.History;
+import io.fedcat.model.report.PinList;
+import io.fedcat.model.report.TableList;
+import io.fedcat.model.retention.Pin;
+import io.fedcat.model.retention.Retention;
+import io.fedcat.model.table.Cut;
+import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state machine, as an immutable value that any thread may read. The same commands always lead to the same catalog.
+ *
+ * <p>Reads throw {@link CatalogException}. Those that look into the past ({@link #cutAtPin}, {@link #history}, {@link
+ * #changesAfter} and {@link #retention}) take time in proportion to the table's commits that they pass.
+ */
+public final class Catalog {
+    public static final Catalog EMPTY = new Catalog(State.EMPTY);
+
+    /** The leader's clock is ahead of the last stamp that was applied here, by a tick and its way through the log. */
+    private static final long CLOCK_LAG_MS = 1000;
+
+    private final State state;
+
+    Catalog(State state) {
+        this.state = state;
+    }
+
+    State state() {
+        return state;
+    }
+
+    /** @throws BrokenInvariant and nothing else, whatever the command holds */
+    public Step apply(Command command) {
+        State now = state.at(command.stampMs());
+        if (command instanceof Command.Tick tick) {
+            return new Step(new Catalog(now.tick(tick)), null, List.of());
+        }
+        Command.Submit submit = (Command.Submit) command;
+        Answer settled = now.outcomes().answerById(submit.id(), submit.fingerprint(), now.clockMs());
+        if (settled != null) {
+            return new Step(new Catalog(now), settled, List.of());
+        }
+        Decision decision = Decision.of(now, submit.request());
+        Outcomes outcomes = now.outcomes().remember(submit.id(), submit.fingerprint(), decision.outcome());
+        return new Step(
+                new Catalog(decision.state().with(outcomes)),
+                new Answer.Decided(decision.outcome()),
+                decision.changed());
+    }
+
+    public long version() {
+        return state.version();
+    }
+
+    public Clock clock() {
+        return new Clock(
+                version(),
+                state.clockMs(),
+                state.horizon().version(),
+                state.horizon().retentionMs());
+    }
+
+    /** The table as it is now. It is the same instance until the table changes. */
+    public @Nullable Table find(TableName name) {
+        TableState found = state.tables().find(name);
+        return found == null ? null : found.table();
+    }
+
+    public Cut cut(List<TableName> names) {
+        return cut(
+                version(),
+                state.horizon().retentionMs(),
+                names,
+                name -> state.tables().get(name).table());
+    }
+
+    public Cut cutAtPin(String pinName, List<TableName> names) {
+        Pin pin = state.pins().get(pinName);
+        long pinnedForMs = Math.max(0, pin.expiresAtMs() - state.clockMs() - CLOCK_LAG_MS);
+        return cut(pin.version(), pinnedForMs, names, name -> timeline(name).at(pin.version()));
+    }
+
+    /** A page of the tables whose names follow {@code after}, in one namespace or in all. */
+    public TableList tables(@Nullable String namespace, @Nullable TableName after, int limit) {
+        List<TableList.Entry> found = state.tables()
+                .list(namespace, after)
+                .limit(pageSize(limit) + 1L)
+                .map(table -> new TableList.Entry(
+                        table.name(),
+                        table.id(),
+                        table.changedAt(),
+                        table.schema().columns().size(),
+                        table.sources().size()))
+                .toList();
+        return new TableList(version(), found.subList(0, Math.min(limit, found.size())), found.size() > limit);
+    }
+
+    public ClaimList claims(TableName name) {
+        return new ClaimList(
+                state.clockMs(),
+                state.claims().on(state.tables().get(name).table().name()));
+    }
+
+    public PinList pins() {
+        return new PinList(
+                state.clockMs(), state.horizon().version(), state.pins().all());
+    }
+
+    /** The table's newest commits, or the newest of those below the version {@code before}. */
+    public History history(TableName name, @Nullable Long before, int limit) {
+        long through = before == null ? version() : Math.min(version(), Math.max(before, 1) - 1);
+        return timeline(name).upTo(through, pageSize(limit));
+    }
+
+    /** The table's first commits after {@code version}, its drop among them. If there are none it costs one look-up. */
+    public History changesAfter(TableName name, long version, int limit) {
+        state.versions().requireReached(Limits.notNegative("a version", version));
+        return timeline(name).after(version, pageSize(limit));
+    }
+
+    public Retention retention(TableName name) {
+        StoreUse use = new StoreUse();
+        timeline(name).forEachRetained(use::add);
+        List<Long> liveTokens =
+                state.claims().on(name).stream().map(Claim::token).toList();
+        return new Retention(
+                version(), state.horizon().version(), state.claims().lastToken(), liveTokens, use.stores());
+    }
+
+    public int tableCount() {
+        return state.tables().size();
+    }
+
+    public int claimCount() {
+        return state.claims().size();
+    }
+
+    private Timeline timeline(TableName name) {
+        return new Timeline(
+                name,
+                find(name),
+                state.tables().lastChange(name),
+                state.versions(),
+                state.horizon().version());
+    }
+
+    private static Cut cut(long version, long pinnedForMs, List<TableName> names, Function<TableName, Table> lookUp) {
+        return new Cut(
+                version,
+                pinnedForMs,
+                Limits.some("tables", names, Limits.TABLES_PER_CUT).stream()
+                        .map(lookUp)
+                        .toList());
+    }
+
+    private static int pageSize(int limit) {
+        return (int) Limits.between("a limit", limit, 1, Limits.PAGE_SIZE);
+    }
+}

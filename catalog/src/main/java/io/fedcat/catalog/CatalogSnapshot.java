@@ -1,0 +1,94 @@
+package io.fedcat.catalog;
+
+import io.fedcat.catalog.claims.Claims;
+import io.fedcat.catalog.history.Versions;
+import io.fedcat.catalog.outcomes.Outcomes;
+import io.fedcat.catalog.retention.Horizon;
+import io.fedcat.catalog.retention.Pins;
+import io.fedcat.catalog.snapshot.FrameReader;
+import io.fedcat.catalog.snapshot.FrameWriter;
+import io.fedcat.catalog.tables.TableState;
+import io.fedcat.catalog.tables.Tables;
+import io.fedcat.model.claim.Claim;
+import io.fedcat.model.codec.ByteReader;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.retention.Pin;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+
+/** A whole catalog as a stream of bytes. Equal catalogs give equal bytes, so replicas can be compared by them. */
+public final class CatalogSnapshot {
+    private static final String FORMAT = "fedcat catalog snapshot, format 1";
+
+    private CatalogSnapshot() {}
+
+    /** Needs no buffering, and leaves the stream open. */
+    public static void write(Catalog catalog, OutputStream stream) throws IOException {
+        State state = catalog.state();
+        FrameWriter out = new FrameWriter(stream);
+        out.item().text(FORMAT).number(state.clockMs());
+        state.tables().write(out);
+        state.versions().write(out);
+        state.claims().write(out);
+        state.pins().write(out);
+        state.horizon().write(out);
+        state.outcomes().write(out);
+        out.finish();
+    }
+
+    /**
+     * Reads exactly what {@link #write} wrote, and leaves the stream open.
+     *
+     * @throws BrokenInvariant if the bytes are damaged, cut short, in another format, or hold an impossible state
+     */
+    public static Catalog read(InputStream stream) throws IOException {
+        FrameReader in = new FrameReader(stream);
+        try {
+            ByteReader header = in.item();
+            String format = header.text();
+            BrokenInvariant.unless(format.equals(FORMAT), FORMAT, format);
+            State state = new State(
+                    header.number(),
+                    Tables.read(in),
+                    Versions.read(in),
+                    Claims.read(in),
+                    Pins.read(in),
+                    Horizon.read(in),
+                    Outcomes.read(in));
+            in.finish();
+            verify(state);
+            return new Catalog(state);
+        } catch (CatalogException | IllegalArgumentException e) {
+            throw new BrokenInvariant("the snapshot cannot be decoded: " + e.getMessage(), e);
+        }
+    }
+
+    /** Checks how the parts fit together. Each has checked itself as it was read. */
+    private static void verify(State state) {
+        long horizon = state.horizon().version();
+        BrokenInvariant.unless(
+                horizon <= state.version() && state.versions().first() <= Math.max(horizon, 1),
+                "every version from the horizon on",
+                "the history");
+        state.tables()
+                .list(null, null)
+                .forEach(table -> BrokenInvariant.unless(
+                        table.changedAt() <= state.version(), "no future version", table.name()));
+        for (Pin pin : state.pins().all()) {
+            BrokenInvariant.unless(
+                    horizon <= pin.version() && pin.version() <= state.version() && pin.expiresAtMs() > state.clockMs(),
+                    "a live pin on a retained version",
+                    pin);
+        }
+        for (Claim claim : state.claims().all()) {
+            TableState table = state.tables().find(claim.table());
+            BrokenInvariant.unless(
+                    table != null
+                            && table.table().find(claim.source()).isPresent()
+                            && claim.expiresAtMs() > state.clockMs(),
+                    "a live claim on an attached source",
+                    claim);
+        }
+    }
+}

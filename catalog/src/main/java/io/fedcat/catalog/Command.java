@@ -1,0 +1,25 @@
+package io.fedcat.catalog;
+
+import io.fedcat.model.request.Request;
+import io.fedcat.model.request.RequestId;
+
+/** One entry of the replicated log. Time is an input: replicas read it from here and from nowhere else. */
+public sealed interface Command {
+    /** The leader's reading of the catalog clock. */
+    long stampMs();
+
+    /**
+     * Lets time pass. It is the only command that moves the horizon.
+     *
+     * @param appliedVersion a version that the leader had applied before it took the stamp
+     * @param retentionMs how long the leader wants a served cut to stay readable. It can only raise what is in force.
+     */
+    record Tick(long stampMs, long appliedVersion, long retentionMs) implements Command {}
+
+    /**
+     * A client's request.
+     *
+     * @param fingerprint a hash of the request, which tells a retry from a second use of the id
+     */
+    record Submit(long stampMs, RequestId id, int fingerprint, Request<?> request) implements Command {}
+}

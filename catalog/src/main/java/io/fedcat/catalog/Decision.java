@@ -1,0 +1,102 @@
+package io.fedcat.catalog;
+
+import io.fedcat.catalog.claims.Claims;
+import io.fedcat.catalog.rules.Committer;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.error.Problem;
+import io.fedcat.model.request.AcquireClaim;
+import io.fedcat.model.request.Commit;
+import io.fedcat.model.request.Outcome;
+import io.fedcat.model.request.Receipt;
+import io.fedcat.model.request.ReleaseClaim;
+import io.fedcat.model.request.ReleasePin;
+import io.fedcat.model.request.RenewClaims;
+import io.fedcat.model.request.RenewPin;
+import io.fedcat.model.request.Request;
+import io.fedcat.model.request.RequestKind;
+import io.fedcat.model.request.TakePin;
+import io.fedcat.model.retention.Pin;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.TableName;
+import java.util.List;
+import java.util.Objects;
+
+/** What a request comes to: the state after it, and its outcome. Deciding is pure, so a refusal leaves no trace. */
+record Decision(State state, Outcome<?> outcome, List<TableName> changed) {
+    static Decision of(State state, Request<?> request) {
+        try {
+            return decide(state, request);
+        } catch (CatalogException refusal) {
+            return refused(state, refusal.problem());
+        } catch (BrokenInvariant broken) {
+            throw broken;
+        } catch (RuntimeException bug) {
+            // Every replica meets the same bug at the same entry, and would meet it again on each restart. Only the
+            // class is named, because the JVM may drop the message of an exception that it throws often.
+            return refused(
+                    state,
+                    new Problem(
+                            ErrorCode.INTERNAL,
+                            "a bug in fedcat raised " + bug.getClass().getName() + "; please report it"));
+        }
+    }
+
+    private static Decision decide(State state, Request<?> request) {
+        long now = state.clockMs();
+        return switch (RequestKind.of(request)) {
+            case COMMIT -> commit(state, (Commit) request);
+            case ACQUIRE_CLAIM -> acquire(state, (AcquireClaim) request);
+            case RENEW_CLAIMS -> renew(state, ((RenewClaims) request).tokens());
+            case RELEASE_CLAIM -> released(state.with(state.claims().release(((ReleaseClaim) request).token())));
+            case TAKE_PIN -> takePin(state, (TakePin) request);
+            case RENEW_PIN -> {
+                RenewPin renewal = (RenewPin) request;
+                yield pinned(state.with(state.pins().extend(renewal.name(), now + renewal.ttlMs())), renewal.name());
+            }
+            case RELEASE_PIN -> released(state.with(state.pins().release(((ReleasePin) request).name())));
+        };
+    }
+
+    private static Decision commit(State state, Commit commit) {
+        long version = state.version() + 1;
+        Committer.Result result = Committer.decide(commit, version, state.clockMs(), state.tables(), state.claims());
+        return new Decision(state.with(result), new Outcome.Saved<>(new Receipt.Committed(version)), result.changed());
+    }
+
+    private static Decision acquire(State state, AcquireClaim request) {
+        Source source = state.tables().get(request.table()).table().source(request.source());
+        Claims claims = state.claims().grant(request, source, state.clockMs());
+        return saved(state.with(claims), new Receipt.Granted(claims.live(claims.lastToken())));
+    }
+
+    private static Decision renew(State state, List<Long> tokens) {
+        List<Long> ended =
+                tokens.stream().filter(token -> !state.claims().isLive(token)).toList();
+        return saved(state.with(state.claims().renew(tokens, state.clockMs())), new Receipt.Renewed(ended));
+    }
+
+    private static Decision takePin(State state, TakePin request) {
+        long version = Objects.requireNonNullElse(request.version(), state.version());
+        state.versions().requireReached(version);
+        state.horizon().requireRetained(version);
+        Pin pin = new Pin(request.name(), version, request.holder(), state.clockMs() + request.ttlMs());
+        return pinned(state.with(state.pins().take(pin)), pin.name());
+    }
+
+    private static Decision pinned(State state, String name) {
+        return saved(state, new Receipt.Pinned(state.pins().get(name)));
+    }
+
+    private static Decision released(State state) {
+        return saved(state, new Receipt.Released());
+    }
+
+    private static Decision saved(State state, Receipt receipt) {
+        return new Decision(state, new Outcome.Saved<>(receipt), List.of());
+    }
+
+    private static Decision refused(State state, Problem problem) {
+        return new Decision(state, new Outcome.Refused<>(problem.code(), problem.message()), List.of());
+    }
+}

@@ -1,0 +1,62 @@
+package io.fedcat.catalog;
+
+import io.fedcat.catalog.claims.Claims;
+import io.fedcat.catalog.history.Versions;
+import io.fedcat.catalog.outcomes.Outcomes;
+import io.fedcat.catalog.retention.Horizon;
+import io.fedcat.catalog.retention.Pins;
+import io.fedcat.catalog.rules.Committer;
+import io.fedcat.catalog.tables.Tables;
+
+/** All that replicas agree on. Each part is immutable and has one concern. */
+record State(
+        long clockMs, Tables tables, Versions versions, Claims claims, Pins pins, Horizon horizon, Outcomes outcomes) {
+    static final State EMPTY =
+            new State(0, Tables.EMPTY, Versions.EMPTY, Claims.EMPTY, Pins.EMPTY, Horizon.START, Outcomes.EMPTY);
+
+    long version() {
+        return versions.last();
+    }
+
+    /** Moves the clock forward, never back, and ends what has expired by then. */
+    State at(long stampMs) {
+        if (stampMs <= clockMs) {
+            return this;
+        }
+        return new State(stampMs, tables, versions, claims.expire(stampMs), pins.expire(stampMs), horizon, outcomes);
+    }
+
+    /** Moves the horizon, and forgets what has fallen behind it. */
+    State tick(Command.Tick tick) {
+        BrokenInvariant.unless(
+                tick.appliedVersion() <= version(), "this replica to have every version that the leader had", tick);
+        Horizon moved = horizon.retaining(tick.retentionMs())
+                .marked(clockMs, tick.appliedVersion())
+                .advance(clockMs, pins.oldestVersion());
+        return new State(
+                clockMs,
+                tables.forgetDropsBelow(moved.version()),
+                versions.forgetBelow(moved.version()),
+                claims,
+                pins,
+                moved,
+                outcomes.forgetOld(clockMs));
+    }
+
+    State with(Committer.Result commit) {
+        return new State(
+                clockMs, commit.tables(), versions.plus(commit.entry()), commit.claims(), pins, horizon, outcomes);
+    }
+
+    State with(Claims newClaims) {
+        return new State(clockMs, tables, versions, newClaims, pins, horizon, outcomes);
+    }
+
+    State with(Pins newPins) {
+        return new State(clockMs, tables, versions, claims, newPins, horizon, outcomes);
+    }
+
+    State with(Outcomes newOutcomes) {
+        return new State(clockMs, tables, versions, claims, pins, horizon, newOutcomes);
+    }
+}

@@ -1,0 +1,13 @@
+package io.fedcat.catalog;
+
+import io.fedcat.model.table.TableName;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of one command.
+ *
+ * @param answer absent for a tick
+ * @param changed the tables that the command created, changed or dropped
+ */
+public record Step(Catalog catalog, @Nullable Answer answer, List<TableName> changed) {}

@@ -1,0 +1,190 @@
+package io.fedcat.catalog.claims;
+
+import io.fedcat.catalog.BrokenInvariant;
+import io.fedcat.catalog.snapshot.FrameReader;
+import io.fedcat.catalog.snapshot.FrameWriter;
+import io.fedcat.catalog.snapshot.Values;
+import io.fedcat.model.claim.Claim;
+import io.fedcat.model.claim.ClaimKind;
+import io.fedcat.model.claim.LaneSet;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.request.AcquireClaim;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.TableName;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import org.pcollections.TreePMap;
+import org.pcollections.TreePSet;
+
+/** The live claims. One that has ended is simply absent, and its token is never issued again, so it stays ended. */
+public final class Claims {
+    public static final Claims EMPTY = none(0);
+
+    private final TreePMap<Long, Claim> byToken;
+    private final TreePSet<Claim> byExpiry;
+    private final LaneIndex byLane;
+    private final long lastToken;
+
+    private Claims(TreePMap<Long, Claim> byToken, TreePSet<Claim> byExpiry, LaneIndex byLane, long lastToken) {
+        this.byToken = byToken;
+        this.byExpiry = byExpiry;
+        this.byLane = byLane;
+        this.lastToken = lastToken;
+    }
+
+    private static Claims none(long lastToken) {
+        Comparator<Claim> soonestFirst =
+                Comparator.comparingLong(Claim::expiresAtMs).thenComparingLong(Claim::token);
+        return new Claims(TreePMap.empty(), TreePSet.empty(soonestFirst), LaneIndex.EMPTY, lastToken);
+    }
+
+    public long lastToken() {
+        return lastToken;
+    }
+
+    public int size() {
+        return byToken.size();
+    }
+
+    public Collection<Claim> all() {
+        return byToken.values();
+    }
+
+    /** In the order of their tokens. */
+    public List<Claim> on(TableName table) {
+        return byLane.tokensOn(table).stream().map(this::live).toList();
+    }
+
+    public boolean isLive(long token) {
+        return byToken.containsKey(token);
+    }
+
+    public Claim live(long token) {
+        Claim claim = byToken.get(token);
+        if (claim == null) {
+            throw ErrorCode.CLAIM_ENDED.exception(
+                    "expected the token of a live claim; found %d, which %s. Acquire a claim, then read a new cut",
+                    token,
+                    token < 1 || token > lastToken ? "was never granted" : "expired, was released or was taken over");
+        }
+        return claim;
+    }
+
+    /** Adds a claim under the next token. */
+    public Claims grant(AcquireClaim request, Source source, long clockMs) {
+        Claim claim = new Claim(
+                lastToken + 1,
+                request.table(),
+                source.name(),
+                request.kind(),
+                lanesFor(request, source),
+                request.holder(),
+                request.ttlMs(),
+                clockMs + request.ttlMs());
+        Claims cleared = this;
+        for (long token : byLane.rivalsOf(claim)) {
+            Claim rival = live(token);
+            if (!request.force()) {
+                throw ErrorCode.CLAIM_HELD.exception(
+                        "expected no other %s claim on those lanes of '%s'; found token %d, held by '%s' for %d ms more."
+                                + " Wait for it to end, or take it over with force",
+                        rival.kind(), rival.source(), token, rival.holder(), rival.expiresAtMs() - clockMs);
+            }
+            cleared = cleared.minus(rival);
+        }
+        return cleared.plus(claim);
+    }
+
+    private static LaneSet lanesFor(AcquireClaim request, Source source) {
+        if (source.kind() == SourceKind.FILES && request.kind() == ClaimKind.MOVE) {
+            throw ErrorCode.WRONG_SOURCE_KIND.exception(
+                    "expected a log or a row store for a move claim; found the file store '%s'", source.name());
+        }
+        int count = source.kind() == SourceKind.FILES ? 0 : source.lanes().count();
+        List<LaneSet.Run> runs = request.lanes().runs();
+        if (runs.isEmpty()) {
+            return LaneSet.first(count);
+        }
+        int highest = runs.get(runs.size() - 1).last();
+        if (highest >= count) {
+            throw ErrorCode.UNKNOWN_LANE.exception(
+                    "expected lanes among the %d of '%s'; found lane %d", count, source.name(), highest);
+        }
+        return request.lanes();
+    }
+
+    /** Gives those of these claims that are live their full lifetime again. */
+    public Claims renew(List<Long> tokens, long clockMs) {
+        TreePMap<Long, Claim> newByToken = byToken;
+        TreePSet<Claim> newByExpiry = byExpiry;
+        for (long token : tokens) {
+            Claim old = byToken.get(token);
+            if (old != null) {
+                Claim renewed = new Claim(
+                        token,
+                        old.table(),
+                        old.source(),
+                        old.kind(),
+                        old.lanes(),
+                        old.holder(),
+                        old.ttlMs(),
+                        clockMs + old.ttlMs());
+                newByToken = newByToken.plus(token, renewed);
+                newByExpiry = newByExpiry.minus(old).minus(renewed).plus(renewed);
+            }
+        }
+        return new Claims(newByToken, newByExpiry, byLane, lastToken);
+    }
+
+    public Claims release(long token) {
+        return minus(live(token));
+    }
+
+    /** Ends some of a table's claims. */
+    public Claims end(TableName table, Predicate<Claim> which) {
+        Claims rest = this;
+        for (Claim claim : on(table)) {
+            rest = which.test(claim) ? rest.minus(claim) : rest;
+        }
+        return rest;
+    }
+
+    public Claims expire(long clockMs) {
+        Claims rest = this;
+        while (!rest.byExpiry.isEmpty() && rest.byExpiry.first().expiresAtMs() <= clockMs) {
+            rest = rest.release(rest.byExpiry.first().token());
+        }
+        return rest;
+    }
+
+    private Claims plus(Claim claim) {
+        return new Claims(
+                byToken.plus(claim.token(), claim),
+                byExpiry.plus(claim),
+                byLane.plus(claim),
+                Math.max(lastToken, claim.token()));
+    }
+
+    private Claims minus(Claim claim) {
+        return new Claims(byToken.minus(claim.token()), byExpiry.minus(claim), byLane.minus(claim), lastToken);
+    }
+
+    public void write(FrameWriter out) throws IOException {
+        out.item().number(lastToken);
+        out.items(all(), Values::writeClaim);
+    }
+
+    public static Claims read(FrameReader in) throws IOException {
+        Claims read = none(in.item().number());
+        for (Claim claim : in.items(Values::readClaim)) {
+            BrokenInvariant.unless(claim.token() <= read.lastToken, "a token that was issued", claim);
+            BrokenInvariant.unless(read.byLane.rivalsOf(claim).isEmpty(), "one claim of a kind on a lane", claim);
+            read = read.plus(claim);
+        }
+        return read;
+    }
+}

@@ -1,0 +1,87 @@
+package io.fedcat.catalog.claims;
+
+import io.fedcat.model.claim.Claim;
+import io.fedcat.model.claim.ClaimKind;
+import io.fedcat.model.claim.LaneSet;
+import io.fedcat.model.table.TableName;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.pcollections.TreePMap;
+
+/** Which claim covers which lanes. It has an entry for each run of lanes, and runs of one kind never overlap. */
+record LaneIndex(TreePMap<Start, Cover> runs) {
+    static final LaneIndex EMPTY = new LaneIndex(TreePMap.empty());
+
+    /** A file store has no lanes, and is claimed as if it had one. */
+    private static final List<LaneSet.Run> WHOLE_STORE = LaneSet.first(1).runs();
+
+    record Start(TableName table, String source, ClaimKind kind, int lane) implements Comparable<Start> {
+        private static final Comparator<Start> ORDER = Comparator.comparing(Start::table)
+                .thenComparing(Start::source)
+                .thenComparing(Start::kind)
+                .thenComparingInt(Start::lane);
+
+        static Start of(Claim claim, int lane) {
+            return new Start(claim.table(), claim.source(), claim.kind(), lane);
+        }
+
+        @Override
+        public int compareTo(Start other) {
+            return ORDER.compare(this, other);
+        }
+    }
+
+    record Cover(int lastLane, long token) {}
+
+    /** The tokens of the claims that share a lane with this one, and its kind. */
+    SortedSet<Long> rivalsOf(Claim claim) {
+        SortedSet<Long> rivals = new TreeSet<>();
+        Start laneZero = Start.of(claim, 0);
+        for (LaneSet.Run run : runsOf(claim)) {
+            Map.Entry<Start, Cover> entry = runs.floorEntry(Start.of(claim, run.last()));
+            while (entry != null
+                    && entry.getKey().compareTo(laneZero) >= 0
+                    && entry.getValue().lastLane >= run.first()) {
+                rivals.add(entry.getValue().token);
+                entry = runs.lowerEntry(entry.getKey());
+            }
+        }
+        return rivals;
+    }
+
+    SortedSet<Long> tokensOn(TableName table) {
+        SortedSet<Long> tokens = new TreeSet<>();
+        // No source has an empty name, so this comes before all of the table's runs.
+        for (Map.Entry<Start, Cover> entry :
+                runs.tailMap(new Start(table, "", ClaimKind.WRITE, 0)).entrySet()) {
+            if (!entry.getKey().table.equals(table)) {
+                break;
+            }
+            tokens.add(entry.getValue().token);
+        }
+        return tokens;
+    }
+
+    LaneIndex plus(Claim claim) {
+        TreePMap<Start, Cover> more = runs;
+        for (LaneSet.Run run : runsOf(claim)) {
+            more = more.plus(Start.of(claim, run.first()), new Cover(run.last(), claim.token()));
+        }
+        return new LaneIndex(more);
+    }
+
+    LaneIndex minus(Claim claim) {
+        TreePMap<Start, Cover> fewer = runs;
+        for (LaneSet.Run run : runsOf(claim)) {
+            fewer = fewer.minus(Start.of(claim, run.first()));
+        }
+        return new LaneIndex(fewer);
+    }
+
+    private static List<LaneSet.Run> runsOf(Claim claim) {
+        return claim.lanes().isEmpty() ? WHOLE_STORE : claim.lanes().runs();
+    }
+}

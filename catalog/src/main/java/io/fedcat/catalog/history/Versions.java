@@ -1,0 +1,145 @@
+package io.fedcat.catalog.history;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fedcat.catalog.snapshot.FrameReader;
+import io.fedcat.catalog.snapshot.FrameWriter;
+import io.fedcat.model.codec.ByteReader;
+import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.error.ErrorCode;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Map;
+import org.pcollections.TreePMap;
+
+/**
+ * The encoded {@link VersionEntry} of every version from the horizon on. Entries are packed into chunks, so that
+ * millions of versions are a few thousand objects to the garbage collector, and are forgotten a chunk at a time.
+ */
+public final class Versions {
+    private static final byte[][] NO_ENTRIES = {};
+    public static final Versions EMPTY = new Versions(TreePMap.empty(), NO_ENTRIES, 0, 0);
+
+    private static final int CHUNK_ENTRIES = 256;
+    private static final int CHUNK_BYTES = 1 << 20;
+
+    /** By the last version in each. */
+    private final TreePMap<Long, Chunk> chunks;
+
+    /** The entries after the last chunk, too few to make another. */
+    private final byte[][] loose;
+
+    private final int looseBytes;
+    private final long last;
+
+    private Versions(TreePMap<Long, Chunk> chunks, byte[][] loose, int looseBytes, long last) {
+        this.chunks = chunks;
+        this.loose = loose;
+        this.looseBytes = looseBytes;
+        this.last = last;
+    }
+
+    /** The catalog's version. */
+    public long last() {
+        return last;
+    }
+
+    /** The oldest version whose entry is kept. */
+    public long first() {
+        return chunks.isEmpty()
+                ? firstLoose()
+                : chunks.firstKey() - chunks.firstEntry().getValue().size() + 1;
+    }
+
+    private long firstLoose() {
+        return last - loose.length + 1;
+    }
+
+    public void requireReached(long version) {
+        if (version > last) {
+            throw ErrorCode.FUTURE_VERSION.exception(
+                    "expected a version up to the newest, %d; found %d", last, version);
+        }
+    }
+
+    /** Adds the entry of the next version. */
+    public Versions plus(byte[] entry) {
+        byte[][] more = Arrays.copyOf(loose, loose.length + 1);
+        more[loose.length] = entry;
+        int bytes = looseBytes + entry.length;
+        return more.length < CHUNK_ENTRIES && bytes < CHUNK_BYTES
+                ? new Versions(chunks, more, bytes, last + 1)
+                : new Versions(chunks.plus(last + 1, Chunk.of(more, bytes)), NO_ENTRIES, 0, last + 1);
+    }
+
+    public Versions forgetBelow(long horizon) {
+        return new Versions(chunks.tailMap(horizon), loose, looseBytes, last);
+    }
+
+    VersionEntry entry(long version) {
+        if (version >= firstLoose()) {
+            return new VersionEntry(version, loose[(int) (version - firstLoose())], 0);
+        }
+        Map.Entry<Long, Chunk> found = requireNonNull(chunks.ceilingEntry(version));
+        Chunk chunk = found.getValue();
+        return new VersionEntry(
+                version, chunk.bytes, chunk.offsets[chunk.size() - 1 - (int) (found.getKey() - version)]);
+    }
+
+    public void write(FrameWriter out) throws IOException {
+        out.item().number(first());
+        out.items(chunks.values(), (item, chunk) -> chunk.write(item));
+        out.items(Arrays.asList(loose), ByteWriter::bytes);
+    }
+
+    public static Versions read(FrameReader in) throws IOException {
+        long last = in.item().number() - 1;
+        TreePMap<Long, Chunk> chunks = TreePMap.empty();
+        for (Chunk chunk : in.items(Chunk::read)) {
+            last += chunk.size();
+            chunks = chunks.plus(last, chunk);
+        }
+        Versions read = new Versions(chunks, NO_ENTRIES, 0, last);
+        for (byte[] entry : in.items(ByteReader::bytes)) {
+            read = read.plus(entry);
+        }
+        return read;
+    }
+
+    private static final class Chunk {
+        private final byte[] bytes;
+        private final int[] offsets;
+
+        private Chunk(byte[] bytes, int[] offsets) {
+            this.bytes = bytes;
+            this.offsets = offsets;
+        }
+
+        static Chunk of(byte[][] entries, int totalBytes) {
+            ByteBuffer bytes = ByteBuffer.allocate(totalBytes);
+            int[] offsets = new int[entries.length];
+            for (int i = 0; i < entries.length; i++) {
+                offsets[i] = bytes.position();
+                bytes.put(entries[i]);
+            }
+            return new Chunk(bytes.array(), offsets);
+        }
+
+        int size() {
+            return offsets.length;
+        }
+
+        void write(ByteWriter out) {
+            out.bytes(bytes).number(offsets.length);
+            Arrays.stream(offsets).forEach(out::number);
+        }
+
+        static Chunk read(ByteReader in) {
+            byte[] bytes = in.bytes();
+            int[] offsets = new int[in.upTo(CHUNK_ENTRIES)];
+            Arrays.setAll(offsets, i -> in.upTo(bytes.length));
+            return new Chunk(bytes, offsets);
+        }
+    }
+}

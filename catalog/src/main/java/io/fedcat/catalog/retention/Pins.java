@@ -1,0 +1,97 @@
+package io.fedcat.catalog.retention;
+
+import io.fedcat.catalog.snapshot.FrameReader;
+import io.fedcat.catalog.snapshot.FrameWriter;
+import io.fedcat.catalog.snapshot.Values;
+import io.fedcat.model.Limits;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.retention.Pin;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import org.pcollections.TreePMap;
+import org.pcollections.TreePSet;
+
+/** The live named pins. */
+public final class Pins {
+    public static final Pins EMPTY = new Pins(
+            TreePMap.empty(),
+            orderedBy(Comparator.comparingLong(Pin::expiresAtMs)),
+            orderedBy(Comparator.comparingLong(Pin::version)));
+
+    private final TreePMap<String, Pin> byName;
+    private final TreePSet<Pin> byExpiry;
+    private final TreePSet<Pin> byVersion;
+
+    private Pins(TreePMap<String, Pin> byName, TreePSet<Pin> byExpiry, TreePSet<Pin> byVersion) {
+        this.byName = byName;
+        this.byExpiry = byExpiry;
+        this.byVersion = byVersion;
+    }
+
+    private static TreePSet<Pin> orderedBy(Comparator<Pin> order) {
+        return TreePSet.empty(order.thenComparing(Pin::name));
+    }
+
+    public Pin get(String name) {
+        Pin pin = byName.get(name);
+        if (pin == null) {
+            throw ErrorCode.UNKNOWN_PIN.exception(
+                    "expected the name of a live pin; found '%.200s', which expired, was released or was never taken",
+                    name);
+        }
+        return pin;
+    }
+
+    /** In the order of their names. */
+    public List<Pin> all() {
+        return List.copyOf(byName.values());
+    }
+
+    /** The lowest pinned version, or {@link Long#MAX_VALUE}. */
+    public long oldestVersion() {
+        return byVersion.isEmpty() ? Long.MAX_VALUE : byVersion.first().version();
+    }
+
+    public Pins take(Pin pin) {
+        Pin held = byName.get(pin.name());
+        if (held != null) {
+            throw ErrorCode.PIN_EXISTS.exception(
+                    "expected a name that no live pin has; found '%s', held by '%s' at version %d",
+                    held.name(), held.holder(), held.version());
+        }
+        Limits.atMost("pins", byName.size() + 1L, Limits.PINS);
+        return new Pins(byName.plus(pin.name(), pin), byExpiry.plus(pin), byVersion.plus(pin));
+    }
+
+    /** Never shortens the pin: cuts read through it were promised the time that it had. */
+    public Pins extend(String name, long expiresAtMs) {
+        Pin old = get(name);
+        return release(name).take(new Pin(name, old.version(), old.holder(), Math.max(old.expiresAtMs(), expiresAtMs)));
+    }
+
+    public Pins release(String name) {
+        Pin pin = get(name);
+        return new Pins(byName.minus(name), byExpiry.minus(pin), byVersion.minus(pin));
+    }
+
+    public Pins expire(long clockMs) {
+        Pins rest = this;
+        while (!rest.byExpiry.isEmpty() && rest.byExpiry.first().expiresAtMs() <= clockMs) {
+            rest = rest.release(rest.byExpiry.first().name());
+        }
+        return rest;
+    }
+
+    public void write(FrameWriter out) throws IOException {
+        out.items(byName.values(), Values::writePin);
+    }
+
+    public static Pins read(FrameReader in) throws IOException {
+        Pins read = EMPTY;
+        for (Pin pin : in.items(Values::readPin)) {
+            read = read.take(pin);
+        }
+        return read;
+    }
+}

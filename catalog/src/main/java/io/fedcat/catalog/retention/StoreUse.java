@@ -1,0 +1,95 @@
+package io.fedcat.catalog.retention;
+
+import io.fedcat.model.retention.Retention;
+import io.fedcat.model.schema.Field;
+import io.fedcat.model.table.FileBounds;
+import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.Manifest;
+import io.fedcat.model.table.Snapshot;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Adds up what some versions of a table use of each store. Give it neighbouring versions in turn: they share most. */
+public final class StoreUse {
+    private record Place(SourceKind kind, String location) {}
+
+    private final Map<Place, Use> uses = new LinkedHashMap<>();
+
+    public void add(Table table) {
+        for (Source source : table.sources()) {
+            uses.computeIfAbsent(new Place(source.kind(), source.location()), Use::new)
+                    .add(source);
+        }
+    }
+
+    public List<Retention.Store> stores() {
+        return uses.values().stream().map(Use::toStore).toList();
+    }
+
+    /** The lower of the two in each lane. It is built on {@code next}, to share its chunks with the one after that. */
+    private static LaneVector lowest(LaneVector soFar, LaneVector next) {
+        LaneVector.Editor lowest = next.edit(Math.max(soFar.size(), next.size()));
+        for (int lane = soFar.nextDifference(next, 0);
+                lane < soFar.size();
+                lane = soFar.nextDifference(next, lane + 1)) {
+            if (lane >= next.size() || soFar.get(lane) < next.get(lane)) {
+                lowest.set(lane, soFar.get(lane));
+            }
+        }
+        return lowest.build();
+    }
+
+    private static final class Use {
+        private final Place place;
+        private final Set<String> fields = new LinkedHashSet<>();
+        private final Set<Snapshot> snapshots = new LinkedHashSet<>();
+        private final Set<String> manifests = new LinkedHashSet<>();
+        private LaneVector start = LaneVector.EMPTY;
+        private LaneVector revision = LaneVector.EMPTY;
+        private List<Field> lastMapping = List.of();
+        private List<Manifest> lastManifests = List.of();
+
+        Use(Place place) {
+            this.place = place;
+        }
+
+        @SuppressWarnings("ReferenceEquality") // A list that did not change is the same instance, and need not be read.
+        void add(Source source) {
+            if (source.mapping() != lastMapping) {
+                lastMapping = source.mapping();
+                lastMapping.forEach(field -> fields.add(field.name()));
+            }
+            if (source.bounds() instanceof LaneBounds lanes) {
+                start = lowest(start, lanes.start());
+                revision = lowest(revision, lanes.revision());
+                return;
+            }
+            FileBounds files = source.files();
+            if (files.snapshot() != null) {
+                snapshots.add(files.snapshot());
+            }
+            if (files.manifests() != lastManifests) {
+                lastManifests = files.manifests();
+                lastManifests.forEach(manifest -> manifests.add(manifest.path()));
+            }
+        }
+
+        Retention.Store toStore() {
+            return new Retention.Store(
+                    place.kind,
+                    place.location,
+                    start,
+                    revision,
+                    List.copyOf(fields),
+                    List.copyOf(snapshots),
+                    List.copyOf(manifests));
+        }
+    }
+}

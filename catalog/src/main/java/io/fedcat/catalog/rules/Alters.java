@@ -1,0 +1,78 @@
+package io.fedcat.catalog.rules;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fedcat.catalog.tables.TableState;
+import io.fedcat.model.change.Alter;
+import io.fedcat.model.change.SchemaEdit;
+import io.fedcat.model.report.History;
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.Table;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Changes a table's columns and the mapping of every source in one step. */
+final class Alters {
+    private static final int EDITS_DESCRIBED = 4;
+
+    private final ColumnEditor columns;
+    private final Map<String, MappingEditor> mappings = new LinkedHashMap<>();
+    private final Table table;
+
+    private Alters(TableState state, long version) {
+        table = state.table();
+        columns = new ColumnEditor(table.schema().columns(), state.lastColumnId());
+        table.sources().forEach(source -> mappings.put(source.name(), new MappingEditor(source, version)));
+    }
+
+    static History.Note apply(Draft draft, Alter alter) {
+        TableState state = draft.get(alter.table());
+        Table table = state.table();
+        SchemaFit.requireReplaceable(table, alter.schemaId(), draft.version());
+        Alters editing = new Alters(state, draft.version());
+        List<String> done = new ArrayList<>();
+        alter.edits().forEach(edit -> done.add(editing.edit(edit)));
+
+        List<Source> sources =
+                editing.mappings.values().stream().map(MappingEditor::build).toList();
+        Table altered = Definitions.redefined(table, draft.version(), editing.columns.build(), sources);
+        draft.put(new TableState(altered, editing.columns.lastId(), state.rowLanes()));
+        String summary = done.size() <= EDITS_DESCRIBED
+                ? String.join(", ", done)
+                : String.join(", ", done.subList(0, EDITS_DESCRIBED)) + " and " + (done.size() - EDITS_DESCRIBED)
+                        + " more";
+        return new History.Note("alter", 0, summary);
+    }
+
+    /** Makes one edit, and says what it was. */
+    private String edit(SchemaEdit edit) {
+        if (edit instanceof SchemaEdit.Add add) {
+            Column added = columns.add(add.column(), add.type(), false);
+            mappings.values().forEach(mapping -> mapping.add(added));
+            return "add " + added.name() + " " + added.type();
+        }
+        Column column = columns.get(edit.column());
+        if (edit instanceof SchemaEdit.Rename rename) {
+            columns.rename(column, rename.to());
+            return "rename " + column.name() + " to " + rename.to();
+        }
+        if (edit instanceof SchemaEdit.Widen widen) {
+            columns.widen(column, widen.type());
+            if (column.type().kind() == ColumnType.Kind.FLOAT) {
+                mappings.values().forEach(mapping -> mapping.exposeDigits(column));
+            }
+            return "widen " + column.name() + " to " + widen.type();
+        }
+        if (edit instanceof SchemaEdit.Remap remap) {
+            requireNonNull(mappings.get(table.source(remap.source()).name())).map(column, remap.field());
+            return "remap " + column.name() + " in " + remap.source();
+        }
+        columns.drop(column);
+        mappings.values().forEach(mapping -> mapping.drop(column));
+        return "drop " + column.name();
+    }
+}

@@ -1,0 +1,98 @@
+package io.fedcat.catalog.rules;
+
+import io.fedcat.model.Limits;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.ColumnType;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/** A table's columns while they are being changed. An edit costs the same however many there are. */
+final class ColumnEditor {
+    /** With the highest field offset, this keeps a file store's field ids well within an int. */
+    private static final int MOST_IDS = 1 << 29;
+
+    private final Map<Integer, Column> byId = new LinkedHashMap<>();
+    private final Map<String, Column> byName = new HashMap<>();
+    private int lastId;
+
+    ColumnEditor(List<Column> columns, int lastId) {
+        this.lastId = lastId;
+        columns.forEach(this::put);
+    }
+
+    int lastId() {
+        return lastId;
+    }
+
+    Column get(String name) {
+        Column column = byName.get(key(name));
+        if (column == null) {
+            throw ErrorCode.UNKNOWN_COLUMN.exception("expected the name of a column; found '%s'", name);
+        }
+        return column;
+    }
+
+    Column add(String name, ColumnType type, boolean key) {
+        requireFree(name);
+        Limits.atMost("columns in the life of a table", lastId + 1L, MOST_IDS);
+        Column column = new Column(++lastId, name, type, key);
+        put(column);
+        return column;
+    }
+
+    void rename(Column column, String name) {
+        byName.remove(key(column.name()));
+        requireFree(name);
+        put(new Column(column.id(), name, column.type(), column.key()));
+    }
+
+    void widen(Column column, ColumnType type) {
+        if (!column.type().widensTo(type)) {
+            throw ErrorCode.NARROWING_TYPE.exception(
+                    "expected a type wider than %s for '%s'; found %s. An int can become a long, a float a double,"
+                            + " and a decimal can gain precision",
+                    column.type(), column.name(), type);
+        }
+        put(new Column(column.id(), column.name(), type, column.key()));
+    }
+
+    void drop(Column column) {
+        if (column.key()) {
+            throw ErrorCode.BAD_SCHEMA.exception(
+                    "expected a column outside the key to drop; found '%s'", column.name());
+        }
+        byId.remove(column.id());
+        byName.remove(key(column.name()));
+    }
+
+    List<Column> build() {
+        if (byId.isEmpty()) {
+            throw ErrorCode.BAD_SCHEMA.exception("expected a column to remain; found that all are dropped");
+        }
+        Limits.atMost("columns", byId.size(), Limits.COLUMNS_PER_TABLE);
+        return List.copyOf(byId.values());
+    }
+
+    private void requireFree(String name) {
+        Column other = byName.get(key(name));
+        if (other != null) {
+            throw ErrorCode.COLUMN_EXISTS.exception(
+                    "expected a name that differs from every column's in more than case; found '%s' beside '%s'",
+                    name, other.name());
+        }
+    }
+
+    private void put(Column column) {
+        byId.put(column.id(), column);
+        byName.put(key(column.name()), column);
+    }
+
+    /** The form in which names are compared. */
+    static String key(String name) {
+        return name.toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,74 @@
+package io.fedcat.catalog.rules;
+
+import io.fedcat.catalog.claims.Claims;
+import io.fedcat.catalog.tables.Tables;
+import io.fedcat.model.change.AddLanes;
+import io.fedcat.model.change.Alter;
+import io.fedcat.model.change.AttachSource;
+import io.fedcat.model.change.Change;
+import io.fedcat.model.change.Correct;
+import io.fedcat.model.change.CreateTable;
+import io.fedcat.model.change.DetachSource;
+import io.fedcat.model.change.DropTable;
+import io.fedcat.model.change.Fold;
+import io.fedcat.model.change.HandOff;
+import io.fedcat.model.change.Publish;
+import io.fedcat.model.change.Seal;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.report.History;
+import io.fedcat.model.request.Commit;
+import io.fedcat.model.table.TableName;
+import java.util.List;
+
+/** Applies the changes of a commit in order to a draft, which becomes the next version only if all of them fit. */
+public final class Committer {
+    /** The parts of the state that a commit replaces, and its entry for the history. */
+    @SuppressWarnings("ArrayRecordComponent") // It is passed on once, and never compared.
+    public record Result(Tables tables, Claims claims, byte[] entry, List<TableName> changed) {}
+
+    private Committer() {}
+
+    public static Result decide(Commit commit, long version, long clockMs, Tables tables, Claims claims) {
+        Draft draft = new Draft(version, tables, claims);
+        List<Change> changes = commit.changes();
+        for (int i = 0; i < changes.size(); i++) {
+            Change change = changes.get(i);
+            try {
+                draft.note(change.table(), apply(draft, change));
+            } catch (CatalogException refusal) {
+                throw changes.size() == 1
+                        ? refusal
+                        : refusal.code()
+                                .exception(
+                                        "at $.changes[%d], on %s: %s",
+                                        i, change.table(), refusal.problem().message());
+            }
+        }
+        return draft.finish(clockMs, commit.author());
+    }
+
+    private static History.Note apply(Draft draft, Change change) {
+        if (change instanceof Publish publish) {
+            return Publishes.apply(draft, publish);
+        } else if (change instanceof HandOff handOff) {
+            return HandOffs.apply(draft, handOff);
+        } else if (change instanceof Correct correct) {
+            return Corrections.apply(draft, correct);
+        } else if (change instanceof Seal seal) {
+            return Corrections.seal(draft, seal);
+        } else if (change instanceof Fold fold) {
+            return Folds.apply(draft, fold);
+        } else if (change instanceof Alter alter) {
+            return Alters.apply(draft, alter);
+        } else if (change instanceof CreateTable create) {
+            return Definitions.create(draft, create);
+        } else if (change instanceof DropTable drop) {
+            return Definitions.drop(draft, drop);
+        } else if (change instanceof AttachSource attach) {
+            return Definitions.attach(draft, attach);
+        } else if (change instanceof DetachSource detach) {
+            return Definitions.detach(draft, detach);
+        }
+        return Definitions.addLanes(draft, (AddLanes) change);
+    }
+}

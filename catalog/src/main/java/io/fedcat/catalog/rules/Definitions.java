@@ -1,0 +1,130 @@
+package io.fedcat.catalog.rules;
+
+import io.fedcat.catalog.tables.TableState;
+import io.fedcat.model.Limits;
+import io.fedcat.model.change.AddLanes;
+import io.fedcat.model.change.AttachSource;
+import io.fedcat.model.change.CreateTable;
+import io.fedcat.model.change.DetachSource;
+import io.fedcat.model.change.DropTable;
+import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.report.History;
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.Schema;
+import io.fedcat.model.table.FileBounds;
+import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.Table;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Creates and drops tables, and changes which sources and lanes they have. */
+final class Definitions {
+    /**
+     * Each added column keeps a number for every lane of every source. Without this limit on those numbers and the
+     * characters of field names, a few small requests could make a table too large to encode.
+     */
+    private static final long MOST_MAPPING_SIZE = 16 << 20;
+
+    private Definitions() {}
+
+    static History.Note create(Draft draft, CreateTable create) {
+        if (draft.has(create.table())) {
+            throw ErrorCode.TABLE_EXISTS.exception("expected a name that no table has; found %s", create.table());
+        }
+        ColumnEditor editor = new ColumnEditor(List.of(), 0);
+        create.columns().forEach(column -> editor.add(column.name(), column.type(), column.key()));
+        Table table = new Table(
+                create.table(), draft.newTableId(), 0, new Schema(draft.version(), editor.build()), List.of());
+        for (SourceSpec spec : create.sources()) {
+            table = attached(table, spec, draft.version());
+        }
+        draft.put(TableState.of(table, editor.lastId()));
+        return new History.Note(
+                "create_table",
+                0,
+                create.columns().size() + " columns, " + create.sources().size() + " sources");
+    }
+
+    static History.Note drop(Draft draft, DropTable drop) {
+        Table table = draft.get(drop.table()).table();
+        SchemaFit.requireCurrent(table, drop.schemaId());
+        draft.remove(table.name());
+        draft.endClaims(table.name(), claim -> true);
+        return new History.Note("drop_table", 0, "table id " + table.id());
+    }
+
+    static History.Note attach(Draft draft, AttachSource attach) {
+        TableState state = draft.get(attach.table());
+        SchemaFit.requireReplaceable(state.table(), attach.schemaId(), draft.version());
+        draft.put(state.with(attached(state.table(), attach.source(), draft.version())));
+        return new History.Note(
+                "attach_source",
+                0,
+                attach.source().name() + ", of the kind " + attach.source().kind());
+    }
+
+    static History.Note detach(Draft draft, DetachSource detach) {
+        TableState state = draft.get(detach.table());
+        Table table = state.table();
+        SchemaFit.requireReplaceable(table, detach.schemaId(), draft.version());
+        Source source = table.source(detach.source());
+        boolean empty = source.bounds() instanceof LaneBounds lanes
+                ? lanes.start().equals(lanes.end())
+                : source.bounds().equals(FileBounds.NONE);
+        if (!empty) {
+            throw ErrorCode.SOURCE_NOT_EMPTY.exception(
+                    "expected '%s' to show no rows; found that it does. Hand them off first", source.name());
+        }
+        List<Source> others = table.sources().stream()
+                .filter(other -> !other.name().equals(source.name()))
+                .toList();
+        draft.put(state.with(redefined(table, draft.version(), table.schema().columns(), others))
+                .withoutRowLanes(source.name()));
+        draft.endClaims(table.name(), claim -> claim.source().equals(source.name()));
+        return new History.Note("detach_source", 0, source.name());
+    }
+
+    static History.Note addLanes(Draft draft, AddLanes add) {
+        TableState state = draft.get(add.table());
+        SchemaFit.requireCurrent(state.table(), add.schemaId());
+        Source source = state.table().source(add.source());
+        int count = source.lanes().count();
+        if (add.firstLane() != count) {
+            throw (add.firstLane() < count ? ErrorCode.BOUND_BEHIND : ErrorCode.BOUND_AHEAD)
+                    .exception(
+                            "expected the first new lane of '%s' to be %d; found %d",
+                            source.name(), count, add.firstLane());
+        }
+        draft.put(state.with(Sources.withLanes(source, add.start())));
+        return new History.Note(
+                "add_lanes", 0, source.name() + ", " + add.start().size() + " lanes from " + count + " on");
+    }
+
+    private static Table attached(Table table, SourceSpec spec, long version) {
+        for (Source other : table.sources()) {
+            // Two sources on one store could show a row twice, and collecting for one would delete from the other.
+            if (other.name().equals(spec.name())
+                    || (other.kind() == spec.kind() && other.location().equals(spec.location()))) {
+                throw ErrorCode.SOURCE_EXISTS.exception(
+                        "expected a source with a name and a location of its own; found that %s has '%s' at '%s'",
+                        table.name(), other.name(), other.location());
+            }
+        }
+        List<Source> sources = new ArrayList<>(table.sources());
+        sources.add(Sources.of(spec, table.schema().columns(), version));
+        return redefined(table, version, table.schema().columns(), sources);
+    }
+
+    /** The table under a new schema. */
+    static Table redefined(Table table, long version, List<Column> columns, List<Source> sources) {
+        Limits.atMost("sources", sources.size(), Limits.SOURCES_PER_TABLE);
+        long mappingSize = sources.stream()
+                .flatMap(source -> source.mapping().stream())
+                .mapToLong(field -> field.name().length() + field.from().size())
+                .sum();
+        Limits.atMost("characters and lane entries in the mappings of a table", mappingSize, MOST_MAPPING_SIZE);
+        return new Table(table.name(), table.id(), table.changedAt(), new Schema(version, columns), sources);
+    }
+}

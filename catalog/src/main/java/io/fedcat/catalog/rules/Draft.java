@@ -1,0 +1,119 @@
+package io.fedcat.catalog.rules;
+
+import io.fedcat.catalog.claims.Claims;
+import io.fedcat.catalog.history.VersionEntry;
+import io.fedcat.catalog.tables.TableState;
+import io.fedcat.catalog.tables.Tables;
+import io.fedcat.model.claim.Claim;
+import io.fedcat.model.report.History;
+import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The catalog as the changes of one commit have left it so far. It is the only mutable state, and nobody else sees it. */
+final class Draft {
+    private final long version;
+    private final Tables base;
+    private final Map<TableName, Touched> touched = new LinkedHashMap<>();
+    private Claims claims;
+    private long lastTableId;
+
+    private static final class Touched {
+        private final @Nullable TableState before;
+        private final List<History.Note> notes = new ArrayList<>();
+        private @Nullable TableState after;
+
+        Touched(@Nullable TableState before) {
+            this.before = before;
+            this.after = before;
+        }
+    }
+
+    Draft(long version, Tables base, Claims claims) {
+        this.version = version;
+        this.base = base;
+        this.claims = claims;
+        this.lastTableId = base.lastId();
+    }
+
+    /** The version that the commit makes if it is saved. */
+    long version() {
+        return version;
+    }
+
+    Claims claims() {
+        return claims;
+    }
+
+    boolean has(TableName name) {
+        return touch(name).after != null;
+    }
+
+    TableState get(TableName name) {
+        TableState state = touch(name).after;
+        if (state == null) {
+            throw Tables.unknown(name);
+        }
+        return state;
+    }
+
+    void put(TableState state) {
+        touch(state.table().name()).after = state;
+    }
+
+    void remove(TableName name) {
+        touch(name).after = null;
+    }
+
+    long newTableId() {
+        return ++lastTableId;
+    }
+
+    void endClaims(TableName table, Predicate<Claim> which) {
+        claims = claims.end(table, which);
+    }
+
+    void note(TableName name, History.Note note) {
+        touch(name).notes.add(note);
+    }
+
+    private Touched touch(TableName name) {
+        return touched.computeIfAbsent(name, unused -> new Touched(base.find(name)));
+    }
+
+    Committer.Result finish(long clockMs, String author) {
+        Tables tables = base;
+        List<VersionEntry.Effect> effects = new ArrayList<>(touched.size());
+        for (Map.Entry<TableName, Touched> each : touched.entrySet()) {
+            TableName name = each.getKey();
+            Touched change = each.getValue();
+            Table before = change.before == null ? null : change.before.table();
+            TableState after = change.after == null ? null : stamped(change.after);
+            if (after == null) {
+                tables = tables.dropped(name, version);
+            } else {
+                tables = before == null ? tables.created(after) : tables.changed(after);
+            }
+            long previous = before == null ? base.lastChangeOfFree(name) : before.changedAt();
+            effects.add(new VersionEntry.Effect(
+                    name, previous, change.notes, before, after == null ? null : after.table()));
+        }
+        return new Committer.Result(
+                tables, claims, VersionEntry.encode(clockMs, author, effects), List.copyOf(touched.keySet()));
+    }
+
+    private TableState stamped(TableState state) {
+        Table table = state.table();
+        TableState stamped = state.with(new Table(table.name(), table.id(), version, table.schema(), table.sources()));
+        // Verifying reads the whole table, which only a change of schema has paid for already.
+        if (table.schema().id() == version) {
+            stamped.verify();
+        }
+        return stamped;
+    }
+}

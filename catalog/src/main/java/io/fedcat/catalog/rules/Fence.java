@@ -1,0 +1,43 @@
+package io.fedcat.catalog.rules;
+
+import io.fedcat.catalog.claims.Claims;
+import io.fedcat.model.claim.Claim;
+import io.fedcat.model.claim.ClaimKind;
+import io.fedcat.model.claim.FileToken;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.Table;
+import java.util.OptionalLong;
+
+/** Rule 1: every claim that a change names must be live as the change applies. And rule 6, which follows from it. */
+final class Fence {
+    private Fence() {}
+
+    static Claim require(Claims claims, long token, Table table, Source source, ClaimKind kind) {
+        Claim claim = claims.live(token);
+        if (claim.kind() != kind
+                || !claim.table().equals(table.name())
+                || !claim.source().equals(source.name())) {
+            throw ErrorCode.CLAIM_MISMATCH.exception(
+                    "expected a %s claim on '%s' of %s; found token %d, a %s claim on '%s' of %s",
+                    kind, source.name(), table.name(), token, claim.kind(), claim.source(), claim.table());
+        }
+        return claim;
+    }
+
+    static void requireLane(Claim claim, int lane) {
+        if (!claim.lanes().contains(lane)) {
+            throw ErrorCode.CLAIM_MISMATCH.exception(
+                    "expected a claim on lane %d of '%s'; found token %d, on lanes %.200s",
+                    lane, claim.source(), claim.token(), claim.lanes());
+        }
+    }
+
+    /** Once a token has ended no commit can add a file that carries it, so the collector may delete those not listed. */
+    static void requireOwnFile(long token, String path) {
+        if (!FileToken.of(path).equals(OptionalLong.of(token))) {
+            throw ErrorCode.FOREIGN_FILE.exception(
+                    "expected a file whose name starts with '%s'; found '%s'", FileToken.prefix(token), path);
+        }
+    }
+}

@@ -1,0 +1,96 @@
+package io.fedcat.catalog.rules;
+
+import io.fedcat.catalog.claims.Claims;
+import io.fedcat.catalog.tables.TableState;
+import io.fedcat.model.Limits;
+import io.fedcat.model.change.Destination;
+import io.fedcat.model.change.HandOff;
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.claim.Claim;
+import io.fedcat.model.claim.ClaimKind;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.report.History;
+import io.fedcat.model.table.FileBounds;
+import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.Manifest;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import java.util.List;
+
+/** Moves rows between sources. They leave one and enter the other in the same version, so no cut shows them twice. */
+final class HandOffs {
+    private HandOffs() {}
+
+    static History.Note apply(Draft draft, HandOff handOff) {
+        TableState state = draft.get(handOff.table());
+        Table table = state.table();
+        Source source = table.source(handOff.source());
+        state = leave(draft.claims(), state, source, handOff);
+        String arrival = ", no rows";
+        if (handOff.into() instanceof Destination.ToFiles files) {
+            state = state.with(addManifest(table, handOff, files));
+            arrival = " to " + files.source() + ", " + files.rows() + " rows";
+        } else if (handOff.into() instanceof Destination.ToRows rows) {
+            Source target = table.source(rows.source());
+            Continuity.requireKind(source, SourceKind.LOG);
+            Continuity.requireKind(target, SourceKind.ROWS);
+            state = state.with(
+                    Publishes.extend(draft.claims(), table, target, rows.token(), handOff.schemaId(), rows.ranges()));
+            arrival = " to " + Publishes.describe(target, rows.ranges());
+        }
+        draft.put(state);
+        return new History.Note("hand_off", handOff.token(), Publishes.describe(source, handOff.ranges()) + arrival);
+    }
+
+    private static TableState leave(Claims claims, TableState before, Source source, HandOff handOff) {
+        Continuity.requireWellFormed(source, handOff.ranges());
+        Claim claim = Fence.require(claims, handOff.token(), before.table(), source, ClaimKind.MOVE);
+        SchemaFit fit = SchemaFit.require(before.table(), source, handOff.schemaId());
+        LaneBounds bounds = source.lanes();
+        LaneVector.Editor start = bounds.start().edit(bounds.count());
+        TableState state = before;
+        for (LaneRange range : handOff.ranges()) {
+            int lane = range.lane();
+            Fence.requireLane(claim, lane);
+            Continuity.requireAt(source, lane, "start", start.get(lane), range.from());
+            Continuity.requireReached(source, lane, "end", bounds.end().get(lane), range.to());
+            start.set(lane, range.to());
+            if (range.from() == range.to()) {
+                continue;
+            }
+            if (source.kind() == SourceKind.ROWS) {
+                state = Corrections.leave(state, source, range);
+                fit.requireNoNewValues(lane, range.revision());
+            } else {
+                fit.requireNoNewValues(lane, range.to());
+            }
+        }
+        return state.with(source.with(new LaneBounds(start.build(), bounds.end(), bounds.revision())));
+    }
+
+    /** It needs no claim on the file store: manifests commute, so movers on different lanes never refuse each other. */
+    private static Source addManifest(Table table, HandOff handOff, Destination.ToFiles into) {
+        Source target = table.source(into.source());
+        FileBounds files = target.files();
+        SchemaFit.require(table, target, handOff.schemaId());
+        Fence.requireOwnFile(handOff.token(), into.manifest());
+        for (Manifest listed : files.manifests()) {
+            if (listed.path().equals(into.manifest())) {
+                throw ErrorCode.FOREIGN_FILE.exception(
+                        "expected a new manifest; found '%s', which '%s' lists already",
+                        into.manifest(), target.name());
+            }
+        }
+        int count = files.manifests().size();
+        if (count >= Limits.MANIFESTS_PER_SOURCE) {
+            throw ErrorCode.TOO_MANY_MANIFESTS.exception(
+                    "expected room for a manifest in '%s'; found %d, the most it may list. Fold it, then try again",
+                    target.name(), count);
+        }
+        Manifest[] manifests = files.manifests().toArray(new Manifest[count + 1]);
+        manifests[count] = new Manifest(into.manifest(), into.rows(), handOff.schemaId());
+        return target.with(new FileBounds(files.snapshot(), List.of(manifests)));
+    }
+}

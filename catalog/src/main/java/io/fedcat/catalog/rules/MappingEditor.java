@@ -1,0 +1,139 @@
+package io.fedcat.catalog.rules;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.Field;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One source's mapping while it is being changed. No two columns ever share a field. */
+final class MappingEditor {
+    private static final Pattern FILE_FIELD = Pattern.compile("([1-9]\\d{0,9})");
+    private static final Pattern FRESH_ROW_FIELD = Pattern.compile("[cC]([1-9]\\d{0,9})");
+
+    private final Source source;
+    private final long version;
+    private final Map<Integer, Field> byColumn = new LinkedHashMap<>();
+    private final Set<String> taken = new HashSet<>();
+
+    /** @param version the id of the schema that is being made */
+    MappingEditor(Source source, long version) {
+        this.source = source;
+        this.version = version;
+        source.mapping().forEach(field -> put(pruned(field)));
+    }
+
+    /** Maps a new column, so that it is null in every row that the source has now. */
+    void add(Column column) {
+        String name = Source.freshField(source.kind(), source.fieldOffset(), column);
+        while (taken.contains(key(name))) {
+            name = name + "_" + column.id();
+        }
+        LaneVector from = switch (source.kind()) {
+            case LOG -> source.lanes().end();
+            case ROWS -> source.lanes().revision();
+            case FILES -> LaneVector.EMPTY;
+        };
+        put(new Field(column.id(), name, version, false, from));
+    }
+
+    /** Maps a column to a field that may hold values already. */
+    void map(Column column, String name) {
+        requireUsable(column, name);
+        release(byColumn.get(column.id()));
+        if (taken.contains(key(name))) {
+            throw ErrorCode.BAD_MAPPING.exception(
+                    "expected a field of its own for '%s' in '%s'; found '%s', which another column has",
+                    column.name(), source.name(), name);
+        }
+        put(new Field(column.id(), name, version, true, LaneVector.EMPTY));
+    }
+
+    /**
+     * Notes that a float has become a double. A log may hold more digits already and a row store may get them, and a
+     * copy made as floats would round them away without failing. Files say what they were written under.
+     */
+    void exposeDigits(Column column) {
+        if (source.kind() != SourceKind.FILES) {
+            Field field = requireNonNull(byColumn.get(column.id()));
+            put(new Field(field.column(), field.name(), version, true, field.from()));
+        }
+    }
+
+    void drop(Column column) {
+        release(byColumn.remove(column.id()));
+    }
+
+    Source build() {
+        return new Source(
+                source.name(),
+                source.kind(),
+                source.location(),
+                source.fieldOffset(),
+                List.copyOf(byColumn.values()),
+                source.bounds());
+    }
+
+    /** A fresh field must never have held values, so no other column may use it, before or after its own. */
+    private void requireUsable(Column column, String name) {
+        if (source.kind() == SourceKind.LOG) {
+            return;
+        }
+        boolean files = source.kind() == SourceKind.FILES;
+        Matcher numbered = (files ? FILE_FIELD : FRESH_ROW_FIELD).matcher(name);
+        if (!numbered.matches()) {
+            if (files) {
+                throw ErrorCode.BAD_MAPPING.exception(
+                        "expected a field id for '%s' in '%s'; found '%s'", column.name(), source.name(), name);
+            }
+            return;
+        }
+        long owner = Long.parseLong(numbered.group(1)) - source.fieldOffset();
+        if (owner > 0 && owner != column.id()) {
+            throw ErrorCode.BAD_MAPPING.exception(
+                    "expected for '%s' its own field in '%s', or one numbered up to the field offset, %d; found '%s',"
+                            + " which is kept for the column with id %d",
+                    column.name(), source.name(), source.fieldOffset(), name, owner);
+        }
+    }
+
+    /** Once a log has no row left from before a column was added, every cut can do without those positions. */
+    private Field pruned(Field field) {
+        LaneVector from = field.from();
+        boolean passed = source.kind() == SourceKind.LOG
+                && from.size() > 0
+                && IntStream.range(0, from.size())
+                        .allMatch(lane -> source.lanes().start().get(lane) >= from.get(lane));
+        return passed
+                ? new Field(field.column(), field.name(), field.since(), field.exposed(), LaneVector.EMPTY)
+                : field;
+    }
+
+    private void put(Field field) {
+        byColumn.put(field.column(), field);
+        taken.add(key(field.name()));
+    }
+
+    private void release(@Nullable Field field) {
+        if (field != null) {
+            taken.remove(key(field.name()));
+        }
+    }
+
+    /** SQL ignores case, but the keys of a log's records do not. */
+    private String key(String name) {
+        return source.kind() == SourceKind.ROWS ? ColumnEditor.key(name) : name;
+    }
+}

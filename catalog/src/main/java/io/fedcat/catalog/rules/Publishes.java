@@ -1,0 +1,59 @@
+package io.fedcat.catalog.rules;
+
+import io.fedcat.catalog.claims.Claims;
+import io.fedcat.catalog.tables.TableState;
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.change.Publish;
+import io.fedcat.model.claim.Claim;
+import io.fedcat.model.claim.ClaimKind;
+import io.fedcat.model.report.History;
+import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import java.util.List;
+
+/** Makes new rows visible in a log or a row store. */
+final class Publishes {
+    private Publishes() {}
+
+    static History.Note apply(Draft draft, Publish publish) {
+        TableState state = draft.get(publish.table());
+        Source source = state.table().source(publish.source());
+        draft.put(state.with(
+                extend(draft.claims(), state.table(), source, publish.token(), publish.schemaId(), publish.ranges())));
+        return new History.Note("publish", publish.token(), describe(source, publish.ranges()));
+    }
+
+    /** The source with the ends of some lanes raised. */
+    static Source extend(Claims claims, Table table, Source source, long token, long schemaId, List<LaneRange> ranges) {
+        Continuity.requireWellFormed(source, ranges);
+        Claim claim = Fence.require(claims, token, table, source, ClaimKind.WRITE);
+        boolean rows = source.kind() == SourceKind.ROWS;
+        LaneBounds bounds = source.lanes();
+        LaneVector.Editor end = bounds.end().edit(bounds.count());
+        LaneVector.Editor revision = bounds.revision().edit(bounds.revision().size());
+        for (LaneRange range : ranges) {
+            int lane = range.lane();
+            Fence.requireLane(claim, lane);
+            Continuity.requireAt(source, lane, "end", end.get(lane), range.from());
+            end.set(lane, range.to());
+            if (rows) {
+                Continuity.requireAt(source, lane, "revision", revision.get(lane), range.revision());
+                revision.set(lane, range.revision() + 1);
+            }
+        }
+        if (rows) {
+            SchemaFit.require(table, source, schemaId);
+        }
+        return source.with(new LaneBounds(bounds.start(), end.build(), revision.build()));
+    }
+
+    /** Short however many ranges there are, because history keeps one for every commit. */
+    static String describe(Source source, List<LaneRange> ranges) {
+        LaneRange first = ranges.get(0);
+        String described = source.name() + " lane " + first.lane() + " [" + first.from() + ", " + first.to() + ")";
+        return ranges.size() == 1 ? described : described + " and " + (ranges.size() - 1) + " more";
+    }
+}

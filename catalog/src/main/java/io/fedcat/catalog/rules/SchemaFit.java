@@ -1,0 +1,87 @@
+package io.fedcat.catalog.rules;
+
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.Field;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.Table;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rule 3: whether work done on one source under some schema reads the same under the current one.
+ *
+ * <p>A rename or a drop cannot change how it reads, and neither can a wider type that holds the same values. What can
+ * is a field that was set since. If it is exposed, any row may differ. Otherwise it is a new column, which the work
+ * left null, and that is right for the rows that were there when it was added.
+ *
+ * @param firstAdded the earliest column added since. Bounds only rise, so what passes for it passes for later ones.
+ */
+record SchemaFit(
+        Table table, Source source, long schemaId, @Nullable Field firstAdded) {
+    /** Makes the checks that hold for any work. They are enough for work that only adds rows to the source. */
+    static SchemaFit require(Table table, Source source, long schemaId) {
+        long current = table.schema().id();
+        if (schemaId == current) {
+            return new SchemaFit(table, source, schemaId, null);
+        }
+        // With no field left from that schema, nothing shows that this is the source that the work was done on.
+        if (schemaId > current || source.mapping().stream().allMatch(field -> field.since() > schemaId)) {
+            throw notCurrent(table, schemaId);
+        }
+        Field firstAdded = null;
+        for (Field field : source.mapping()) {
+            if (field.since() > schemaId && field.exposed()) {
+                throw changed(table, source, schemaId, field);
+            }
+            if (field.since() > schemaId && (firstAdded == null || field.since() < firstAdded.since())) {
+                firstAdded = field;
+            }
+        }
+        return new SchemaFit(table, source, schemaId, firstAdded);
+    }
+
+    /**
+     * Checks work that copied or rewrote rows of a lane.
+     *
+     * @param readUpTo in a log, the end of what was read. In a row store, the revision that was read.
+     */
+    void requireNoNewValues(int lane, long readUpTo) {
+        // A lane without an entry is younger than the column, or has no row left that is older.
+        if (firstAdded != null
+                && (lane >= firstAdded.from().size()
+                        || readUpTo > firstAdded.from().get(lane))) {
+            throw changed(table, source, schemaId, firstAdded);
+        }
+    }
+
+    static void requireCurrent(Table table, long schemaId) {
+        if (schemaId != table.schema().id()) {
+            throw notCurrent(table, schemaId);
+        }
+    }
+
+    /** Checks a change that gives the table a new schema, whose id will be {@code version}. */
+    static void requireReplaceable(Table table, long schemaId, long version) {
+        if (table.schema().id() == version) {
+            throw ErrorCode.SCHEMA_CHANGED.exception(
+                    "expected one change to the schema or the sources of %s in a commit; found a second. Commit it separately",
+                    table.name());
+        }
+        requireCurrent(table, schemaId);
+    }
+
+    private static CatalogException notCurrent(Table table, long schemaId) {
+        return ErrorCode.SCHEMA_CHANGED.exception(
+                "expected schema %d of %s; found %d. Read a new cut",
+                table.schema().id(), table.name(), schemaId);
+    }
+
+    private static CatalogException changed(Table table, Source source, long schemaId, Field field) {
+        Column column = table.schema().columns().get(source.mapping().indexOf(field));
+        return ErrorCode.SCHEMA_CHANGED.exception(
+                "expected work under schema %d or later, which changed how '%s' is read from '%s'; found schema %d."
+                        + " Do it again from a new cut",
+                field.since(), column.name(), source.name(), schemaId);
+    }
+}

@@ -1,0 +1,92 @@
+package io.fedcat.catalog.rules;
+
+import io.fedcat.model.Limits;
+import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.table.FileBounds;
+import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.Snapshot;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Makes new sources and new lanes. */
+final class Sources {
+    private Sources() {}
+
+    /** Every field is exposed, so that no work done before the source was attached can apply to it. */
+    static Source of(SourceSpec spec, List<Column> columns, long version) {
+        Source unmapped = withBounds(spec, version);
+        Map<String, String> named = new TreeMap<>();
+        spec.mapping().forEach((column, field) -> {
+            if (named.put(ColumnEditor.key(column), field) != null) {
+                throw badMapping(spec, "two for", column);
+            }
+        });
+        MappingEditor mapping = new MappingEditor(unmapped, version);
+        for (Column column : columns) {
+            String field = spec.mapping().isEmpty()
+                    ? Source.freshField(spec.kind(), spec.fieldOffset(), column)
+                    : named.remove(ColumnEditor.key(column.name()));
+            if (field == null) {
+                throw badMapping(spec, "none for", column.name());
+            }
+            mapping.map(column, field);
+        }
+        if (!named.isEmpty()) {
+            throw badMapping(
+                    spec,
+                    "one for the unknown column",
+                    named.keySet().iterator().next());
+        }
+        return mapping.build();
+    }
+
+    private static CatalogException badMapping(SourceSpec spec, String found, String column) {
+        // The keys of a mapping are unchecked text, and this message must come back the same from a snapshot.
+        String printable = column.replaceAll("[^\\p{Print}]", "?");
+        return ErrorCode.BAD_MAPPING.exception(
+                "expected one field for each column in the mapping of '%s'; found %s '%.200s'",
+                spec.name(), found, printable);
+    }
+
+    private static Source withBounds(SourceSpec spec, long version) {
+        Source bare =
+                new Source(spec.name(), spec.kind(), spec.location(), spec.fieldOffset(), List.of(), LaneBounds.NONE);
+        if (spec.kind() != SourceKind.FILES) {
+            return withLanes(bare, spec.start().size() == 0 ? LaneVector.zeros(spec.lanes()) : spec.start());
+        }
+        SourceSpec.ExistingSnapshot existing = spec.snapshot();
+        return bare.with(
+                existing == null
+                        ? FileBounds.NONE
+                        : new FileBounds(new Snapshot(existing.id(), existing.metadata(), version), List.of()));
+    }
+
+    /** Appends empty lanes at these positions. */
+    static Source withLanes(Source source, LaneVector positions) {
+        LaneBounds old = source.lanes();
+        int count = old.count() + positions.size();
+        Limits.atMost("lanes", count, Limits.LANES_PER_SOURCE);
+        LaneVector revision = old.revision()
+                .edit(source.kind() == SourceKind.ROWS ? count : 0)
+                .build();
+        return source.with(new LaneBounds(append(old.start(), positions), append(old.end(), positions), revision));
+    }
+
+    private static LaneVector append(LaneVector head, LaneVector tail) {
+        if (head.size() == 0) {
+            return tail;
+        }
+        LaneVector.Editor joined = head.edit(head.size() + tail.size());
+        for (int lane = 0; lane < tail.size(); lane++) {
+            joined.set(head.size() + lane, tail.get(lane));
+        }
+        return joined.build();
+    }
+}

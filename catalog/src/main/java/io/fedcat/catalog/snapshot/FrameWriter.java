@@ -1,0 +1,57 @@
+package io.fedcat.catalog.snapshot;
+
+import io.fedcat.model.codec.ByteWriter;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Collection;
+import java.util.function.BiConsumer;
+import java.util.zip.CRC32C;
+
+/**
+ * Writes a snapshot as frames: a length, some whole items, and a checksum of everything so far. So memory holds one
+ * frame at a time, and a reader decodes nothing that it has not checked. An empty frame marks the end.
+ */
+public final class FrameWriter {
+    private static final int FRAME_BYTES = 64 << 10;
+
+    private final DataOutputStream stream;
+    private final CRC32C checksum = new CRC32C();
+    private ByteWriter frame = new ByteWriter();
+
+    public FrameWriter(OutputStream stream) {
+        this.stream = new DataOutputStream(stream);
+    }
+
+    /** Where to write the next item, which must not be empty. */
+    public ByteWriter item() throws IOException {
+        if (frame.size() >= FRAME_BYTES) {
+            endFrame();
+        }
+        return frame;
+    }
+
+    public <T> void items(Collection<T> items, BiConsumer<ByteWriter, T> encoder) throws IOException {
+        item().number(items.size());
+        for (T each : items) {
+            encoder.accept(item(), each);
+        }
+    }
+
+    public void finish() throws IOException {
+        if (frame.size() > 0) {
+            endFrame();
+        }
+        endFrame();
+        stream.flush();
+    }
+
+    private void endFrame() throws IOException {
+        byte[] bytes = frame.toArray();
+        checksum.update(bytes);
+        stream.writeInt(bytes.length);
+        stream.write(bytes);
+        stream.writeInt((int) checksum.getValue());
+        frame = new ByteWriter();
+    }
+}

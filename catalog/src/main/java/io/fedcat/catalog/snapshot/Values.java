@@ -1,0 +1,59 @@
+package io.fedcat.catalog.snapshot;
+
+import io.fedcat.model.Limits;
+import io.fedcat.model.claim.Claim;
+import io.fedcat.model.claim.ClaimKind;
+import io.fedcat.model.claim.LaneSet;
+import io.fedcat.model.codec.ByteReader;
+import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.retention.Pin;
+import io.fedcat.model.table.TableName;
+
+/** The binary forms of the model's values that occur in several parts of a snapshot. */
+public final class Values {
+    private Values() {}
+
+    public static ByteWriter writeName(ByteWriter out, TableName name) {
+        return out.text(name.namespace()).text(name.name());
+    }
+
+    public static TableName readName(ByteReader in) {
+        return new TableName(in.text(), in.text());
+    }
+
+    public static void writeClaim(ByteWriter out, Claim claim) {
+        writeName(out.number(claim.token()), claim.table())
+                .text(claim.source())
+                .text(claim.kind().name())
+                .list(
+                        claim.lanes().runs(),
+                        (runs, run) -> runs.number(run.first()).number(run.last()))
+                .text(claim.holder())
+                .number(claim.ttlMs())
+                .number(claim.expiresAtMs());
+    }
+
+    public static Claim readClaim(ByteReader in) {
+        return new Claim(
+                in.number(),
+                readName(in),
+                in.text(),
+                ClaimKind.valueOf(in.text()),
+                new LaneSet(in.list(run -> new LaneSet.Run(readLane(run), readLane(run)))),
+                in.text(),
+                in.number(),
+                in.number());
+    }
+
+    public static void writePin(ByteWriter out, Pin pin) {
+        out.text(pin.name()).number(pin.version()).text(pin.holder()).number(pin.expiresAtMs());
+    }
+
+    public static Pin readPin(ByteReader in) {
+        return new Pin(in.text(), in.number(), in.text(), in.number());
+    }
+
+    public static int readLane(ByteReader in) {
+        return in.upTo(Limits.LANES_PER_SOURCE - 1);
+    }
+}

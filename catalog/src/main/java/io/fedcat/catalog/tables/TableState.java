@@ -1,0 +1,103 @@
+package io.fedcat.catalog.tables;
+
+import io.fedcat.catalog.BrokenInvariant;
+import io.fedcat.catalog.snapshot.Values;
+import io.fedcat.model.Limits;
+import io.fedcat.model.codec.ByteReader;
+import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.codec.TableDelta;
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.Field;
+import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.pcollections.TreePMap;
+
+/**
+ * A table, with what the rules must know about it but a cut need not.
+ *
+ * @param lastColumnId the highest id that any of its columns has had
+ * @param rowLanes the row-store lanes that have been corrected or sealed
+ */
+public record TableState(Table table, int lastColumnId, TreePMap<LaneId, RowLane> rowLanes) {
+    private static final Comparator<LaneId> LANE_ORDER =
+            Comparator.comparing(LaneId::source).thenComparingInt(LaneId::lane);
+
+    public record LaneId(String source, int lane) {}
+
+    public static TableState of(Table table, int lastColumnId) {
+        return new TableState(table, lastColumnId, TreePMap.empty(LANE_ORDER));
+    }
+
+    public TableState with(Table changed) {
+        return new TableState(changed, lastColumnId, rowLanes);
+    }
+
+    public TableState with(Source changed) {
+        return with(table.with(changed));
+    }
+
+    public RowLane rowLane(String source, int lane) {
+        return Objects.requireNonNullElse(rowLanes.get(new LaneId(source, lane)), RowLane.UNTOUCHED);
+    }
+
+    public TableState withRowLane(String source, int lane, RowLane changed) {
+        LaneId id = new LaneId(source, lane);
+        return new TableState(
+                table,
+                lastColumnId,
+                changed.equals(RowLane.UNTOUCHED) ? rowLanes.minus(id) : rowLanes.plus(id, changed));
+    }
+
+    public TableState withoutRowLanes(String source) {
+        Set<LaneId> lanes = rowLanes.subMap(new LaneId(source, 0), new LaneId(source, Limits.LANES_PER_SOURCE))
+                .keySet();
+        return new TableState(table, lastColumnId, rowLanes.minusAll(lanes));
+    }
+
+    /** Checks what every reader of a cut relies on. It looks at every column and lane. */
+    public void verify() {
+        List<Integer> ids = table.schema().columns().stream().map(Column::id).toList();
+        expect(!ids.isEmpty() && Collections.max(ids) <= lastColumnId, "columns with ids that were issued");
+        expect(table.schema().id() <= table.changedAt(), "a schema no newer than the last change");
+        for (Source source : table.sources()) {
+            expect(source.mapping().stream().map(Field::column).toList().equals(ids), "a field for each column");
+            if (source.bounds() instanceof LaneBounds lanes) {
+                int revisions = source.kind() == SourceKind.ROWS ? lanes.count() : 0;
+                expect(
+                        lanes.end().size() == lanes.count() && lanes.revision().size() == revisions,
+                        "bounds for each lane");
+                expect(
+                        IntStream.range(0, lanes.count())
+                                .allMatch(lane ->
+                                        lanes.start().get(lane) <= lanes.end().get(lane)),
+                        "no lane to start after its end");
+            }
+        }
+    }
+
+    private void expect(boolean holds, String expected) {
+        BrokenInvariant.unless(holds, expected, table.name());
+    }
+
+    void write(ByteWriter out) {
+        TableDelta.write(Values.writeName(out, table.name()), TableDelta.blank(table.name()), table);
+        out.number(lastColumnId).number(rowLanes.size());
+        rowLanes.forEach((id, lane) -> lane.write(out.text(id.source).number(id.lane)));
+    }
+
+    static TableState read(ByteReader in) {
+        TableState state = of(TableDelta.read(in, TableDelta.blank(Values.readName(in))), in.upTo(Integer.MAX_VALUE));
+        for (long left = in.number(); left > 0; left--) {
+            state = state.withRowLane(in.text(), Values.readLane(in), RowLane.read(in));
+        }
+        return state;
+    }
+}

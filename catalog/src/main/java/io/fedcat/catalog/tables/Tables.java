@@ -1,0 +1,124 @@
+package io.fedcat.catalog.tables;
+
+import io.fedcat.catalog.BrokenInvariant;
+import io.fedcat.catalog.snapshot.FrameReader;
+import io.fedcat.catalog.snapshot.FrameWriter;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
+import java.io.IOException;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.TreePMap;
+
+/** The tables by name. A dropped table leaves a tombstone, which leads to its history, until the horizon passes it. */
+public final class Tables {
+    public static final Tables EMPTY = new Tables(TreePMap.empty(), Tombstones.NONE, 0);
+
+    /** The lowest of all identifiers. */
+    private static final String FIRST_NAME = "A";
+
+    private final TreePMap<TableName, TableState> live;
+    private final Tombstones dropped;
+    private final long lastId;
+
+    private Tables(TreePMap<TableName, TableState> live, Tombstones dropped, long lastId) {
+        this.live = live;
+        this.dropped = dropped;
+        this.lastId = lastId;
+    }
+
+    public @Nullable TableState find(TableName name) {
+        return live.get(name);
+    }
+
+    public TableState get(TableName name) {
+        TableState found = live.get(name);
+        if (found == null) {
+            throw unknown(name);
+        }
+        return found;
+    }
+
+    public static CatalogException unknown(TableName name) {
+        return ErrorCode.UNKNOWN_TABLE.exception("expected the name of a table; found %s", name);
+    }
+
+    public int size() {
+        return live.size();
+    }
+
+    /** The highest id that a table has had. */
+    public long lastId() {
+        return lastId;
+    }
+
+    /** The version of the last commit to a table of this name, whether it is live or dropped. */
+    public long lastChange(TableName name) {
+        TableState found = live.get(name);
+        if (found != null) {
+            return found.table().changedAt();
+        }
+        return dropped.versionOf(name).orElseThrow(() -> unknown(name));
+    }
+
+    /**
+     * The version that the history of a new table continues from. Without a tombstone, that is the newest forgotten
+     * drop of any name: it may have been this one's, so a watcher from before it must not be told that it missed nothing.
+     */
+    public long lastChangeOfFree(TableName name) {
+        return dropped.versionOf(name).orElse(dropped.lastForgotten());
+    }
+
+    /** The tables whose names follow {@code after}, in order. */
+    public Stream<Table> list(@Nullable String namespace, @Nullable TableName after) {
+        TreePMap<TableName, TableState> rest = after == null ? live : live.tailMap(after, false);
+        if (namespace != null) {
+            rest = rest.tailMap(new TableName(namespace, FIRST_NAME), true);
+        }
+        return rest.values().stream()
+                .map(TableState::table)
+                .takeWhile(
+                        table -> namespace == null || table.name().namespace().equals(namespace));
+    }
+
+    public Tables changed(TableState state) {
+        return new Tables(
+                live.plus(state.table().name(), state),
+                dropped,
+                Math.max(lastId, state.table().id()));
+    }
+
+    public Tables created(TableState state) {
+        return new Tables(live, dropped.minus(state.table().name()), lastId).changed(state);
+    }
+
+    public Tables dropped(TableName name, long version) {
+        return new Tables(live.minus(name), dropped.plus(name, version), lastId);
+    }
+
+    public Tables forgetDropsBelow(long horizon) {
+        return new Tables(live, dropped.forgetBelow(horizon), lastId);
+    }
+
+    public void write(FrameWriter out) throws IOException {
+        out.item().number(lastId);
+        out.items(live.values(), (item, table) -> table.write(item));
+        dropped.write(out);
+    }
+
+    public static Tables read(FrameReader in) throws IOException {
+        long lastId = in.item().number();
+        TreePMap<TableName, TableState> live = TreePMap.empty();
+        for (TableState state : in.items(TableState::read)) {
+            state.verify();
+            BrokenInvariant.unless(
+                    state.table().id() <= lastId,
+                    "an id that was issued",
+                    state.table().name());
+            live = live.plus(state.table().name(), state);
+        }
+        return new Tables(live, Tombstones.read(in), lastId);
+    }
+}

@@ -1,0 +1,67 @@
+package io.fedcat.catalog.tables;
+
+import io.fedcat.catalog.snapshot.FrameReader;
+import io.fedcat.catalog.snapshot.FrameWriter;
+import io.fedcat.catalog.snapshot.Values;
+import io.fedcat.model.table.TableName;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.Optional;
+import org.pcollections.TreePMap;
+import org.pcollections.TreePSet;
+
+/**
+ * The names that were dropped and not used again.
+ *
+ * @param lastForgotten the version of the newest drop that the horizon has passed, or 0
+ */
+record Tombstones(TreePMap<TableName, Drop> byName, TreePSet<Drop> byVersion, long lastForgotten) {
+    static final Tombstones NONE = none(0);
+
+    record Drop(TableName name, long version) {}
+
+    private static Tombstones none(long lastForgotten) {
+        return new Tombstones(
+                TreePMap.empty(),
+                TreePSet.empty(Comparator.comparingLong(Drop::version).thenComparing(Drop::name)),
+                lastForgotten);
+    }
+
+    Optional<Long> versionOf(TableName name) {
+        return Optional.ofNullable(byName.get(name)).map(Drop::version);
+    }
+
+    Tombstones plus(TableName name, long version) {
+        Drop drop = new Drop(name, version);
+        return new Tombstones(byName.plus(name, drop), minus(name).byVersion.plus(drop), lastForgotten);
+    }
+
+    Tombstones minus(TableName name) {
+        Drop drop = byName.get(name);
+        return drop == null ? this : new Tombstones(byName.minus(name), byVersion.minus(drop), lastForgotten);
+    }
+
+    Tombstones forgetBelow(long horizon) {
+        Tombstones kept = this;
+        for (Drop drop : byVersion) {
+            if (drop.version >= horizon) {
+                break;
+            }
+            kept = new Tombstones(kept.byName.minus(drop.name), kept.byVersion.minus(drop), drop.version);
+        }
+        return kept;
+    }
+
+    void write(FrameWriter out) throws IOException {
+        out.item().number(lastForgotten);
+        out.items(byVersion, (item, drop) -> Values.writeName(item, drop.name).number(drop.version));
+    }
+
+    static Tombstones read(FrameReader in) throws IOException {
+        Tombstones read = none(in.item().number());
+        for (Drop drop : in.items(item -> new Drop(Values.readName(item), item.number()))) {
+            read = read.plus(drop.name, drop.version);
+        }
+        return read;
+    }
+}
