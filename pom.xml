@@ -24,6 +24,7 @@
     <module>engines/splits</module>
     <module>server</module>
     <module>local</module>
+    <module>workers</module>
   </modules>
 
   <properties>

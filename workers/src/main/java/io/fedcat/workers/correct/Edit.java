@@ -1,0 +1,48 @@
+package io.fedcat.workers.correct;
+
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.Schema;
+import io.fedcat.stores.row.Row;
+import io.fedcat.workers.input.ColumnValues;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A correction that has been checked against a schema.
+ *
+ * @param key the values of the key columns, in the schema's order
+ * @param set the new values, by the column's place in the schema
+ */
+record Edit(List<Object> key, Map<Integer, @Nullable Object> set, boolean delete) {
+    static Edit of(Correction correction, Schema schema) {
+        List<Column> columns = schema.columns();
+        List<String> keyNames =
+                columns.stream().filter(Column::key).map(Column::name).toList();
+        if (keyNames.isEmpty()) {
+            throw ErrorCode.BAD_SCHEMA.exception("expected a table with key columns, to find rows by; found none");
+        }
+        Map<Integer, @Nullable Object> key = ColumnValues.byPlace(correction.key(), schema);
+        if (key.size() != keyNames.size()
+                || key.containsValue(null)
+                || !key.keySet().stream().allMatch(place -> columns.get(place).key())) {
+            throw ErrorCode.MALFORMED.exception("expected a key of %s; found %s", keyNames, correction.key());
+        }
+        Map<Integer, @Nullable Object> set = ColumnValues.byPlace(correction.set(), schema);
+        if (set.keySet().stream().anyMatch(key::containsKey)) {
+            throw ErrorCode.MALFORMED.exception(
+                    "expected %s to stay as it is; to change a key, delete the row and ingest another", keyNames);
+        }
+        return new Edit(List.copyOf(key.values()), set, correction.delete());
+    }
+
+    /** The row afterwards, unless it is deleted. */
+    Optional<Row> apply(Row row) {
+        List<@Nullable Object> values = new ArrayList<>(row.values());
+        set.forEach(values::set);
+        return delete ? Optional.empty() : Optional.of(row.with(values));
+    }
+}

@@ -1,0 +1,120 @@
+package io.fedcat.workers.ingest;
+
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.change.Publish;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.error.Problem;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.LogStore;
+import io.fedcat.stores.row.JsonRecords;
+import io.fedcat.stores.row.Origin;
+import io.fedcat.stores.row.Projection;
+import io.fedcat.stores.row.Row;
+import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.event.Step;
+import io.fedcat.workers.publish.Publisher;
+import io.fedcat.workers.turn.Catalog;
+import io.fedcat.workers.turn.Patience;
+import io.fedcat.workers.turn.RowWriter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Adds a user's rows to a log or a row store, whether or not any worker is running. One thread at a time may use it. */
+public final class Ingester {
+    private final WorkerContext context;
+    private final Catalog catalog;
+    private final String source;
+    private long ingested;
+
+    public Ingester(WorkerContext context, String source) {
+        this.context = context;
+        this.catalog = new Catalog(context);
+        this.source = source;
+    }
+
+    /**
+     * Adds rows, and returns once every later cut shows them. A row store takes them in one commit. A log takes them
+     * lane by lane, so a failure may leave some of them there, to be published later.
+     *
+     * @param rows values by column name
+     * @throws io.fedcat.model.error.CatalogException if a row does not fit the schema, and then none was written
+     */
+    public void write(List<? extends Map<String, ?>> rows) {
+        Table table = catalog.table();
+        Batch batch = new Batch(rows, ingested + 1);
+        switch (table.source(source).kind()) {
+            case LOG -> awaitPublished(append(batch, table));
+            case ROWS -> RowWriter.untilSaved(context, () -> insert(batch, catalog.table()));
+            case FILES ->
+                throw ErrorCode.WRONG_SOURCE_KIND.exception(
+                        "expected a log or a row store to ingest into; '%s' is a file store", source);
+        }
+        ingested += rows.size();
+    }
+
+    /** How many rows the writes that have returned were given. */
+    public long ingested() {
+        return ingested;
+    }
+
+    /** Returns the new end of each lane that was appended to. */
+    private Map<Integer, Long> append(Batch batch, Table table) {
+        Source log = table.source(source);
+        LogStore store = context.stores().log(table, log);
+        JsonRecords records = new JsonRecords(Projection.all(table, log));
+        Map<Integer, Long> ends = new HashMap<>();
+        batch.byLane(table.schema(), log.lanes().count())
+                .forEach((lane, rows) -> ends.put(
+                        lane,
+                        store.append(lane, rows.stream().map(records::encode).toList())));
+        return ends;
+    }
+
+    /** Acts as one more publisher: it stands by if another is running, and takes over if that one dies. */
+    private void awaitPublished(Map<Integer, Long> ends) {
+        Patience patience = new Patience(context.patience());
+        try (Publisher publisher = new Publisher(context, source, Publisher.DEFAULT_EVERY)) {
+            do {
+                publisher.round();
+                Source log = catalog.table().source(source);
+                ends.entrySet().removeIf(end -> log.lanes().end().get(end.getKey()) >= end.getValue());
+            } while (!ends.isEmpty() && patience.pause());
+        }
+        if (!ends.isEmpty()) {
+            throw ErrorCode.CLAIM_HELD.exception(
+                    "the rows are in '%s', but the holder of its write claim has not published them yet", source);
+        }
+    }
+
+    private Optional<Problem> insert(Batch batch, Table table) {
+        Source target = table.source(source);
+        Map<Integer, List<List<@Nullable Object>>> rowsByLane =
+                batch.byLane(table.schema(), target.lanes().count());
+        if (rowsByLane.isEmpty()) {
+            return Optional.empty();
+        }
+        Projection columns = Projection.all(table, target);
+        try (RowWriter writer = RowWriter.await(context, source, rowsByLane.keySet())) {
+            List<LaneRange> staged = new ArrayList<>();
+            rowsByLane.forEach((lane, rows) -> staged.add(writer.append(lane, born(writer, lane, rows), columns)));
+            String what = batch.rows().size() + " new rows";
+            writer.turn().report(Step.STAGED, batch.rows().size(), what);
+            Publish publish = new Publish(table.name(), source, writer.turn().token(), columns.schemaId(), staged);
+            return writer.turn().commit(List.of(publish), batch.rows().size(), what);
+        }
+    }
+
+    /** Rows whose origins are the next positions of a lane. */
+    private List<Row> born(RowWriter writer, int lane, List<List<@Nullable Object>> rows) {
+        long end = writer.source().lanes().end().get(lane);
+        return IntStream.range(0, rows.size())
+                .mapToObj(i -> new Row(new Origin(source, lane, end + i), end + i, rows.get(i)))
+                .toList();
+    }
+}

@@ -1,0 +1,109 @@
+package io.fedcat.workers.move;
+
+import io.fedcat.model.change.Destination;
+import io.fedcat.model.change.HandOff;
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.error.Problem;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.LaneStore;
+import io.fedcat.stores.error.MisfitException;
+import io.fedcat.stores.row.Projection;
+import io.fedcat.stores.row.Row;
+import io.fedcat.stores.row.RowReader;
+import io.fedcat.workers.event.Step;
+import io.fedcat.workers.turn.Lanes;
+import io.fedcat.workers.turn.Turn;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The reading side of one hand-off. A range counts as copied only once its reader has given its last row, and only as
+ * far as its rows fit the schema. So the commit can name no position whose row was not passed on.
+ */
+final class Copy {
+    private final Turn turn;
+    private final Table table;
+    private final LaneStore store;
+    private final Projection columns;
+    private final List<LaneRange> planned;
+    private final Consumer<MisfitException> onMisfit;
+
+    private final List<LaneRange> copied = new ArrayList<>();
+    private long rows;
+
+    Copy(
+            Turn turn,
+            Table table,
+            Source source,
+            LaneStore store,
+            List<LaneRange> planned,
+            Consumer<MisfitException> onMisfit) {
+        this.turn = turn;
+        this.table = table;
+        this.store = store;
+        this.columns = Projection.all(table, source);
+        this.planned = planned;
+        this.onMisfit = onMisfit;
+    }
+
+    /** The table that the copy is made under. */
+    Table table() {
+        return table;
+    }
+
+    List<LaneRange> planned() {
+        return planned;
+    }
+
+    /** Reads one of the planned ranges. It ends early at a row that does not fit. */
+    RowReader read(LaneRange range) {
+        RowReader reader = store.read(range, columns);
+        return new RowReader() {
+            private boolean ended;
+
+            @Override
+            public @Nullable Row next() {
+                try {
+                    Row row = ended ? null : reader.next();
+                    if (row == null) {
+                        end(range.to());
+                    } else if (rows++ == 0) {
+                        turn.report(Step.COPYING, 0, "");
+                    }
+                    return row;
+                } catch (MisfitException e) {
+                    end(e.position());
+                    onMisfit.accept(e);
+                    return null;
+                }
+            }
+
+            private void end(long position) {
+                if (!ended && position > range.from()) {
+                    copied.add(Lanes.upTo(range, position));
+                }
+                ended = true;
+            }
+
+            @Override
+            public void close() {
+                reader.close();
+            }
+        };
+    }
+
+    /** Hands off what has been read, which must by now be durable at {@code into}. Gives the refusal, if any. */
+    Optional<Problem> commit(Destination into, String destination) {
+        if (copied.isEmpty()) {
+            return Optional.empty();
+        }
+        String what = "%d rows to '%s'".formatted(rows, destination);
+        turn.report(Step.COPIED, rows, what);
+        HandOff handOff = new HandOff(table.name(), columns.source(), turn.token(), columns.schemaId(), copied, into);
+        return turn.commit(List.of(handOff), rows, "moved " + what);
+    }
+}

@@ -1,0 +1,69 @@
+package io.fedcat.workers.move;
+
+import io.fedcat.model.change.Destination;
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.error.Problem;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.row.Projection;
+import io.fedcat.stores.row.Row;
+import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.turn.RowWriter;
+import io.fedcat.workers.turn.Turn;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** Appends a log's rows to lanes of a row store. */
+final class IntoRows implements Target {
+    /** They are held in memory, and correctors wait while they are staged. */
+    private static final long MOST_POSITIONS = 20_000;
+
+    private final WorkerContext context;
+    private final Route route;
+
+    IntoRows(WorkerContext context, Route route) {
+        this.context = context;
+        this.route = route;
+    }
+
+    @Override
+    public long mostPositions() {
+        return MOST_POSITIONS;
+    }
+
+    @Override
+    public Optional<Problem> receive(Turn turn, Copy copy) {
+        // Read before the write claim is taken: that leaves other writers a gap, however far behind this mover is.
+        Map<Integer, List<Row>> rowsByLane = read(copy);
+        if (rowsByLane.isEmpty()) {
+            return copy.commit(new Destination.Nowhere(), route.to());
+        }
+        Projection columns = Projection.all(copy.table(), copy.table().source(route.to()));
+        try (RowWriter writer = RowWriter.await(context, route.to(), rowsByLane.keySet())) {
+            List<LaneRange> staged = new ArrayList<>();
+            rowsByLane.forEach((lane, rows) -> staged.add(writer.append(lane, rows, columns)));
+            return copy.commit(new Destination.ToRows(route.to(), writer.turn().token(), staged), route.to());
+        }
+    }
+
+    private Map<Integer, List<Row>> read(Copy copy) {
+        Map<Integer, List<Row>> rowsByLane = new TreeMap<>();
+        for (LaneRange range : copy.planned()) {
+            List<Row> rows = copy.read(range).toList();
+            if (!rows.isEmpty()) {
+                rowsByLane
+                        .computeIfAbsent(rowLane(copy.table(), range.lane()), lane -> new ArrayList<>())
+                        .addAll(rows);
+            }
+        }
+        return rowsByLane;
+    }
+
+    /** Neighbours share a lane, so that movers of different blocks seldom want the same write claim. */
+    private int rowLane(Table table, int logLane) {
+        long rowLanes = table.source(route.to()).lanes().count();
+        return (int) (logLane * rowLanes / table.source(route.from()).lanes().count());
+    }
+}

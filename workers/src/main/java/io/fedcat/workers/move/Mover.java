@@ -1,0 +1,121 @@
+package io.fedcat.workers.move;
+
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.change.Seal;
+import io.fedcat.model.claim.Claim;
+import io.fedcat.model.claim.ClaimKind;
+import io.fedcat.model.claim.LaneSet;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.error.Problem;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.LaneStore;
+import io.fedcat.workers.Worker;
+import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.event.Step;
+import io.fedcat.workers.turn.Catalog;
+import io.fedcat.workers.turn.Lanes;
+import io.fedcat.workers.turn.Turn;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Hands rows off along a route. No mover owns lanes: in each round it claims one block that is due and that nobody is
+ * moving, hands it off and releases it. So work spreads over however many movers are alive, in proportion to their
+ * speed, and one that dies or freezes delays only the block that it held, until that claim expires.
+ */
+public final class Mover implements Worker {
+    private static final int LOOKS_PER_INTERVAL = 20;
+    private static final long SHORTEST_PAUSE_MS = 20;
+    private static final long LONGEST_PAUSE_MS = 1000;
+
+    private final WorkerContext context;
+    private final Catalog catalog;
+    private final Route route;
+    private final Schedule schedule;
+
+    public Mover(WorkerContext context, Route route) {
+        this.context = context;
+        this.catalog = new Catalog(context);
+        this.route = route;
+        this.schedule = new Schedule(route, context.stores());
+    }
+
+    @Override
+    public WorkerContext context() {
+        return context;
+    }
+
+    @Override
+    public Duration pause() {
+        long ms = route.every().toMillis() / LOOKS_PER_INTERVAL;
+        return Duration.ofMillis(Math.max(SHORTEST_PAUSE_MS, Math.min(ms, LONGEST_PAUSE_MS)));
+    }
+
+    @Override
+    public boolean round() {
+        Table table = catalog.table();
+        Target target = Target.of(context, table, route);
+        Optional<LaneSet> block = freeAndDue(table);
+        if (block.isEmpty()) {
+            return false;
+        }
+        Optional<Turn> taken = Turn.tryTake(context, route.from(), ClaimKind.MOVE, block.get());
+        if (taken.isEmpty()) {
+            return true;
+        }
+        try (Turn turn = taken.get()) {
+            return move(turn, target).isEmpty();
+        }
+    }
+
+    private Optional<LaneSet> freeAndDue(Table table) {
+        LaneSet held = new LaneSet(catalog.claims(route.from(), ClaimKind.MOVE).stream()
+                .map(Claim::lanes)
+                .flatMap(lanes -> lanes.runs().stream())
+                .toList());
+        return schedule.blocks(table).stream()
+                .filter(block -> block.stream().noneMatch(held::contains) && schedule.isDue(table, block))
+                .findFirst();
+    }
+
+    /** Gives the refusal, if any. */
+    private Optional<Problem> move(Turn turn, Target target) {
+        Table table = turn.table();
+        // Another mover may have finished this block since it was picked.
+        if (!schedule.isDue(table, turn.lanes())) {
+            return Optional.empty();
+        }
+        List<LaneRange> ranges = schedule.ranges(table, turn.lanes(), target.mostPositions());
+        Optional<Problem> refusal = handOff(turn, table, ranges, target);
+        if (refusal.isPresent() && refusal.get().code() == ErrorCode.RANGE_CORRECTED && seal(turn, ranges)) {
+            Table sealed = turn.table();
+            return handOff(turn, sealed, atRevisionsOf(sealed, ranges), target);
+        }
+        return refusal;
+    }
+
+    private Optional<Problem> handOff(Turn turn, Table table, List<LaneRange> ranges, Target target) {
+        Source source = table.source(route.from());
+        LaneStore store = context.stores().lanes(table, source);
+        return target.receive(turn, new Copy(turn, table, source, store, ranges, misfit -> {
+            schedule.stop(table, misfit.lane(), misfit.position());
+            turn.report(Step.LANE_STOPPED, 0, String.valueOf(misfit.getMessage()), misfit);
+        }));
+    }
+
+    private boolean seal(Turn turn, List<LaneRange> ranges) {
+        List<Seal> seals = ranges.stream()
+                .map(range -> new Seal(context.table(), route.from(), turn.token(), range.lane(), range.to()))
+                .toList();
+        return turn.commit(seals, Step.SEALED, 0, "sealed").isEmpty();
+    }
+
+    private List<LaneRange> atRevisionsOf(Table table, List<LaneRange> ranges) {
+        Source source = table.source(route.from());
+        return ranges.stream()
+                .map(range -> Lanes.upTo(Lanes.visible(source, range.lane()), range.to()))
+                .toList();
+    }
+}

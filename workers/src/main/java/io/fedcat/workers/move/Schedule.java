@@ -1,0 +1,82 @@
+package io.fedcat.workers.move;
+
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.claim.LaneSet;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.LaneStore;
+import io.fedcat.stores.Stores;
+import io.fedcat.workers.turn.Lanes;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Says what is to be moved. A block of lanes is due once it holds a row that has outstayed the route's age by a whole
+ * interval. That follows from the bounds and the store alone, so all movers agree on it without talking.
+ */
+final class Schedule {
+    /** Where a lane's first row does not fit. Another schema may fit it, so the lane is then tried again. */
+    private record Stop(long position, long schemaId) {}
+
+    private final Route route;
+    private final Stores stores;
+    private final Map<Integer, Stop> stops = new HashMap<>();
+
+    Schedule(Route route, Stores stores) {
+        this.route = route;
+        this.stores = stores;
+    }
+
+    /** In random order, so that movers seldom reach for the same block and none is always last. */
+    List<LaneSet> blocks(Table table) {
+        int lanes = table.source(route.from()).lanes().count();
+        int size = Math.min(lanes, route.blockSize(lanes));
+        List<LaneSet> blocks = new ArrayList<>();
+        for (int first = 0; first < lanes; first += size) {
+            blocks.add(new LaneSet(List.of(new LaneSet.Run(first, Math.min(first + size, lanes) - 1))));
+        }
+        Collections.shuffle(blocks);
+        return blocks;
+    }
+
+    boolean isDue(Table table, LaneSet block) {
+        return before(table, block, Instant.now().minus(route.leave()).minus(route.every()))
+                .findAny()
+                .isPresent();
+    }
+
+    /** The ranges of a block that are old enough to move, of about {@code mostPositions} in all at most. */
+    List<LaneRange> ranges(Table table, LaneSet block, long mostPositions) {
+        List<LaneRange> old =
+                before(table, block, Instant.now().minus(route.leave())).toList();
+        double share =
+                (double) mostPositions / old.stream().mapToLong(Lanes::length).sum();
+        return old.stream()
+                .map(range ->
+                        Lanes.upTo(range, range.from() + (long) Math.ceil(Lanes.length(range) * Math.min(1, share))))
+                .toList();
+    }
+
+    void stop(Table table, int lane, long position) {
+        stops.put(lane, new Stop(position, table.schema().id()));
+    }
+
+    private Stream<LaneRange> before(Table table, LaneSet block, Instant time) {
+        Source source = table.source(route.from());
+        LaneStore store = stores.lanes(table, source);
+        return block.stream()
+                .mapToObj(lane -> Lanes.visible(source, lane))
+                .filter(range -> Lanes.length(range) > 0 && !isStopped(table, range))
+                .map(range -> Lanes.upTo(range, store.positionAt(range, time)))
+                .filter(range -> Lanes.length(range) > 0);
+    }
+
+    private boolean isStopped(Table table, LaneRange range) {
+        return new Stop(range.from(), table.schema().id()).equals(stops.get(range.lane()));
+    }
+}

@@ -1,0 +1,31 @@
+package io.fedcat.workers.move;
+
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.error.Problem;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.turn.Turn;
+import java.util.Optional;
+
+/** The writing side of a hand-off. */
+interface Target {
+    /** The most positions that one hand-off should take. */
+    long mostPositions();
+
+    /** Writes the copy's rows and commits it, under a move claim's turn. Gives the refusal, if any. */
+    Optional<Problem> receive(Turn turn, Copy copy);
+
+    static Target of(WorkerContext context, Table table, Route route) {
+        SourceKind from = table.source(route.from()).kind();
+        SourceKind to = table.source(route.to()).kind();
+        if (from != SourceKind.FILES && to == SourceKind.FILES) {
+            return new IntoFiles(context, table, route);
+        }
+        if (from == SourceKind.LOG && to == SourceKind.ROWS) {
+            return new IntoRows(context, route);
+        }
+        throw ErrorCode.WRONG_SOURCE_KIND.exception(
+                "expected a move from log to files, rows to files or log to rows; found %s to %s", from, to);
+    }
+}

@@ -1,0 +1,97 @@
+package io.fedcat.workers.publish;
+
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.change.Publish;
+import io.fedcat.model.claim.ClaimKind;
+import io.fedcat.model.claim.LaneSet;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.Table;
+import io.fedcat.workers.Worker;
+import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.turn.Catalog;
+import io.fedcat.workers.turn.Lanes;
+import io.fedcat.workers.turn.Turn;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes what producers have appended to a log visible, all lanes in one commit. It writes to no store, so it can keep
+ * its claim from round to round. A second publisher stands by until that claim ends.
+ */
+public final class Publisher implements Worker {
+    public static final Duration DEFAULT_EVERY = Duration.ofMillis(100);
+
+    private final WorkerContext context;
+    private final Catalog catalog;
+    private final String source;
+    private final Duration every;
+    private @Nullable Turn turn;
+
+    public Publisher(WorkerContext context, String source, Duration every) {
+        this.context = context;
+        this.catalog = new Catalog(context);
+        this.source = source;
+        this.every = every;
+    }
+
+    @Override
+    public WorkerContext context() {
+        return context;
+    }
+
+    @Override
+    public Duration pause() {
+        return every;
+    }
+
+    @Override
+    public boolean round() {
+        boolean keepClaim = false;
+        try {
+            if (turn == null && catalog.claims(source, ClaimKind.WRITE).isEmpty()) {
+                turn = Turn.tryTake(context, source, ClaimKind.WRITE, LaneSet.NONE)
+                        .orElse(null);
+            }
+            keepClaim = turn != null && publish(turn);
+            return false;
+        } finally {
+            // One that cannot reach the log must not keep out a standby that can. Lanes that were added need a new
+            // claim too.
+            if (!keepClaim) {
+                close();
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        Turn ending = turn;
+        turn = null;
+        if (ending != null) {
+            ending.close();
+        }
+    }
+
+    /** Returns whether nothing was refused. */
+    private boolean publish(Turn turn) {
+        Table table = turn.table();
+        Source log = table.source(source);
+        LaneVector published = log.lanes().end();
+        LaneVector durable = context.stores().log(table, log).ends(published.size());
+        List<LaneRange> ranges = IntStream.range(0, published.size())
+                .filter(lane -> durable.get(lane) > published.get(lane))
+                .mapToObj(lane -> LaneRange.of(lane, published.get(lane), durable.get(lane)))
+                .toList();
+        if (ranges.isEmpty()) {
+            return true;
+        }
+        long records = ranges.stream().mapToLong(Lanes::length).sum();
+        Publish publish =
+                new Publish(table.name(), source, turn.token(), table.schema().id(), ranges);
+        return turn.commit(List.of(publish), records, "published " + records + " positions")
+                .isEmpty();
+    }
+}

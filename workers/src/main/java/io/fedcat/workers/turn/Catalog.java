@@ -1,0 +1,70 @@
+package io.fedcat.workers.turn;
+
+import io.fedcat.model.claim.Claim;
+import io.fedcat.model.claim.ClaimKind;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.request.Outcome;
+import io.fedcat.model.request.Receipt;
+import io.fedcat.model.request.Request;
+import io.fedcat.model.request.RequestId;
+import io.fedcat.model.retention.Retention;
+import io.fedcat.model.table.Table;
+import io.fedcat.workers.WorkerContext;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+
+/** The catalog as a worker uses it: one table, and calls that block. They throw {@link CatalogException}. */
+public final class Catalog {
+    private final WorkerContext context;
+
+    public Catalog(WorkerContext context) {
+        this.context = context;
+    }
+
+    /** The table as of now. */
+    public Table table() {
+        return join(context.client().cut(context.table())).table();
+    }
+
+    public List<Claim> claims(String source, ClaimKind kind) {
+        return join(context.client().claims(context.table())).claims().stream()
+                .filter(claim -> claim.source().equals(source) && claim.kind() == kind)
+                .toList();
+    }
+
+    public Retention retention() {
+        return join(context.client().retention(context.table()));
+    }
+
+    /**
+     * Sends a request until it is saved or refused, always under one id.
+     *
+     * @throws CatalogException with {@code unavailable} if patience ran out first. The request may yet take effect.
+     */
+    <R extends Receipt> Outcome<R> settle(Request<R> request, Consumer<Outcome.Unknown<R>> onRetry) {
+        Patience patience = new Patience(context.patience());
+        RequestId id = join(context.client().newRequestId());
+        Outcome<R> outcome = join(context.client().submit(id, request));
+        while (outcome instanceof Outcome.Unknown<R> unknown) {
+            if (unknown.forgotten() || !patience.pause()) {
+                throw ErrorCode.UNAVAILABLE.exception(
+                        "the outcome of request %s is unknown, and it may have taken effect: %s",
+                        id, unknown.message());
+            }
+            onRetry.accept(unknown);
+            outcome = join(context.client().submit(id, request));
+        }
+        return outcome;
+    }
+
+    private static <T> T join(CompletableFuture<T> future) {
+        try {
+            return future.join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof CatalogException cause ? cause : e;
+        }
+    }
+}

@@ -1,0 +1,117 @@
+package io.fedcat.workers.turn;
+
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.claim.ClaimKind;
+import io.fedcat.model.claim.LaneSet;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.error.Problem;
+import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.Revision;
+import io.fedcat.stores.RowStore;
+import io.fedcat.stores.error.FencedException;
+import io.fedcat.stores.row.Projection;
+import io.fedcat.stores.row.Row;
+import io.fedcat.workers.WorkerContext;
+import java.util.Collection;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** A turn at writing some lanes of a row store. Each lane may be staged once. */
+public final class RowWriter implements AutoCloseable {
+    /** A token stages a lane only once, so its attempts need no counting. */
+    private static final long ATTEMPT = 1;
+
+    private static final Set<ErrorCode> LOST_RACES =
+            EnumSet.of(ErrorCode.CLAIM_ENDED, ErrorCode.SCHEMA_CHANGED, ErrorCode.ROW_SEALED, ErrorCode.ROW_LEFT);
+
+    private final Turn turn;
+    private final Table table;
+    private final Source source;
+    private final RowStore store;
+
+    private RowWriter(WorkerContext context, Turn turn, String source) {
+        this.turn = turn;
+        this.table = turn.table();
+        this.source = table.source(source);
+        this.store = context.stores().rows(table, this.source);
+    }
+
+    /** Waits for the write claim on these lanes, and then reads their bounds. */
+    public static RowWriter await(WorkerContext context, String source, Collection<Integer> lanes) {
+        LaneSet laneSet = LaneSet.of(lanes.stream().mapToInt(Integer::intValue).toArray());
+        Turn turn = Turn.await(context, source, ClaimKind.WRITE, laneSet);
+        try {
+            return new RowWriter(context, turn, source);
+        } catch (RuntimeException e) {
+            turn.close();
+            throw e;
+        }
+    }
+
+    /**
+     * Repeats a write that has lost a race with a takeover, a schema change or a mover, and so has had no effect.
+     *
+     * @param write takes a new turn each time, and gives its commit's refusal, if any
+     * @throws CatalogException on any other refusal, or once patience runs out
+     */
+    public static void untilSaved(WorkerContext context, Supplier<Optional<Problem>> write) {
+        Patience patience = new Patience(context.patience());
+        for (Optional<Problem> refusal = attempt(write); refusal.isPresent(); refusal = attempt(write)) {
+            if (!LOST_RACES.contains(refusal.get().code()) || !patience.pause()) {
+                throw new CatalogException(refusal.get());
+            }
+        }
+    }
+
+    public Turn turn() {
+        return turn;
+    }
+
+    /** The table as it was once the claim had been granted. */
+    public Table table() {
+        return table;
+    }
+
+    public Source source() {
+        return source;
+    }
+
+    /** Stages rows at the end of a lane, and returns the range that a commit must name to make them visible. */
+    public LaneRange append(int lane, List<Row> rows, Projection columns) {
+        LaneBounds bounds = source.lanes();
+        long end = bounds.end().get(lane);
+        List<Row> placed = IntStream.range(0, rows.size())
+                .mapToObj(i -> rows.get(i).at(end + i))
+                .toList();
+        stage(lane, placed, List.of(), columns);
+        return new LaneRange(lane, end, end + rows.size(), bounds.revision().get(lane));
+    }
+
+    /** Stages a lane's next revision. See {@link Revision}. */
+    public void stage(int lane, List<Row> rows, List<Long> deleted, Projection columns) {
+        LaneBounds bounds = source.lanes();
+        long end = bounds.end().get(lane);
+        store.stage(
+                new Revision(turn.token(), ATTEMPT, lane, end, bounds.revision().get(lane), rows, deleted), columns);
+    }
+
+    @Override
+    public void close() {
+        turn.close();
+    }
+
+    private static Optional<Problem> attempt(Supplier<Optional<Problem>> write) {
+        try {
+            return write.get();
+        } catch (FencedException e) {
+            return Optional.of(new Problem(ErrorCode.CLAIM_ENDED, e.toString()));
+        }
+    }
+}

@@ -1,0 +1,142 @@
+package io.fedcat.workers.turn;
+
+import io.fedcat.client.HeldClaim;
+import io.fedcat.model.change.Change;
+import io.fedcat.model.claim.Claim;
+import io.fedcat.model.claim.ClaimKind;
+import io.fedcat.model.claim.LaneSet;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.error.Problem;
+import io.fedcat.model.request.AcquireClaim;
+import io.fedcat.model.request.Commit;
+import io.fedcat.model.request.Outcome;
+import io.fedcat.model.request.Receipt;
+import io.fedcat.model.table.Table;
+import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.event.Event;
+import io.fedcat.workers.event.Step;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The work done under one claim: claim, read the table, write, commit, release.
+ *
+ * <p>A turn that writes to a store lasts for one piece of work, however that ends. So every token soon ends and its
+ * orphans can be collected, nothing is staged again under a token whose last commit is in doubt, and writers of any
+ * kind can share lanes without knowing of each other.
+ */
+public final class Turn implements AutoCloseable {
+    private final WorkerContext context;
+    private final Catalog catalog;
+    private final HeldClaim held;
+
+    private Turn(WorkerContext context, Claim claim) {
+        this.context = context;
+        this.catalog = new Catalog(context);
+        this.held = context.client().keepRenewed(claim);
+    }
+
+    /**
+     * Takes a turn, unless another has one on any of these lanes.
+     *
+     * @param lanes none for a file store
+     */
+    public static Optional<Turn> tryTake(WorkerContext context, String source, ClaimKind kind, LaneSet lanes) {
+        Outcome<Receipt.Granted> outcome = acquire(context, source, kind, lanes);
+        return isHeld(outcome) ? Optional.empty() : Optional.of(begin(context, outcome));
+    }
+
+    /**
+     * Waits for a turn. It never takes a claim over: a live holder is about to finish, and a dead one's claim expires.
+     *
+     * @throws CatalogException naming the holder, if patience runs out
+     */
+    public static Turn await(WorkerContext context, String source, ClaimKind kind, LaneSet lanes) {
+        Patience patience = new Patience(context.patience());
+        Outcome<Receipt.Granted> outcome = acquire(context, source, kind, lanes);
+        while (isHeld(outcome) && patience.pause()) {
+            outcome = acquire(context, source, kind, lanes);
+        }
+        return begin(context, outcome);
+    }
+
+    public long token() {
+        return held.token();
+    }
+
+    public LaneSet lanes() {
+        return held.claim().lanes();
+    }
+
+    /** The table as of now. Only bounds read after the claim was granted are sure to include its last holder's work. */
+    public Table table() {
+        return catalog.table();
+    }
+
+    /**
+     * Sends changes and waits for their outcome.
+     *
+     * @param rows how many rows they concern, and {@code what} they do, for the listener
+     * @return why they were refused; empty if they were saved
+     * @throws CatalogException if the outcome stays unknown. The turn must then end, and delete nothing.
+     */
+    public Optional<Problem> commit(List<? extends Change> changes, long rows, String what) {
+        return commit(changes, Step.SAVED, rows, what);
+    }
+
+    /** As {@link #commit(List, long, String)}, for changes whose saving is a step of its own. */
+    public Optional<Problem> commit(List<? extends Change> changes, Step onceSaved, long rows, String what) {
+        Outcome<Receipt.Committed> outcome = catalog.settle(
+                new Commit(context.name(), List.copyOf(changes)),
+                unknown -> report(Step.UNKNOWN, rows, unknown.message()));
+        if (outcome instanceof Outcome.Refused<Receipt.Committed> refused) {
+            Problem problem = new Problem(refused.code(), refused.message());
+            report(Step.REFUSED, rows, problem.toString(), new CatalogException(problem));
+            return Optional.of(problem);
+        }
+        report(onceSaved, rows, what + " at version " + outcome.orThrow().version());
+        return Optional.empty();
+    }
+
+    public void report(Step step, long rows, String detail) {
+        report(step, rows, detail, null);
+    }
+
+    public void report(Step step, long rows, String detail, @Nullable RuntimeException cause) {
+        String source = held.claim().source();
+        context.listener()
+                .on(new Event(step, context.name(), context.table(), source, lanes(), token(), rows, detail, cause));
+    }
+
+    /** Whatever the release's outcome, the claim is no longer renewed, and so it ends. */
+    @Override
+    public void close() {
+        held.release().join();
+        report(Step.RELEASED, 0, "");
+    }
+
+    private static Outcome<Receipt.Granted> acquire(
+            WorkerContext context, String source, ClaimKind kind, LaneSet lanes) {
+        long ttlMs = context.claimTtl().toMillis();
+        AcquireClaim request = new AcquireClaim(context.table(), source, kind, lanes, context.name(), ttlMs, false);
+        return new Catalog(context).settle(request, unknown -> {});
+    }
+
+    private static boolean isHeld(Outcome<Receipt.Granted> outcome) {
+        return outcome instanceof Outcome.Refused<?> refused && refused.code() == ErrorCode.CLAIM_HELD;
+    }
+
+    private static Turn begin(WorkerContext context, Outcome<Receipt.Granted> outcome) {
+        Turn turn = new Turn(context, outcome.orThrow().claim());
+        try {
+            turn.report(Step.CLAIMED, 0, "");
+            return turn;
+        } catch (RuntimeException e) {
+            // The caller never gets this turn to close, and it would be renewed for ever.
+            turn.close();
+            throw e;
+        }
+    }
+}
