@@ -22,6 +22,8 @@
     <module>client</module>
     <module>stores/api</module>
     <module>engines/splits</module>
+    <module>stores/contract</module>
+    <module>stores/log</module>
     <module>server</module>
     <module>local</module>
     <module>workers</module>

@@ -1,11 +1,14 @@
 package io.fedcat.stores;
 
 import io.fedcat.model.retention.Retention;
+import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * One table's use of one store. The catalog lets any number of tables name a location, so a store is always opened for
@@ -21,5 +24,19 @@ public record Tenancy(TableName table, long tableId, String source, SourceKind k
         return retention.stores().stream()
                 .filter(store -> store.kind() == kind && location.isSameStore(new Location(store.location())))
                 .toList();
+    }
+
+    /** For each lane, the lowest {@code start} or revision that those entries have. */
+    public LaneVector lowest(Retention retention, Function<Retention.Store, LaneVector> bound) {
+        long[] lowest = {};
+        for (Retention.Store store : retainedBy(retention)) {
+            LaneVector lanes = bound.apply(store);
+            int known = lowest.length;
+            lowest = Arrays.copyOf(lowest, Math.max(known, lanes.size()));
+            for (int lane = 0; lane < lanes.size(); lane++) {
+                lowest[lane] = lane < known ? Math.min(lowest[lane], lanes.get(lane)) : lanes.get(lane);
+            }
+        }
+        return LaneVector.of(lowest);
     }
 }

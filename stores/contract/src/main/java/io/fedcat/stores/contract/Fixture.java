@@ -1,0 +1,135 @@
+package io.fedcat.stores.contract;
+
+import io.fedcat.model.retention.Retention;
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.Field;
+import io.fedcat.model.schema.Schema;
+import io.fedcat.model.table.FileBounds;
+import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.Manifest;
+import io.fedcat.model.table.Snapshot;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
+import io.fedcat.stores.row.Projection;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** A table with one source, as a cut would show it. Each change gives it the next schema id, as the catalog does. */
+public record Fixture(Table table) {
+    public static final String SOURCE = "store";
+
+    /** A table with the key {@code id}, a long, and the string {@code note}. */
+    public static Fixture of(SourceKind kind, String location) {
+        Source source = new Source(
+                SOURCE, kind, location, 0, List.of(), kind == SourceKind.FILES ? FileBounds.NONE : LaneBounds.NONE);
+        Table table = new Table(TableName.parse("test.events"), 1, 1, new Schema(1, List.of()), List.of(source));
+        return new Fixture(table)
+                .add(new Column(1, "id", ColumnType.parse("long"), true))
+                .add(2, "note", "string");
+    }
+
+    public Source source() {
+        return table.source(SOURCE);
+    }
+
+    public Projection all() {
+        return Projection.all(table, source());
+    }
+
+    public Projection only(String... names) {
+        return Projection.of(
+                table, source(), Stream.of(names).map(table.schema()::column).toList());
+    }
+
+    /** Another table at the same location. */
+    public Fixture as(String name, long id) {
+        return new Fixture(new Table(TableName.parse(name), id, table.changedAt(), table.schema(), table.sources()));
+    }
+
+    public Fixture add(int id, String name, String type) {
+        return add(new Column(id, name, ColumnType.parse(type), false));
+    }
+
+    public Fixture drop(String name) {
+        List<Column> columns = new ArrayList<>(table.schema().columns());
+        List<Field> mapping = new ArrayList<>(source().mapping());
+        mapping.remove(indexOf(name));
+        columns.remove(indexOf(name));
+        return with(columns, mapping);
+    }
+
+    /** Renames or widens a column. */
+    public Fixture change(String name, String newName, String type) {
+        Column old = table.schema().column(name);
+        List<Column> columns = new ArrayList<>(table.schema().columns());
+        columns.set(indexOf(name), new Column(old.id(), newName, ColumnType.parse(type), old.key()));
+        return with(columns, source().mapping());
+    }
+
+    public Fixture map(String name, String field, LaneVector from) {
+        List<Field> mapping = new ArrayList<>(source().mapping());
+        mapping.set(indexOf(name), new Field(table.schema().column(name).id(), field, nextSchemaId(), false, from));
+        return with(table.schema().columns(), mapping);
+    }
+
+    /** What is retained of a log or row store, read at the version that made this schema. */
+    public Retention retaining(LaneVector start, LaneVector revision) {
+        return retention(0, List.of(), start, revision, List.of(), List.of());
+    }
+
+    /** What is retained of a file store. */
+    public Retention retaining(long lastToken, List<Long> liveTokens, FileBounds... versions) {
+        List<Snapshot> snapshots = Stream.of(versions)
+                .map(FileBounds::snapshot)
+                .filter(Objects::nonNull)
+                .toList();
+        List<String> manifests = Stream.of(versions)
+                .flatMap(bounds -> bounds.manifests().stream())
+                .map(Manifest::path)
+                .toList();
+        return retention(lastToken, liveTokens, LaneVector.EMPTY, LaneVector.EMPTY, snapshots, manifests);
+    }
+
+    private Retention retention(
+            long lastToken,
+            List<Long> liveTokens,
+            LaneVector start,
+            LaneVector revision,
+            List<Snapshot> snapshots,
+            List<String> manifests) {
+        List<String> fields = source().mapping().stream().map(Field::name).toList();
+        Retention.Store store = new Retention.Store(
+                source().kind(), source().location(), start, revision, fields, snapshots, manifests);
+        return new Retention(table.schema().id(), table.schema().id(), lastToken, liveTokens, List.of(store));
+    }
+
+    private Fixture add(Column column) {
+        List<Column> columns = new ArrayList<>(table.schema().columns());
+        List<Field> mapping = new ArrayList<>(source().mapping());
+        String field = Source.freshField(source().kind(), 0, column);
+        columns.add(column);
+        mapping.add(new Field(column.id(), field, nextSchemaId(), false, LaneVector.EMPTY));
+        return with(columns, mapping);
+    }
+
+    private Fixture with(List<Column> columns, List<Field> mapping) {
+        Source old = source();
+        Source source = new Source(SOURCE, old.kind(), old.location(), 0, mapping, old.bounds());
+        Schema schema = new Schema(nextSchemaId(), columns);
+        return new Fixture(new Table(table.name(), table.id(), schema.id(), schema, List.of(source)));
+    }
+
+    private long nextSchemaId() {
+        return table.schema().id() + 1;
+    }
+
+    private int indexOf(String name) {
+        return table.schema().columns().indexOf(table.schema().column(name));
+    }
+}

@@ -1,0 +1,189 @@
+package io.fedcat.stores.contract;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.retention.Retention;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.stores.LogStore;
+import io.fedcat.stores.error.MisfitException;
+import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.row.JsonRecords;
+import io.fedcat.stores.row.Origin;
+import io.fedcat.stores.row.Row;
+import io.fedcat.stores.row.RowReader;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What every {@link LogStore} must do. The log needs two lanes. */
+public abstract class LogStoreContract extends StoreContract {
+    private Fixture events;
+    private LogStore log;
+
+    @BeforeEach
+    final void openLog() {
+        events = Fixture.of(SourceKind.LOG, location());
+        log = open(events);
+    }
+
+    @Test
+    void anotherProcessReadsJustTheRangeAndColumnsThatItAsksFor() {
+        log.append(0, ids(0, 5));
+        log.append(1, records("{'id':10,'note':'a'}", "{'id':11,'note':'b'}"));
+        long end = log.append(1, records("{'note':'c','other':{'id':[1]},'id':12}", "{'id':13}"));
+
+        LogStore other = open(events);
+        assertThat(other.ends(2)).isEqualTo(LaneVector.of(5, end));
+        assertThat(other.read(LaneRange.of(1, 1, 3), events.only("note")).toList())
+                .containsExactly(
+                        Row.of(new Origin(Fixture.SOURCE, 1, 1), 1, "b"),
+                        Row.of(new Origin(Fixture.SOURCE, 1, 2), 2, "c"));
+        assertThat(other.read(LaneRange.of(0, 0, 5), events.only()).toList()).hasSize(5);
+    }
+
+    @Test
+    void keepsEveryValueOfEveryType() {
+        Fixture wide = EveryType.addTo(events);
+        JsonRecords format = new JsonRecords(wide.all());
+        long end = log.append(
+                0,
+                EveryType.rows().stream()
+                        .map(row -> format.encode(row.values()))
+                        .toList());
+
+        assertThat(log.read(LaneRange.of(0, 0, end), wide.all()).toList()).isEqualTo(EveryType.rows());
+    }
+
+    @Test
+    void aColumnThatIsAddedAgainDoesNotShowOldValues() {
+        long added = log.append(0, records("{'id':1,'note':'old'}"));
+        Fixture again = events.drop("note").add(3, "note", "int").map("note", "note", LaneVector.of(added));
+        long end = log.append(0, records("{'id':2,'note':7}"));
+
+        assertThat(column(1, log.read(LaneRange.of(0, 0, end), again.all()))).containsExactly(null, 7);
+    }
+
+    @Test
+    void aRecordThatDoesNotFitStopsTheReadAtItsPosition() {
+        long end = log.append(1, records("{'id':1}", "{'id':'one'}", "{'id':3}"));
+
+        try (RowReader rows = log.read(LaneRange.of(1, 0, end), events.all())) {
+            assertThat(rows.next()).isNotNull();
+            assertThatExceptionOfType(MisfitException.class)
+                    .isThrownBy(rows::next)
+                    .withMessageContaining("position 1 of lane 1");
+            assertThatExceptionOfType(MisfitException.class).isThrownBy(rows::next);
+        }
+    }
+
+    @Test
+    void aRangeThatWasNeverWrittenIsMissingUnlessItIsEmpty() {
+        assertThat(log.read(LaneRange.of(0, 7, 7), events.all()).toList()).isEmpty();
+        assertMissing(LaneRange.of(0, 0, 1));
+        assertMissing(LaneRange.of(0, 0, log.append(0, ids(0, 3)) + 1));
+    }
+
+    @Test
+    void producersOfOneLaneGetPositionsOfTheirOwn() throws Exception {
+        List<Callable<Void>> producers = new ArrayList<>();
+        for (long producer = 0; producer < 4; producer++) {
+            long firstId = producer * 100;
+            producers.add(() -> {
+                LogStore own = open(events);
+                for (long id = firstId; id < firstId + 100; id += 5) {
+                    long end = own.append(0, ids(id, id + 5));
+                    assertThat(column(0, own.read(LaneRange.of(0, end - 1, end), events.all())))
+                            .containsExactly(id + 4);
+                }
+                return null;
+            });
+        }
+        atOnce(producers);
+
+        assertThat(column(0, log.read(LaneRange.of(0, 0, log.ends(1).get(0)), events.all())))
+                .containsExactlyInAnyOrderElementsOf(
+                        LongStream.range(0, 400).boxed().toList());
+    }
+
+    @Test
+    void findsThePositionAtATime() {
+        log.append(0, ids(0, 3));
+        long young = log.append(0, ids(3, 5));
+        Instant between = nextMillisecond();
+        long end = log.append(0, ids(5, 9));
+
+        assertThat(log.positionAt(LaneRange.of(0, 1, end), Instant.EPOCH)).isEqualTo(1);
+        assertThat(log.positionAt(LaneRange.of(0, 1, end), between)).isEqualTo(young);
+        assertThat(log.positionAt(LaneRange.of(0, 1, 4), between)).isEqualTo(4);
+        assertThat(log.positionAt(LaneRange.of(0, 1, end), nextMillisecond())).isEqualTo(end);
+    }
+
+    @Test
+    void collectingFreesWhatIsBelowTheRetainedStartAndNoMore() {
+        log.append(0, ids(0, 10));
+        log.append(1, ids(0, 10));
+
+        assertThat(open(events).collect(startingAt(events, 10, 4))).isPositive();
+
+        assertMissing(LaneRange.of(0, 0, 10));
+        assertThat(log.read(LaneRange.of(1, 4, 10), events.all()).toList()).hasSize(6);
+        assertThat(log.append(0, ids(10, 12))).isEqualTo(12);
+    }
+
+    @Test
+    void recordsStayUntilEveryTableHasLetThemGo() {
+        Fixture audit = events.as("test.audit", 2);
+        log.append(0, ids(0, 10));
+        assertThat(open(audit).ends(1)).isEqualTo(LaneVector.of(10));
+
+        assertThat(log.collect(startingAt(events, 10))).isZero();
+        assertThat(open(audit).read(LaneRange.of(0, 0, 10), audit.all()).toList())
+                .hasSize(10);
+
+        open(audit).collect(startingAt(audit, 10));
+        assertMissing(LaneRange.of(0, 0, 10));
+    }
+
+    @Test
+    void aRetentionOfAnotherStoreFreesNothing() {
+        log.append(0, ids(0, 10));
+
+        assertThat(log.collect(startingAt(Fixture.of(SourceKind.LOG, location() + "2"), 10)))
+                .isZero();
+        assertThat(log.read(LaneRange.of(0, 0, 10), events.all()).toList()).hasSize(10);
+    }
+
+    /** Records with these ids. */
+    public static List<byte[]> ids(long from, long to) {
+        return records(
+                LongStream.range(from, to).mapToObj(id -> "{'id':" + id + "}").toArray(String[]::new));
+    }
+
+    private static List<byte[]> records(String... json) {
+        return Stream.of(json)
+                .map(record -> record.replace('\'', '"').getBytes(UTF_8))
+                .toList();
+    }
+
+    private static Retention startingAt(Fixture fixture, long... start) {
+        return fixture.retaining(LaneVector.of(start), LaneVector.EMPTY);
+    }
+
+    private LogStore open(Fixture fixture) {
+        return anotherProcess().log(fixture.table(), fixture.source());
+    }
+
+    private void assertMissing(LaneRange range) {
+        assertThatExceptionOfType(MissingDataException.class)
+                .isThrownBy(() -> log.read(range, events.all()).toList());
+    }
+}

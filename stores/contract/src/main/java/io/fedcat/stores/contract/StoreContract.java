@@ -1,0 +1,65 @@
+package io.fedcat.stores.contract;
+
+import io.fedcat.stores.Stores;
+import io.fedcat.stores.row.Row;
+import io.fedcat.stores.row.RowReader;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+
+/** What the three contracts share. A store's test extends one of them, and says where the store is. */
+abstract class StoreContract {
+    private final List<Stores> opened = new ArrayList<>();
+
+    /** A location at which there is no store yet. It stays the same throughout a test. */
+    protected abstract String location();
+
+    /** Opens stores afresh, as another process would. */
+    protected final synchronized Stores anotherProcess() {
+        Stores stores = new Stores();
+        opened.add(stores);
+        return stores;
+    }
+
+    @AfterEach
+    final void closeStores() {
+        opened.forEach(Stores::close);
+    }
+
+    /** The values of one column. */
+    static List<@Nullable Object> column(int index, RowReader rows) {
+        List<@Nullable Object> values = new ArrayList<>();
+        for (Row row : rows.toList()) {
+            values.add(row.get(index));
+        }
+        return values;
+    }
+
+    static <T> List<T> atOnce(List<Callable<T>> tasks) throws Exception {
+        ExecutorService threads = Executors.newCachedThreadPool();
+        try {
+            List<T> results = new ArrayList<>();
+            for (Future<T> result : threads.invokeAll(tasks)) {
+                results.add(result.get());
+            }
+            return results;
+        } finally {
+            threads.shutdown();
+        }
+    }
+
+    /** Waits for the clock to reach the next millisecond, and returns it. */
+    static Instant nextMillisecond() {
+        long next = System.currentTimeMillis() + 1;
+        while (System.currentTimeMillis() < next) {
+            Thread.onSpinWait();
+        }
+        return Instant.ofEpochMilli(next);
+    }
+}

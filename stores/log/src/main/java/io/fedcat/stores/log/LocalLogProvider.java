@@ -1,0 +1,20 @@
+package io.fedcat.stores.log;
+
+import io.fedcat.stores.Location;
+import io.fedcat.stores.LogStore;
+import io.fedcat.stores.Tenancy;
+
+/** Opens the log in a directory of the local disk. */
+public final class LocalLogProvider implements LogStore.Provider {
+    private static final long SEGMENT_BYTES = 8 << 20;
+
+    @Override
+    public boolean opens(Location location) {
+        return location.isLocal();
+    }
+
+    @Override
+    public LogStore open(Tenancy tenancy) {
+        return new LocalLog(tenancy, SEGMENT_BYTES);
+    }
+}

@@ -1,0 +1,115 @@
+package io.fedcat.stores.log;
+
+import static io.fedcat.stores.contract.LogStoreContract.ids;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.stores.LogStore;
+import io.fedcat.stores.Tenancy;
+import io.fedcat.stores.contract.Fixture;
+import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.row.Row;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Leaves the files as a crash, a stale writer or a bad disk would. */
+class DamagedLogTest {
+    @TempDir
+    Path directory;
+
+    private Fixture events;
+    private Path segment;
+
+    @BeforeEach
+    void appendTwoRecords() {
+        events = Fixture.of(SourceKind.LOG, directory.toString());
+        segment = Segment.pathOf(directory.resolve("lane-0"), 0);
+        open().append(0, ids(0, 2));
+    }
+
+    @Test
+    void aWriteTornAtAnyByteIsSkipped() throws IOException {
+        byte[] before = Files.readAllBytes(segment);
+        byte[] frame = Frame.encode(before.length, Frame.Kind.RECORDS, 2, ids(100, 108))
+                .array();
+        for (int written = 0; written < frame.length; written++) {
+            Files.write(segment, before);
+            append(Arrays.copyOf(frame, written));
+
+            assertThat(open().ends(1)).isEqualTo(LaneVector.of(2));
+            assertThat(open().append(0, ids(2, 3))).isEqualTo(3);
+            assertThat(read(0, 3)).containsExactly(0L, 1L, 2L);
+        }
+    }
+
+    @Test
+    void aWriterThatWakesAfterAnotherHasAppendedAddsNothing() throws IOException {
+        byte[] stale = Frame.encode(Files.size(segment), Frame.Kind.RECORDS, 2, ids(100, 108))
+                .array();
+        open().append(0, ids(2, 3));
+        append(stale);
+
+        assertThat(open().append(0, ids(3, 4))).isEqualTo(4);
+        assertThat(read(0, 4)).containsExactly(0L, 1L, 2L, 3L);
+    }
+
+    @Test
+    void damageToAnyByteOfTheLastRecordsIsAnErrorAndTheirPositionsAreNotReused() throws IOException {
+        byte[] whole = Files.readAllBytes(segment);
+        for (int at = 0; at < whole.length - Frame.HEADER_BYTES; at++) {
+            byte[] damaged = whole.clone();
+            damaged[at] ^= 1;
+            Files.write(segment, damaged);
+
+            assertThat(open().append(0, ids(2, 3))).isEqualTo(3);
+            assertThatExceptionOfType(MissingDataException.class).isThrownBy(() -> read(0, 3));
+            assertThat(read(2, 3)).containsExactly(2L);
+        }
+    }
+
+    @Test
+    void anotherWriterStartsTheNextSegmentIfTheOneThatSealedHasDied() throws IOException {
+        append(Frame.encode(Files.size(segment), Frame.Kind.SEALED, 2, List.of())
+                .array());
+
+        assertThat(open().append(0, ids(2, 3))).isEqualTo(3);
+        assertThat(Segment.pathOf(directory.resolve("lane-0"), 2)).isNotEmptyFile();
+        assertThat(read(0, 3)).containsExactly(0L, 1L, 2L);
+    }
+
+    @Test
+    void aTrimmedSegmentThatAFrozenWriterCreatesAgainTakesNoRecords() throws IOException {
+        LogStore stale = open();
+        stale.append(0, ids(2, 3));
+        open().collect(events.retaining(LaneVector.of(3), LaneVector.EMPTY));
+        Files.createFile(segment);
+
+        assertThat(stale.append(0, ids(3, 4))).isEqualTo(4);
+        assertThat(segment).isEmptyFile();
+        assertThat(read(3, 4)).containsExactly(3L);
+    }
+
+    private LogStore open() {
+        return new LocalLog(Tenancy.of(events.table(), events.source()), 1 << 20);
+    }
+
+    private void append(byte[] bytes) throws IOException {
+        Files.write(segment, bytes, StandardOpenOption.APPEND);
+    }
+
+    private List<Object> read(long from, long to) {
+        List<Row> rows =
+                open().read(LaneRange.of(0, from, to), events.only("id")).toList();
+        return rows.stream().flatMap(row -> row.values().stream()).toList();
+    }
+}
