@@ -24,6 +24,7 @@
     <module>engines/splits</module>
     <module>stores/contract</module>
     <module>stores/log</module>
+    <module>engines/duckdb</module>
     <module>server</module>
     <module>local</module>
     <module>workers</module>

@@ -1,0 +1,132 @@
+package io.fedcat.engines.duckdb;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.fedcat.model.codec.Json;
+import io.fedcat.stores.error.MissingDataException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Properties;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.duckdb.DuckDBDriver;
+import org.duckdb.DuckDBFunctions;
+import org.duckdb.DuckDBTableFunction;
+import org.duckdb.DuckDBTableFunctionBuilder;
+import org.jspecify.annotations.Nullable;
+
+/** The in-memory DuckDB of one query. All that runs in it is one transaction, so {@code now()} stands still. */
+final class Database implements AutoCloseable {
+    private static final Pattern MISSING_FILE =
+            Pattern.compile("No files found that match the pattern \"(.*)\"|Cannot open file \"(.*)\": No such file");
+    /** What the driver puts before an error that came while a result was being streamed. */
+    private static final Pattern WRAPPING =
+            Pattern.compile("^.*unsuccessful or closed pending query result\\s+Error: ");
+
+    private final Connection connection;
+    private final AtomicReference<@Nullable RuntimeException> scanFailure = new AtomicReference<>();
+
+    private Database(Connection connection) {
+        this.connection = connection;
+    }
+
+    static Database open(SqlOptions options) {
+        Properties settings = new Properties();
+        settings.setProperty("threads", Integer.toString(options.threads()));
+        settings.setProperty("memory_limit", options.memoryMib() + "MiB");
+        // DuckDB makes this directory when it first spills, and removes it when it closes.
+        settings.setProperty(
+                "temp_directory",
+                Path.of(System.getProperty("java.io.tmpdir"), "fedcat-sql-" + UUID.randomUUID())
+                        .toString());
+        settings.setProperty("autoinstall_known_extensions", "false");
+        settings.setProperty("autoload_known_extensions", "false");
+        // These three keep memory from growing with the table.
+        settings.setProperty(DuckDBDriver.JDBC_STREAM_RESULTS, "true");
+        settings.setProperty("preserve_insertion_order", "false");
+        settings.setProperty("enable_external_file_cache", "false");
+        try {
+            Database database = new Database(DriverManager.getConnection("jdbc:duckdb:", settings));
+            database.execute("SET TimeZone = 'UTC'; BEGIN");
+            return database;
+        } catch (SQLException e) {
+            throw new QueryException("could not start DuckDB: " + e.getMessage(), e);
+        }
+    }
+
+    void execute(String sql) {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute(sql);
+        } catch (SQLException e) {
+            throw explain(e);
+        }
+    }
+
+    /** Runs a query that gives one JSON value. */
+    JsonNode json(String sql) {
+        try (Statement statement = connection.createStatement();
+                ResultSet result = statement.executeQuery(sql)) {
+            result.next();
+            return Json.read(result.getString(1).getBytes(UTF_8), JsonNode.class);
+        } catch (SQLException e) {
+            throw explain(e);
+        }
+    }
+
+    PreparedStatement prepare(String sql) {
+        try {
+            return connection.prepareStatement(sql);
+        } catch (SQLException e) {
+            throw explain(e);
+        }
+    }
+
+    void register(String name, DuckDBTableFunction<?, ?, ?> function) {
+        try (DuckDBTableFunctionBuilder builder = DuckDBFunctions.tableFunction()) {
+            builder.withName(name)
+                    .withProjectionPushdown()
+                    .withFunction(function)
+                    .register(connection);
+            // The driver lists every function that was ever registered, which would be a leak of one a query.
+            DuckDBDriver.clearFunctionsRegistry();
+        } catch (SQLException e) {
+            throw explain(e);
+        }
+    }
+
+    /** Keeps what a scan in Java threw, since DuckDB passes on only its text. */
+    void noteScanFailure(RuntimeException failure) {
+        scanFailure.compareAndSet(null, failure);
+    }
+
+    RuntimeException explain(SQLException error) {
+        RuntimeException failure = scanFailure.get();
+        if (failure != null) {
+            return failure;
+        }
+        String message = WRAPPING.matcher(String.valueOf(error.getMessage())).replaceFirst("");
+        Matcher missing = MISSING_FILE.matcher(message);
+        if (missing.find()) {
+            return new MissingDataException(
+                    "expected the file %s; found none".formatted(missing.group(missing.group(1) == null ? 2 : 1)));
+        }
+        return new QueryException(message, error);
+    }
+
+    @Override
+    public void close() {
+        try {
+            connection.close();
+        } catch (SQLException e) {
+            throw explain(e);
+        }
+    }
+}

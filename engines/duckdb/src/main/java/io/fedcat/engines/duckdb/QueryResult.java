@@ -1,0 +1,110 @@
+package io.fedcat.engines.duckdb;
+
+import io.fedcat.engines.splits.HeldCut;
+import io.fedcat.model.table.Cut;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A query's rows, which are computed as they are read. It holds its cut until it is closed. One thread may use it, and
+ * any other may {@link #cancel} it.
+ *
+ * <p>Only the end of the rows shows that the query succeeded: if data is found missing on the way, {@link #next} throws.
+ */
+public final class QueryResult implements AutoCloseable {
+    /** @param type DuckDB's name for it */
+    public record ResultColumn(String name, String type) {}
+
+    private final Database database;
+    private final PreparedStatement statement;
+    private final @Nullable HeldCut held;
+    private final List<ResultColumn> columns;
+    private @Nullable ResultSet rows;
+
+    QueryResult(Database database, PreparedStatement statement, @Nullable HeldCut held) {
+        this.database = database;
+        this.statement = statement;
+        this.held = held;
+        try {
+            this.columns = columnsOf(statement.getMetaData());
+        } catch (SQLException e) {
+            throw database.explain(e);
+        }
+    }
+
+    /** The cut that it reads. A query that names no table has none. */
+    public Optional<Cut> cut() {
+        return Optional.ofNullable(held).map(HeldCut::cut);
+    }
+
+    public List<ResultColumn> columns() {
+        return columns;
+    }
+
+    /**
+     * The next row, or null after the last. A value of a column's type is of its {@link io.fedcat.stores.row.Values
+     * class}. Lists are {@link List}s, and structs and maps are {@link Map}s.
+     *
+     * @throws QueryException if DuckDB fails
+     * @throws io.fedcat.stores.error.StoreException if data is gone, or a row does not fit the schema
+     */
+    public @Nullable List<@Nullable Object> next() {
+        try {
+            if (rows == null) {
+                rows = statement.executeQuery();
+            }
+            if (!rows.next()) {
+                return null;
+            }
+            List<@Nullable Object> row = new ArrayList<>(columns.size());
+            for (int column = 1; column <= columns.size(); column++) {
+                row.add(ResultValues.read(rows, column));
+            }
+            return row;
+        } catch (SQLException e) {
+            throw database.explain(e);
+        }
+    }
+
+    /** Reads all the rest, and closes the result. */
+    public List<List<@Nullable Object>> toList() {
+        try (QueryResult result = this) {
+            List<List<@Nullable Object>> all = new ArrayList<>();
+            for (List<@Nullable Object> row = result.next(); row != null; row = result.next()) {
+                all.add(row);
+            }
+            return all;
+        }
+    }
+
+    /** Makes a {@link #next} that is under way fail soon. */
+    public void cancel() {
+        try {
+            statement.cancel();
+        } catch (SQLException alreadyClosed) {
+            // There is nothing left to cancel.
+        }
+    }
+
+    @Override
+    public void close() {
+        try (HeldCut released = held) {
+            database.close();
+        }
+    }
+
+    private static List<ResultColumn> columnsOf(ResultSetMetaData described) throws SQLException {
+        List<ResultColumn> columns = new ArrayList<>();
+        for (int column = 1; column <= described.getColumnCount(); column++) {
+            columns.add(new ResultColumn(described.getColumnLabel(column), described.getColumnTypeName(column)));
+        }
+        return List.copyOf(columns);
+    }
+}

@@ -1,0 +1,38 @@
+package io.fedcat.engines.duckdb;
+
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.table.TableName;
+import java.util.UUID;
+
+/** How DuckDB spells the model's names, strings and types. */
+final class Sql {
+    private Sql() {}
+
+    static String name(String name) {
+        return '"' + name.replace("\"", "\"\"") + '"';
+    }
+
+    static String name(TableName table) {
+        return name(table.namespace()) + "." + name(table.name());
+    }
+
+    static String string(String text) {
+        return "'" + text.replace("'", "''") + "'";
+    }
+
+    static String type(ColumnType type) {
+        return switch (type.kind()) {
+            case BOOLEAN, FLOAT, DOUBLE, DECIMAL, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, UUID -> type.toString();
+            case INT -> "integer";
+            case LONG -> "bigint";
+            case STRING -> "varchar";
+            case BINARY -> "blob";
+        };
+    }
+
+    /** An item of a select list that has the name and type of {@code column}. */
+    static String as(String expression, Column column) {
+        return "CAST(%s AS %s) AS %s".formatted(expression, type(column.type()), name(column.name()));
+    }
+}

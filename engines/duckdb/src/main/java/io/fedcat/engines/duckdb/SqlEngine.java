@@ -1,0 +1,71 @@
+package io.fedcat.engines.duckdb;
+
+import io.fedcat.engines.splits.CutSource;
+import io.fedcat.engines.splits.Filter;
+import io.fedcat.engines.splits.HeldCut;
+import io.fedcat.engines.splits.TableScan;
+import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
+import io.fedcat.stores.Stores;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Answers SQL queries over federated tables. It is safe for any number of threads.
+ *
+ * <p>Each query gets one cut of all the tables that it names, and a DuckDB of its own in which each of them is a view
+ * of that cut. So a query has no way to see a second version, or anything that another query left behind.
+ */
+public final class SqlEngine {
+    private final Stores stores;
+    private final SqlOptions options;
+
+    public SqlEngine(Stores stores) {
+        this(stores, SqlOptions.forThisMachine());
+    }
+
+    public SqlEngine(Stores stores, SqlOptions options) {
+        this.stores = stores;
+        this.options = options;
+    }
+
+    /**
+     * Takes the query's cut and plans it. Rows are read as the result is.
+     *
+     * @param sql one query in DuckDB's dialect, which names tables as {@code namespace.name}
+     * @throws QueryException if the query is wrong
+     * @throws io.fedcat.model.error.CatalogException if there is no cut to be had
+     * @throws io.fedcat.stores.error.StoreException if a store cannot give its share of the cut
+     */
+    public QueryResult query(String sql, CutSource cuts) {
+        Database database = Database.open(options);
+        HeldCut held = null;
+        try {
+            ParsedQuery query = ParsedQuery.parse(database, sql);
+            if (!query.tables().isEmpty()) {
+                held = cuts.take(query.tables());
+                define(
+                        database,
+                        query,
+                        query.tables().stream().map(held.cut()::table).toList());
+            }
+            return new QueryResult(database, database.prepare(sql), held);
+        } catch (RuntimeException e) {
+            database.close();
+            if (held != null) {
+                held.close();
+            }
+            throw e;
+        }
+    }
+
+    private void define(Database database, ParsedQuery query, List<Table> tables) {
+        tables.forEach(table -> database.execute(
+                "CREATE SCHEMA IF NOT EXISTS " + Sql.name(table.name().namespace())));
+        Map<TableName, Filter> filters = PushedFilters.find(database, query, tables);
+        for (Table table : tables) {
+            TableView.create(
+                    database, stores, TableScan.of(table).where(filters.getOrDefault(table.name(), Filter.ANY_ROW)));
+        }
+    }
+}

@@ -1,0 +1,29 @@
+package io.fedcat.engines.duckdb;
+
+/**
+ * What one query may use.
+ *
+ * @param memoryMib beyond this, sorts, joins and groups spill to the temporary directory
+ */
+public record SqlOptions(int threads, long memoryMib) {
+    /** A thread holds a row group of each column that it reads. */
+    private static final long MIB_PER_THREAD = 256;
+
+    private static final long LEAST_MIB = 1024;
+
+    public SqlOptions {
+        if (threads < 1 || memoryMib < 1) {
+            throw new IllegalArgumentException(
+                    "Expected at least one thread and 1 MiB; found %d and %d".formatted(threads, memoryMib));
+        }
+    }
+
+    /** A thread for each core that this process may use. DuckDB itself would count those that it may not. */
+    public static SqlOptions forThisMachine() {
+        return forThreads(Runtime.getRuntime().availableProcessors());
+    }
+
+    public static SqlOptions forThreads(int threads) {
+        return new SqlOptions(threads, Math.max(LEAST_MIB, threads * MIB_PER_THREAD));
+    }
+}

@@ -1,0 +1,93 @@
+package io.fedcat.engines.duckdb;
+
+import static java.util.stream.Collectors.joining;
+
+import io.fedcat.engines.splits.Split;
+import io.fedcat.engines.splits.TableScan;
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.Stores;
+import io.fedcat.stores.row.Projection;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Shows one table of a cut to DuckDB, as a view over its files, which DuckDB reads, and its lanes, which we do. */
+final class TableView {
+    private static final Pattern GLOB_CHARACTER = Pattern.compile("[*?\\[]");
+
+    private TableView() {}
+
+    static void create(Database database, Stores stores, TableScan scan) {
+        Table table = scan.table();
+        List<String> parts = new ArrayList<>();
+        List<Split> lanes = new ArrayList<>();
+        for (Source source : table.sources()) {
+            try (Stream<Split> splits = scan.splits(stores, source)) {
+                if (source.kind() == SourceKind.FILES) {
+                    selectFromFiles(Projection.all(table, source), splits).ifPresent(parts::add);
+                } else {
+                    splits.forEach(lanes::add);
+                }
+            }
+        }
+        if (!lanes.isEmpty()) {
+            String function = "lanes_of_table_" + table.id();
+            database.register(function, new LaneFunction(stores, scan, lanes, database::noteScanFailure));
+            parts.add(select(table.schema().columns(), LaneVectors::expression) + " FROM " + function + "()");
+        }
+        database.execute("CREATE VIEW %s AS %s"
+                .formatted(
+                        Sql.name(table.name()), parts.isEmpty() ? noRows(table) : String.join(" UNION ALL ", parts)));
+    }
+
+    /** A query with the table's columns. */
+    static String noRows(Table table) {
+        return select(table.schema().columns(), column -> "NULL") + " WHERE false";
+    }
+
+    private static Optional<String> selectFromFiles(Projection mapping, Stream<Split> splits) {
+        String paths = splits.map(
+                        split -> literally(((Split.OfFile) split).file().path()))
+                .collect(joining(", "));
+        if (paths.isEmpty()) {
+            return Optional.empty();
+        }
+        Map<Column, Integer> fields = new HashMap<>();
+        // After a remap two columns may share a field. It is read once, as the wider of them.
+        Map<Integer, ColumnType> types = new TreeMap<>();
+        for (int i = 0; i < mapping.size(); i++) {
+            Column column = mapping.columns().get(i);
+            int field = Integer.parseInt(mapping.fields().get(i).name());
+            fields.put(column, field);
+            types.merge(field, column.type(), (one, other) -> one.widensTo(other) ? other : one);
+        }
+        String schema = types.entrySet().stream()
+                .map(field -> "%1$s: {name: 'f%1$s', type: '%2$s', default_value: NULL}"
+                        .formatted(field.getKey(), Sql.type(field.getValue())))
+                .collect(joining(", "));
+        // DuckDB would otherwise take a directory named like a=b for a column.
+        return Optional.of("%s FROM read_parquet([%s], schema = MAP {%s}, hive_partitioning = false)"
+                .formatted(select(mapping.columns(), column -> "f" + fields.get(column)), paths, schema));
+    }
+
+    private static String select(List<Column> columns, Function<Column, String> expression) {
+        return columns.stream()
+                .map(column -> Sql.as(expression.apply(column), column))
+                .collect(joining(", ", "SELECT ", ""));
+    }
+
+    /** DuckDB takes every path for a pattern, and would read x1.parquet when asked for x[1].parquet. */
+    private static String literally(String path) {
+        return Sql.string(GLOB_CHARACTER.matcher(path).replaceAll("[$0]"));
+    }
+}

@@ -1,0 +1,35 @@
+package io.fedcat.engines.verify;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Locale;
+
+/**
+ * Something that is, or may be, wrong with a cut.
+ *
+ * @param rows how many rows it concerns, as far as is known
+ * @param detail which ones, for people
+ */
+public record Finding(Kind kind, long rows, String detail) {
+    public enum Kind {
+        /** Rows were published and are in no source, and deletions cannot account for all such rows. */
+        GAP,
+        /** Rows are in the cut more than once. */
+        DUPLICATE,
+        /** A file or a range is gone, is damaged, or has other rows than its manifest says. */
+        MISSING,
+        /** A row does not fit the schema. */
+        MISFIT,
+        /** Rows were published and are in no source, but corrections may have deleted them. It is not a fault by itself. */
+        DELETED;
+
+        @JsonValue
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    public boolean isFault() {
+        return kind != Kind.DELETED;
+    }
+}

@@ -1,0 +1,110 @@
+package io.fedcat.engines.verify;
+
+import io.fedcat.engines.splits.Split;
+import io.fedcat.engines.splits.TableScan;
+import io.fedcat.engines.verify.Census.Lane;
+import io.fedcat.engines.verify.Finding.Kind;
+import io.fedcat.engines.verify.Runs.Run;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.Stores;
+import io.fedcat.stores.error.MisfitException;
+import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.row.Origin;
+import io.fedcat.stores.row.Row;
+import io.fedcat.stores.row.RowReader;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Checks the one thing that the catalog takes on trust: that the stores hold what writers said they copied. It reads
+ * every value of a table, and accounts for each row by its {@link Origin}.
+ */
+public final class Verifier {
+    private final Stores stores;
+    private final TableScan scan;
+    private final Census census;
+
+    private Verifier(Stores stores, Table table) {
+        this.stores = stores;
+        this.scan = TableScan.of(table);
+        this.census = new Census(table);
+    }
+
+    /** Reads the table on all cores. A split that cannot be read is a finding, and the others are read all the same. */
+    public static Verification verify(Stores stores, Table table) {
+        Verifier verifier = new Verifier(stores, table);
+        verifier.list().parallelStream().forEach(verifier::read);
+        return verifier.census.conclude();
+    }
+
+    private List<Split> list() {
+        List<Split> splits = new ArrayList<>();
+        Set<String> paths = new HashSet<>();
+        for (Source source : scan.table().sources()) {
+            try (Stream<Split> listed = scan.splits(stores, source)) {
+                listed.forEach(split -> {
+                    // Attached files have no origins, so only their names can show that they are read twice.
+                    if (split instanceof Split.OfFile file
+                            && !paths.add(file.file().path())) {
+                        census.report(Kind.DUPLICATE, split.mostRows(), split + " is listed twice");
+                    } else {
+                        splits.add(split);
+                    }
+                });
+            } catch (StoreException e) {
+                census.report(
+                        Kind.MISSING,
+                        0,
+                        "the files of '%s' cannot be listed: %s".formatted(source.name(), e.getMessage()));
+            }
+        }
+        return splits;
+    }
+
+    private void read(Split split) {
+        try (RowReader rows = scan.read(stores, split)) {
+            long count = count(rows, split);
+            census.counted(split, count);
+            if (split instanceof Split.OfFile && count != split.mostRows()) {
+                census.report(
+                        Kind.MISSING,
+                        Math.abs(split.mostRows() - count),
+                        "expected %d rows in %s; found %d".formatted(split.mostRows(), split, count));
+            }
+        } catch (MisfitException e) {
+            census.report(Kind.MISFIT, 1, String.valueOf(e.getMessage()));
+        } catch (StoreException e) {
+            census.report(Kind.MISSING, split.mostRows(), "%s cannot be read: %s".formatted(split, e.getMessage()));
+        }
+    }
+
+    /** Tells the census of whole runs rather than of rows, so that threads seldom meet there. */
+    private long count(RowReader rows, Split split) {
+        Map<Lane, Run> growing = new HashMap<>();
+        long count = 0;
+        for (Row row = rows.next(); row != null; row = rows.next()) {
+            count++;
+            Origin origin = row.origin();
+            if (origin.equals(Origin.UNKNOWN)) {
+                continue;
+            }
+            Lane lane = new Lane(origin.source(), origin.lane());
+            Run run = growing.get(lane);
+            long from = origin.position();
+            if (run != null && run.to() == from) {
+                from = run.from();
+            } else if (run != null) {
+                census.saw(lane, run, split);
+            }
+            growing.put(lane, new Run(from, origin.position() + 1));
+        }
+        growing.forEach((lane, run) -> census.saw(lane, run, split));
+        return count;
+    }
+}

@@ -1,0 +1,43 @@
+package io.fedcat.engines.verify;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fedcat.engines.verify.Runs.Run;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class RunsTest {
+    private static final int POSITIONS = 60;
+
+    @Test
+    void agreesWithABitSet() {
+        for (int seed = 0; seed < 500; seed++) {
+            Random random = new Random(seed);
+            Runs runs = new Runs();
+            BitSet present = new BitSet();
+            for (int step = 0; step < 15; step++) {
+                int from = random.nextInt(POSITIONS);
+                int to = from + 1 + random.nextInt(8);
+                BitSet repeated = bits(List.of(new Run(from, to)));
+                repeated.and(present);
+                assertThat(bits(runs.add(new Run(from, to))))
+                        .as("seed %d", seed)
+                        .isEqualTo(repeated);
+
+                present.set(from, to);
+                int end = random.nextInt(POSITIONS);
+                BitSet holes = bits(List.of(new Run(0, end)));
+                holes.andNot(present);
+                assertThat(bits(runs.holesBelow(end))).as("seed %d", seed).isEqualTo(holes);
+            }
+        }
+    }
+
+    private static BitSet bits(List<Run> runs) {
+        BitSet bits = new BitSet();
+        runs.forEach(run -> bits.set((int) run.from(), (int) run.to()));
+        return bits;
+    }
+}
