@@ -9,6 +9,7 @@ import io.fedcat.model.Limits;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.error.Problem;
 import io.fedcat.model.report.Clock;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.Receipt;
@@ -17,7 +18,6 @@ import io.fedcat.model.request.RequestId;
 import io.fedcat.model.request.RequestKind;
 import io.vertx.core.http.HttpMethod;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -86,8 +86,6 @@ final class Writer {
     }
 
     private static <R extends Receipt> Outcome<R> unknown(RequestId id, Throwable failure) {
-        Throwable cause =
-                failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
-        return new Outcome.Unknown<>(id, false, String.valueOf(cause.getMessage()));
+        return new Outcome.Unknown<>(id, false, Problem.of(failure).message());
     }
 }

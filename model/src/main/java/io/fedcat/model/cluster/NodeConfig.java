@@ -54,6 +54,10 @@ public record NodeConfig(
         Limits.between("event_loops", eventLoops, 0, 256);
     }
 
+    public String bindAddress() {
+        return bind == null ? member.host() : bind;
+    }
+
     /** The file by which this node remembers, until the next boot, what it has promised its peers. */
     public Path witnessFile() {
         return Path.of(
