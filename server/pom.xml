@@ -47,6 +47,10 @@
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>
+      <artifactId>netty-transport-classes-epoll</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
       <artifactId>netty-transport-native-epoll</artifactId>
       <classifier>linux-x86_64</classifier>
     </dependency>
@@ -61,7 +65,7 @@
     </dependency>
     <dependency>
       <groupId>io.fedcat</groupId>
-      <artifactId>fedcat-model</artifactId>
+      <artifactId>fedcat-catalog</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

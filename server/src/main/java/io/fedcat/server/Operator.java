@@ -1,0 +1,67 @@
+package io.fedcat.server;
+
+import io.fedcat.model.cluster.Member;
+import io.fedcat.model.cluster.NodeConfig;
+import io.fedcat.model.cluster.NodeStatus;
+import io.fedcat.server.disk.DiskState;
+import io.fedcat.server.gate.Gate;
+import io.fedcat.server.gate.Recovery;
+import io.fedcat.server.raft.Replica;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** What an operator can ask of this node alone. */
+public final class Operator {
+    private final NodeConfig config;
+    private final Gate gate;
+    private final DiskState disk;
+    private final Recovery recovery;
+    private final Replica replica;
+
+    Operator(NodeConfig config, Gate gate, DiskState disk, Recovery recovery, Replica replica) {
+        this.config = config;
+        this.gate = gate;
+        this.disk = disk;
+        this.recovery = recovery;
+        this.replica = replica;
+    }
+
+    public NodeStatus status() {
+        return new NodeStatus(
+                config.cluster(),
+                config.member(),
+                role(),
+                disk.term(),
+                replica.machine().leader(),
+                voters(),
+                recovery.waitingFor(),
+                replica.machine().catalog().version(),
+                disk.firstIndex(),
+                disk.position().index());
+    }
+
+    public List<Member> voters() {
+        return disk.voters();
+    }
+
+    public CompletableFuture<NodeStatus> vouch() {
+        return recovery.vouch().thenApplyAsync(voters -> {
+            replica.assumeVoters(voters);
+            return status();
+        });
+    }
+
+    public CompletableFuture<NodeStatus> snapshot() {
+        return replica.snapshot().thenApply(unused -> status());
+    }
+
+    private NodeStatus.Role role() {
+        if (!gate.isOpen()) {
+            return NodeStatus.Role.CLOSED;
+        }
+        if (recovery.isOutsider()) {
+            return NodeStatus.Role.OUTSIDER;
+        }
+        return gate.isCleared() ? replica.role() : NodeStatus.Role.CATCHING_UP;
+    }
+}

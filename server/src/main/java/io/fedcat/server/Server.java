@@ -1,0 +1,84 @@
+package io.fedcat.server;
+
+import io.fedcat.model.cluster.NodeConfig;
+import io.fedcat.server.barrier.Barrier;
+import io.fedcat.server.barrier.Confirmer;
+import io.fedcat.server.disk.DataDirectory;
+import io.fedcat.server.disk.DiskState;
+import io.fedcat.server.gate.Gate;
+import io.fedcat.server.gate.Recovery;
+import io.fedcat.server.gate.Witness;
+import io.fedcat.server.http.HttpApi;
+import io.fedcat.server.http.Services;
+import io.fedcat.server.peer.Peers;
+import io.fedcat.server.peer.Verb;
+import io.fedcat.server.raft.Replica;
+import io.fedcat.server.write.Forwarder;
+import io.fedcat.server.write.Membership;
+import io.fedcat.server.write.Proposer;
+import java.io.IOException;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Wires the parts of a node together. */
+final class Server {
+    private static final Logger LOG = LoggerFactory.getLogger(Server.class);
+
+    /** Kept reachable, or the collector would close it and release its lock. */
+    @SuppressWarnings("unused")
+    private final DataDirectory directory;
+
+    private final Replica replica;
+
+    private Server(DataDirectory directory, Replica replica) {
+        this.directory = directory;
+        this.replica = replica;
+    }
+
+    static Server start(NodeConfig config) throws IOException {
+        DataDirectory directory = DataDirectory.open(config);
+        Peers peers = new Peers(config);
+        Gate gate = new Gate(Witness.at(config.witnessFile()));
+        DiskState disk = new DiskState(directory.founders(), gate);
+
+        Replica replica = Replica.start(config, directory, disk, gate, peers);
+        Confirmer confirmer = new Confirmer(config.member(), peers, gate, disk, replica.machine());
+        Recovery recovery = new Recovery(config, peers, gate, disk, confirmer);
+        Barrier barrier = new Barrier(peers.loop(), confirmer, replica);
+        Proposer proposer = new Proposer(config, replica);
+        Forwarder forwarder =
+                new Forwarder(config.member(), peers, replica.machine(), proposer, new Membership(replica, proposer));
+
+        gate.start(disk.term(), disk.position(), disk.voters().isEmpty());
+        peers.listen(Map.of(
+                Verb.RAFT, replica.inbox()::receive,
+                Verb.CONFIRM, confirmer::answer,
+                Verb.REPORT, recovery::answer,
+                Verb.SUBMIT, forwarder::receiveSubmission,
+                Verb.CHANGE_VOTERS, forwarder::receiveVoterChange));
+        recovery.start();
+        proposer.startTicking();
+        HttpApi.start(
+                config,
+                new Services(
+                        replica.machine(),
+                        gate,
+                        barrier,
+                        forwarder,
+                        new Operator(config, gate, disk, recovery, replica)));
+        LOG.info(
+                "{} of cluster {} is listening at {}, with term {} and its log at {}",
+                config.member().name(),
+                config.cluster(),
+                config.member().url(),
+                disk.term(),
+                disk.position());
+        return new Server(directory, replica);
+    }
+
+    /** Spares the others the wait for an election timeout. */
+    void handOverLeadership() {
+        replica.handOverLeadership();
+    }
+}

@@ -1,0 +1,32 @@
+package io.fedcat.server;
+
+import io.fedcat.model.error.CatalogException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CountDownLatch;
+
+/** The process of one node. */
+public final class ServerMain {
+    private ServerMain() {}
+
+    public static void main(String[] arguments) throws InterruptedException {
+        try {
+            if (arguments.length != 1) {
+                throw new IOException("Expected one argument, the configuration file.");
+            }
+            run(Path.of(arguments[0]));
+        } catch (IOException | CatalogException e) {
+            System.err.println("The node cannot start: " + e);
+            System.exit(1);
+        }
+    }
+
+    /** Serves until the process is told to end. A node has no orderly shutdown to get wrong: stopping is crashing. */
+    public static void run(Path configFile) throws IOException, InterruptedException {
+        Thread.setDefaultUncaughtExceptionHandler(
+                (thread, e) -> Halt.because("thread " + thread.getName() + " died", e));
+        Server server = Server.start(ConfigFile.read(configFile));
+        Runtime.getRuntime().addShutdownHook(new Thread(server::handOverLeadership, "fedcat-shutdown"));
+        new CountDownLatch(1).await();
+    }
+}

@@ -1,0 +1,153 @@
+package io.fedcat.server.barrier;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.fedcat.server.raft.RaftInbox;
+import io.fedcat.server.raft.Replica;
+import io.fedcat.server.state.Machine;
+import io.netty.channel.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shares rounds among all the requests that wait on this node, so that consensus costs the same at any read rate. A
+ * request takes the number of the next round as its ticket, and may be answered once that round or a later one has passed.
+ */
+public final class Barrier {
+    /** How long a request may wait. It leaves room for an election, and for saying no within two seconds. */
+    public static final long PATIENCE_NANOS = MILLISECONDS.toNanos(1200);
+
+    /** A round that takes longer may be waiting for a frozen node, so another is started beside it. */
+    private static final long STALL_MS = 25;
+
+    private static final long RETRY_MS = 3;
+
+    private record Confirmed(long round, long index) {}
+
+    private final EventLoop loop;
+    private final Confirmer confirmer;
+    private final Machine machine;
+    private final RaftInbox inbox;
+    private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+
+    private final AtomicBoolean wanted = new AtomicBoolean();
+    private volatile long started;
+    private volatile long passed;
+
+    /** Rounds that wait for this node to apply what they confirmed. Guarded by this. */
+    private final Deque<Confirmed> unapplied = new ArrayDeque<>();
+
+    private volatile long awaitedIndex = Long.MAX_VALUE;
+
+    // These belong to the peer loop.
+    private @Nullable ScheduledFuture<?> followUp;
+    private @Nullable Confirmation last;
+    private long lastWantedNanos;
+
+    public Barrier(EventLoop loop, Confirmer confirmer, Replica replica) {
+        this.loop = loop;
+        this.confirmer = confirmer;
+        this.machine = replica.machine();
+        this.inbox = replica.inbox();
+        machine.onApply(this::applied);
+    }
+
+    /** The number of a round that has not begun yet, and will. */
+    long ticket() {
+        long ticket = started + 1;
+        if (!wanted.get() && wanted.compareAndSet(false, true)) {
+            loop.execute(this::startIfWanted);
+        }
+        return ticket;
+    }
+
+    /** Requests with tickets up to this may be answered. */
+    public long passed() {
+        return passed;
+    }
+
+    void onPass(Runnable listener) {
+        listeners.add(listener);
+    }
+
+    private void startIfWanted() {
+        if (followUp == null && wanted.get()) {
+            start();
+        }
+    }
+
+    private void start() {
+        // In this order: whoever sees the old number is served by this round, and whoever sees the new asks for
+        // another.
+        if (wanted.getAndSet(false)) {
+            lastWantedNanos = System.nanoTime();
+        }
+        long round = started + 1;
+        started = round;
+        followUp = loop.schedule(this::retry, STALL_MS, MILLISECONDS);
+        confirmer.confirmAfter(last).whenComplete((confirmation, failure) -> {
+            if (failure == null) {
+                confirmed(round, confirmation);
+            }
+            if (round == started) {
+                ended(confirmation);
+            }
+        });
+    }
+
+    private void ended(@Nullable Confirmation confirmation) {
+        if (followUp != null) {
+            followUp.cancel(false);
+        }
+        last = confirmation;
+        followUp = confirmation == null ? loop.schedule(this::retry, RETRY_MS, MILLISECONDS) : null;
+        if (confirmation != null && wanted.get()) {
+            // Through the queue, because a lone voter's rounds end at once and would recurse.
+            loop.execute(this::startIfWanted);
+        }
+    }
+
+    private void retry() {
+        followUp = null;
+        last = null;
+        if (wanted.get() || System.nanoTime() - lastWantedNanos < PATIENCE_NANOS) {
+            start();
+        }
+    }
+
+    private void confirmed(long round, Confirmation confirmation) {
+        if (machine.appliedIndex() < confirmation.index() && machine.leadership() == null) {
+            inbox.learnCommit(confirmation.leader(), confirmation.term(), confirmation.index());
+        }
+        synchronized (this) {
+            // A round with an index no higher makes the earlier ones pointless, which keeps this queue short.
+            while (!unapplied.isEmpty()
+                    && unapplied.getLast().index >= confirmation.index()
+                    && unapplied.getLast().round < round) {
+                unapplied.removeLast();
+            }
+            unapplied.add(new Confirmed(round, confirmation.index()));
+            awaitedIndex = unapplied.getFirst().index;
+        }
+        applied();
+    }
+
+    private void applied() {
+        if (machine.appliedIndex() < awaitedIndex) {
+            return;
+        }
+        synchronized (this) {
+            while (!unapplied.isEmpty() && unapplied.getFirst().index <= machine.appliedIndex()) {
+                passed = Math.max(passed, unapplied.removeFirst().round);
+            }
+            awaitedIndex = unapplied.isEmpty() ? Long.MAX_VALUE : unapplied.getFirst().index;
+        }
+        listeners.forEach(Runnable::run);
+        applied();
+    }
+}

@@ -1,0 +1,105 @@
+package io.fedcat.server.disk;
+
+import io.fedcat.model.cluster.Member;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * What this node's disk holds of Raft's state. The stores report each write here once it is durable and before the
+ * library hears of it, so the listener knows of a vote or an entry before any peer can.
+ */
+public final class DiskState {
+    public interface Listener {
+        void stored(long term, Position position);
+    }
+
+    private final Listener listener;
+
+    /** The voters that each configuration entry names, by its index. During a change they are the old and the new. */
+    private final NavigableMap<Long, List<Member>> configurations = new TreeMap<>();
+
+    private Position logEnd = Position.NONE;
+    private Position snapshotEnd = Position.NONE;
+    private volatile long term;
+    private volatile long firstIndex = 1;
+    private volatile Position position = Position.NONE;
+    private volatile Position sent = Position.NONE;
+    private volatile List<Member> voters;
+
+    public DiskState(List<Member> founders, Listener listener) {
+        this.listener = listener;
+        this.voters = founders;
+        configurations.put(0L, founders);
+    }
+
+    public long term() {
+        return term;
+    }
+
+    /** The end of the log, or of the snapshot if that is later. */
+    public Position position() {
+        return position;
+    }
+
+    /**
+     * The position that this node may be counting acknowledgements up to. A leader sends entries while it writes them,
+     * so a follower can have acknowledged, and then lost, an entry that the leader's own disk does not hold yet.
+     */
+    public Position positionInUse() {
+        Position lastSent = sent;
+        return lastSent.term() == term ? position.max(lastSent) : position;
+    }
+
+    public long firstIndex() {
+        return firstIndex;
+    }
+
+    /** The voters of the last configuration, committed or not, by name. Empty on an empty disk. */
+    public List<Member> voters() {
+        return voters;
+    }
+
+    /** Called by the leader before it sends entries. */
+    public synchronized void sending(Position last) {
+        sent = sent.max(last);
+    }
+
+    public synchronized void termStored(long newTerm) {
+        term = newTerm;
+        listener.stored(term, position);
+    }
+
+    public synchronized void configurationStored(long index, List<Member> members) {
+        configurations.put(index, members);
+        voters = configurations.lastEntry().getValue();
+    }
+
+    /** After an append, or a truncation that has removed every later entry. */
+    public synchronized void logEndsAt(Position end) {
+        logEnd = end;
+        configurations
+                .tailMap(Math.max(end.index(), snapshotEnd.index()), false)
+                .clear();
+        publish();
+    }
+
+    public void logBeginsAt(long index) {
+        firstIndex = index;
+    }
+
+    public synchronized void snapshotStored(Position end, List<Member> members) {
+        if (end.index() > snapshotEnd.index()) {
+            snapshotEnd = end;
+            configurations.put(end.index(), members);
+            configurations.headMap(end.index(), false).clear();
+            publish();
+        }
+    }
+
+    private void publish() {
+        position = logEnd.max(snapshotEnd);
+        voters = configurations.lastEntry().getValue();
+        listener.stored(term, position);
+    }
+}

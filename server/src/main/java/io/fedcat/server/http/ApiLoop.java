@@ -1,0 +1,132 @@
+package io.fedcat.server.http;
+
+import io.fedcat.catalog.Catalog;
+import io.fedcat.model.Headers;
+import io.fedcat.model.cluster.Member;
+import io.fedcat.model.cluster.NodeConfig;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.request.RequestKind;
+import io.fedcat.server.Operator;
+import io.fedcat.server.barrier.Lobby;
+import io.fedcat.server.write.VoterChange;
+import io.vertx.core.Future;
+import io.vertx.core.VerticleBase;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.internal.ContextInternal;
+import io.vertx.ext.web.Router;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/** One event loop's share of the API: its listener, and the way from each route to its endpoint. */
+final class ApiLoop extends VerticleBase {
+    /** Room for a cut of the most tables, with the longest names. */
+    private static final int LONGEST_REQUEST_LINE = 64 << 10;
+
+    private static final int BACKLOG = 16_384;
+
+    private final NodeConfig config;
+    private final Services services;
+    private final Metrics metrics;
+
+    ApiLoop(NodeConfig config, Services services, Metrics metrics) {
+        this.config = config;
+        this.services = services;
+        this.metrics = metrics;
+    }
+
+    @Override
+    public Future<?> start() {
+        Lobby lobby = new Lobby(
+                ((ContextInternal) context).nettyEventLoop(), services.barrier(), services.machine(), services.gate());
+        Reads reads = new Reads(context, lobby, services.machine());
+        Cuts cuts = new Cuts(reads, metrics);
+        Router router = router(cuts, reads, new Writes(context, services, metrics));
+        HttpServerOptions options = new HttpServerOptions()
+                .setMaxInitialLineLength(LONGEST_REQUEST_LINE)
+                .setAcceptBacklog(BACKLOG)
+                .setTcpKeepAlive(true)
+                .setHttp2ClearTextEnabled(false)
+                .setHandle100ContinueAutomatically(true);
+        return vertx.createHttpServer(options)
+                .requestHandler(request -> {
+                    if (request.headers().contains(Headers.NODES)) {
+                        request.response().putHeader(Headers.NODES, nodeUrls());
+                    }
+                    // Nearly all requests are this one, and it needs nothing that the router does.
+                    if (request.method().equals(HttpMethod.GET)
+                            && Route.CUT.path().equals(request.path())) {
+                        new Exchange(request, Map.of()).handleWith(cuts::ofTables);
+                    } else {
+                        router.handle(request);
+                    }
+                })
+                .invalidRequestHandler(Exchange::rejectInvalid)
+                // Clients hang up all the time, and their retries are the remedy.
+                .exceptionHandler(unused -> {})
+                .connectionHandler(connection -> connection.exceptionHandler(unused -> {}))
+                .listen(config.member().httpPort(), config.bindAddress());
+    }
+
+    private Router router(Cuts cuts, Reads reads, Writes writes) {
+        Router router = Router.router(vertx);
+        for (Route route : Route.values()) {
+            add(router, route.method(), route.path(), endpoint(route, cuts, reads, writes));
+        }
+        for (RequestKind kind : RequestKind.values()) {
+            add(router, "POST", kind.path(), exchange -> writes.submit(exchange, kind));
+        }
+        router.route()
+                .handler(routing -> Exchange.of(routing)
+                        .fail(ErrorCode.UNKNOWN_ROUTE.exception(
+                                "expected a route of docs/openapi.yaml; found %s %.200s",
+                                routing.request().method(), routing.request().path())));
+        for (int status : List.of(400, 404, 500)) {
+            router.errorHandler(
+                    status,
+                    routing -> new Exchange(routing.request(), Map.of())
+                            .fail(ErrorCode.MALFORMED.exception(
+                                    "expected a well-formed path and host; found '%.200s'",
+                                    routing.request().uri())));
+        }
+        return router;
+    }
+
+    private Consumer<Exchange> endpoint(Route route, Cuts cuts, Reads reads, Writes writes) {
+        Operator operator = services.operator();
+        return switch (route) {
+            case CUT -> cuts::ofTables;
+            case TABLE_CUT -> cuts::ofTable;
+            case TABLES -> reads::tables;
+            case CLAIMS -> reads::claims;
+            case HISTORY -> reads::history;
+            case RETENTION -> reads::retention;
+            case PINS -> exchange -> reads.answer(exchange, Catalog::pins);
+            case CLOCK, READY -> exchange -> reads.whenFresh(exchange, catalog -> exchange.json(catalog.clock()));
+            case VOTERS -> writes::listVoters;
+            case ADD_VOTER ->
+                exchange ->
+                        writes.changeVoters(exchange, new VoterChange(Member.parse(exchange.pathPart("voter")), null));
+            case REMOVE_VOTER ->
+                exchange -> writes.changeVoters(exchange, new VoterChange(null, exchange.pathPart("voter")));
+            case NODE, HEALTH -> exchange -> exchange.json(operator.status());
+            case VOUCH -> exchange -> exchange.jsonLater(operator.vouch(), context);
+            case SNAPSHOT -> exchange -> exchange.jsonLater(operator.snapshot(), context);
+            case METRICS -> exchange -> exchange.send(200, Metrics.MEDIA_TYPE, Buffer.buffer(metrics.scrape()));
+        };
+    }
+
+    private static void add(Router router, String method, String path, Consumer<Exchange> endpoint) {
+        router.route(HttpMethod.valueOf(method), path.replaceAll("\\{(\\w+)}", ":$1"))
+                .handler(routing -> Exchange.of(routing).handleWith(endpoint));
+    }
+
+    private String nodeUrls() {
+        return services.operator().voters().stream()
+                .map(voter -> voter.url().toString())
+                .collect(Collectors.joining(","));
+    }
+}

@@ -1,0 +1,102 @@
+package io.fedcat.server.http;
+
+import io.fedcat.catalog.Catalog;
+import io.fedcat.model.Limits;
+import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.codec.CutPart;
+import io.fedcat.model.codec.Json;
+import io.fedcat.model.table.Cut;
+import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/** Serves cuts. The newest come from an {@link EncodedTables}; older ones are rebuilt from history. */
+final class Cuts {
+    private static final CharSequence BINARY = HttpHeaders.createOptimized(CutPart.MEDIA_TYPE);
+
+    /** A table that is asked for, and the version at which the client's copy of it last changed, or 0. */
+    private record Wanted(TableName table, long held) {
+        static Wanted parse(String text) {
+            int at = text.indexOf('@');
+            return at < 0
+                    ? new Wanted(TableName.parse(text), 0)
+                    : new Wanted(
+                            TableName.parse(text.substring(0, at)),
+                            Exchange.parseNumber("a held version", text.substring(at + 1)));
+        }
+    }
+
+    private final Reads reads;
+    private final Metrics metrics;
+    private final EncodedTables encoded = new EncodedTables();
+
+    Cuts(Reads reads, Metrics metrics) {
+        this.reads = reads;
+        this.metrics = metrics;
+    }
+
+    void ofTable(Exchange exchange) {
+        List<TableName> name = List.of(exchange.table());
+        String pin = exchange.parameters().get("pin");
+        if (pin != null) {
+            reads.answerWith(exchange, catalog -> flatten(catalog.cutAtPin(pin, name), Json::write));
+        } else {
+            reads.whenFresh(
+                    exchange,
+                    catalog -> send(
+                            exchange,
+                            Exchange.JSON,
+                            flatten(
+                                    catalog.cut(name),
+                                    table -> encoded.of(table).json())));
+        }
+    }
+
+    void ofTables(Exchange exchange) {
+        List<Wanted> wanted = new ArrayList<>(1);
+        for (String table :
+                Limits.some("table parameters", exchange.parameters().getAll("table"), Limits.TABLES_PER_CUT)) {
+            wanted.add(Wanted.parse(table));
+        }
+        String pin = exchange.parameters().get("pin");
+        if (pin == null && CutPart.MEDIA_TYPE.equals(exchange.request().getHeader(HttpHeaders.ACCEPT))) {
+            reads.whenFresh(exchange, catalog -> send(exchange, BINARY, binary(catalog, wanted)));
+        } else {
+            List<TableName> names = wanted.stream().map(Wanted::table).toList();
+            reads.answer(exchange, catalog -> pin == null ? catalog.cut(names) : catalog.cutAtPin(pin, names));
+        }
+    }
+
+    private Buffer binary(Catalog catalog, List<Wanted> wanted) {
+        ByteWriter out = new ByteWriter(32)
+                .number(catalog.version())
+                .number(catalog.clock().retentionMs());
+        for (Wanted each : wanted) {
+            Table table = catalog.find(each.table);
+            out.raw(
+                    table == null
+                            ? EncodedTable.ABSENT
+                            : table.changedAt() == each.held
+                                    ? EncodedTable.UNCHANGED
+                                    : encoded.of(table).forHolderOf(each.held));
+        }
+        return Buffer.buffer(out.toArray());
+    }
+
+    /** One table's cut is the table's own JSON object, with the cut's two numbers in front. */
+    private static Buffer flatten(Cut cut, Function<Table, byte[]> toJson) {
+        byte[] table = toJson.apply(cut.table());
+        return Buffer.buffer(table.length + 64)
+                .appendString("{\"version\":" + cut.version() + ",\"pinned_for_ms\":" + cut.pinnedForMs() + ",")
+                .appendBytes(table, 1, table.length - 1);
+    }
+
+    private void send(Exchange exchange, CharSequence mediaType, Buffer body) {
+        metrics.cutServed(body.length());
+        exchange.send(200, mediaType, body);
+    }
+}

@@ -1,0 +1,129 @@
+package io.fedcat.server.http;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fedcat.model.Limits;
+import io.fedcat.model.codec.Json;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.error.Problem;
+import io.fedcat.model.table.TableName;
+import io.vertx.core.Context;
+import io.vertx.core.Future;
+import io.vertx.core.MultiMap;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpServerResponse;
+import io.vertx.ext.web.RoutingContext;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One request and its reply. Whatever goes wrong becomes a {@link Problem}. */
+final class Exchange {
+    static final CharSequence JSON = HttpHeaders.createOptimized("application/json");
+
+    private static final CharSequence NO_STORE = HttpHeaders.createOptimized("no-store");
+    private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
+
+    private final HttpServerRequest request;
+    private final Map<String, String> pathParts;
+
+    Exchange(HttpServerRequest request, Map<String, String> pathParts) {
+        this.request = request;
+        this.pathParts = pathParts;
+    }
+
+    static Exchange of(RoutingContext routing) {
+        return new Exchange(routing.request(), routing.pathParams());
+    }
+
+    /** For what is not HTTP, or has a line or headers that are too long. The rest of the stream cannot be trusted. */
+    static void rejectInvalid(HttpServerRequest request) {
+        request.response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
+        new Exchange(request, Map.of())
+                .fail(ErrorCode.MALFORMED.exception(
+                        "expected an HTTP request; %.200s",
+                        request.decoderResult().cause().getMessage()));
+        request.connection().close();
+    }
+
+    void handleWith(Consumer<Exchange> endpoint) {
+        try {
+            endpoint.accept(this);
+        } catch (RuntimeException e) {
+            fail(e);
+        }
+    }
+
+    HttpServerRequest request() {
+        return request;
+    }
+
+    String pathPart(String name) {
+        return requireNonNull(pathParts.get(name));
+    }
+
+    TableName table() {
+        return TableName.parse(pathPart("table"));
+    }
+
+    MultiMap parameters() {
+        try {
+            return request.params();
+        } catch (IllegalArgumentException e) {
+            throw ErrorCode.MALFORMED.exception("expected a well-formed query; %.200s", e.getMessage());
+        }
+    }
+
+    @Nullable
+    Long number(String parameter, long least, long most) {
+        String text = parameters().get(parameter);
+        return text == null ? null : Limits.between(parameter, parseNumber(parameter, text), least, most);
+    }
+
+    static long parseNumber(String what, String text) {
+        try {
+            return Long.parseLong(text);
+        } catch (NumberFormatException e) {
+            throw ErrorCode.MALFORMED.exception("expected a number for %s; found '%.200s'", what, text);
+        }
+    }
+
+    boolean isAbandoned() {
+        return request.response().closed();
+    }
+
+    void json(Object value) {
+        send(200, JSON, Buffer.buffer(Json.write(value)));
+    }
+
+    void jsonLater(CompletableFuture<?> value, Context loop) {
+        Future.fromCompletionStage(value, loop).onSuccess(this::json).onFailure(this::fail);
+    }
+
+    /** A cached cut would be a stale one, so nothing on the way may keep a reply. */
+    void send(int status, CharSequence mediaType, Buffer body) {
+        HttpServerResponse response = request.response();
+        if (!response.closed() && !response.ended()) {
+            response.setStatusCode(status)
+                    .putHeader(HttpHeaders.CONTENT_TYPE, mediaType)
+                    .putHeader(HttpHeaders.CACHE_CONTROL, NO_STORE)
+                    .end(body);
+        }
+    }
+
+    void fail(Throwable failure) {
+        Problem problem = Problem.of(failure);
+        if (problem.code() == ErrorCode.INTERNAL) {
+            LOG.error("{} {} failed", request.method(), request.path(), failure);
+        }
+        if (problem.code().httpStatus() == 503 && !request.response().headWritten()) {
+            request.response().putHeader("retry-after", "1");
+        }
+        send(problem.code().httpStatus(), JSON, Buffer.buffer(Json.write(problem)));
+    }
+}

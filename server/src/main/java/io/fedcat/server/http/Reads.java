@@ -1,0 +1,145 @@
+package io.fedcat.server.http;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.fedcat.catalog.Catalog;
+import io.fedcat.model.Limits;
+import io.fedcat.model.codec.Json;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
+import io.fedcat.server.barrier.Lobby;
+import io.fedcat.server.state.Machine;
+import io.vertx.core.Context;
+import io.vertx.core.Future;
+import io.vertx.core.buffer.Buffer;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The linearizable reads. Each checks its parameters, waits for the barrier, and only then looks at the catalog. */
+final class Reads {
+    private static final int DEFAULT_PAGE = 100;
+    private static final long LONGEST_WAIT_MS = 60_000;
+
+    /** A node that is cut off hears of no change, so a waiting request passes the barrier again this often. */
+    private static final long RECHECK_MS = 500;
+
+    private final Context loop;
+    private final Lobby lobby;
+    private final Machine machine;
+
+    Reads(Context loop, Lobby lobby, Machine machine) {
+        this.loop = loop;
+        this.lobby = lobby;
+        this.machine = machine;
+    }
+
+    /** Runs {@code reader} on the event loop, with a catalog that includes every commit saved before now. */
+    void whenFresh(Exchange exchange, Consumer<Catalog> reader) {
+        lobby.enter(new Lobby.Reader() {
+            @Override
+            public void read(Catalog fresh) {
+                reader.accept(fresh);
+            }
+
+            @Override
+            public void fail(Throwable why) {
+                exchange.fail(why);
+            }
+        });
+    }
+
+    /** Answers with a query's JSON. It runs on a worker thread, so that a long walk through history delays no cut. */
+    void answer(Exchange exchange, Function<Catalog, Object> query) {
+        answerWith(exchange, catalog -> Buffer.buffer(Json.write(query.apply(catalog))));
+    }
+
+    void answerWith(Exchange exchange, Function<Catalog, Buffer> json) {
+        whenFresh(
+                exchange,
+                catalog -> loop.executeBlocking(() -> json.apply(catalog), false)
+                        .onSuccess(body -> exchange.send(200, Exchange.JSON, body))
+                        .onFailure(exchange::fail));
+    }
+
+    void tables(Exchange exchange) {
+        String namespace = exchange.parameters().get("namespace");
+        if (namespace != null) {
+            Limits.identifier("a namespace", namespace);
+        }
+        String afterText = exchange.parameters().get("after");
+        TableName after = afterText == null ? null : TableName.parse(afterText);
+        int limit = limit(exchange);
+        answer(exchange, catalog -> catalog.tables(namespace, after, limit));
+    }
+
+    void claims(Exchange exchange) {
+        TableName table = exchange.table();
+        answer(exchange, catalog -> catalog.claims(table));
+    }
+
+    void retention(Exchange exchange) {
+        TableName table = exchange.table();
+        answer(exchange, catalog -> catalog.retention(table));
+    }
+
+    void history(Exchange exchange) {
+        TableName table = exchange.table();
+        int limit = limit(exchange);
+        Long before = exchange.number("before", 0, Long.MAX_VALUE);
+        Long after = exchange.number("after", 0, Long.MAX_VALUE);
+        Long waitMs = exchange.number("wait_ms", 0, LONGEST_WAIT_MS);
+        if (after == null ? waitMs != null : before != null) {
+            throw ErrorCode.MALFORMED.exception(
+                    "expected either before, or after with an optional wait_ms; found a mix");
+        }
+        if (after == null) {
+            answer(exchange, catalog -> catalog.history(table, before, limit));
+        } else {
+            awaitChanges(
+                    exchange,
+                    table,
+                    after,
+                    limit,
+                    System.nanoTime() + MILLISECONDS.toNanos(waitMs == null ? 0 : waitMs));
+        }
+    }
+
+    private void awaitChanges(Exchange exchange, TableName table, long after, int limit, long deadlineNanos) {
+        whenFresh(
+                exchange,
+                catalog -> loop.executeBlocking(() -> catalog.changesAfter(table, after, limit), false)
+                        .onFailure(exchange::fail)
+                        .onSuccess(changes -> {
+                            long leftMs = NANOSECONDS.toMillis(deadlineNanos - System.nanoTime());
+                            if (!changes.entries().isEmpty() || leftMs <= 0 || exchange.isAbandoned()) {
+                                exchange.json(changes);
+                            } else {
+                                nextChange(table, catalog.find(table), Math.min(leftMs, RECHECK_MS))
+                                        .onComplete(unused ->
+                                                awaitChanges(exchange, table, changes.through(), limit, deadlineNanos));
+                            }
+                        }));
+    }
+
+    /** Completes when the table is no longer {@code seen} on this node, or the time is up. */
+    private Future<Void> nextChange(TableName table, @Nullable Table seen, long withinMs) {
+        CompletableFuture<Void> change = new CompletableFuture<>();
+        Runnable wake = () -> change.complete(null);
+        machine.watchers().add(table, wake);
+        if (!Objects.equals(machine.catalog().find(table), seen)) {
+            wake.run();
+        }
+        return Future.fromCompletionStage(change.completeOnTimeout(null, withinMs, MILLISECONDS), loop)
+                .andThen(unused -> machine.watchers().remove(table, wake));
+    }
+
+    private static int limit(Exchange exchange) {
+        Long limit = exchange.number("limit", 1, Limits.PAGE_SIZE);
+        return limit == null ? DEFAULT_PAGE : limit.intValue();
+    }
+}

@@ -1,0 +1,103 @@
+package io.fedcat.server.http;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.fedcat.model.Headers;
+import io.fedcat.model.Limits;
+import io.fedcat.model.cluster.Member;
+import io.fedcat.model.codec.Json;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.request.RequestId;
+import io.fedcat.model.request.RequestKind;
+import io.fedcat.server.state.Submission;
+import io.fedcat.server.write.Verdict;
+import io.fedcat.server.write.VoterChange;
+import io.vertx.core.Context;
+import io.vertx.core.Future;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpServerResponse;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** Takes commits and the other requests, and passes them towards the log. */
+final class Writes {
+    /** Parsing anything larger would be felt by the cuts that share the event loop. */
+    private static final int LARGEST_ON_LOOP = 32 << 10;
+
+    private static final long TIMEOUT_MS = 1600;
+
+    private final Context loop;
+    private final Executor onLoop;
+    private final Services services;
+    private final Metrics metrics;
+
+    Writes(Context loop, Services services, Metrics metrics) {
+        this.loop = loop;
+        this.onLoop = task -> loop.runOnContext(unused -> task.run());
+        this.services = services;
+        this.metrics = metrics;
+    }
+
+    void submit(Exchange exchange, RequestKind kind) {
+        String given = exchange.request().getHeader(Headers.REQUEST_ID);
+        RequestId id = given != null
+                ? RequestId.parse(given)
+                : RequestId.random(services.machine().catalog().clock().clockMs());
+        exchange.request().response().putHeader(Headers.REQUEST_ID, id.toString());
+        body(exchange.request())
+                .compose(body -> body.length <= LARGEST_ON_LOOP
+                        ? Future.succeededFuture(parse(id, kind, body))
+                        : loop.executeBlocking(() -> parse(id, kind, body), false))
+                .compose(submission -> promptly(services.forwarder().submit(submission, onLoop)))
+                .onSuccess(verdict -> reply(exchange, kind, verdict))
+                .onFailure(exchange::fail);
+    }
+
+    void listVoters(Exchange exchange) {
+        promptly(services.forwarder().change(VoterChange.NONE))
+                .onSuccess(exchange::json)
+                .onFailure(exchange::fail);
+    }
+
+    void changeVoters(Exchange exchange, VoterChange change) {
+        exchange.jsonLater(services.forwarder().change(change), loop);
+    }
+
+    private static Submission parse(RequestId id, RequestKind kind, byte[] body) {
+        return Submission.of(id, Json.read(body, kind.type()));
+    }
+
+    private <T> Future<T> promptly(CompletableFuture<T> answer) {
+        return Future.fromCompletionStage(answer, loop).timeout(TIMEOUT_MS, MILLISECONDS);
+    }
+
+    private void reply(Exchange exchange, RequestKind kind, Verdict verdict) {
+        metrics.decided(kind, verdict.httpStatus());
+        HttpServerResponse response =
+                exchange.request().response().putHeader(Headers.CLOCK, Long.toString(verdict.clockMs()));
+        Member leader = services.machine().leader();
+        if (leader != null) {
+            response.putHeader(Headers.LEADER, "http://" + leader.host() + ":" + leader.httpPort());
+        }
+        exchange.send(verdict.httpStatus(), Exchange.JSON, Buffer.buffer(verdict.json()));
+    }
+
+    /** Beyond the limit the rest is read and dropped, so that the client gets its error rather than a reset. */
+    private static Future<byte[]> body(HttpServerRequest request) {
+        Buffer body = Buffer.buffer();
+        request.handler(chunk -> {
+            if (request.bytesRead() <= Limits.REQUEST_BYTES) {
+                body.appendBuffer(chunk);
+            }
+        });
+        return request.end().transform(ended -> {
+            if (ended.failed()) {
+                throw ErrorCode.MALFORMED.exception(
+                        "expected a whole request; %.200s", ended.cause().getMessage());
+            }
+            Limits.atMost("bytes in a request", request.bytesRead(), Limits.REQUEST_BYTES);
+            return Future.succeededFuture(body.getBytes());
+        });
+    }
+}

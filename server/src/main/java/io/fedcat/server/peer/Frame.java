@@ -1,0 +1,59 @@
+package io.fedcat.server.peer;
+
+import io.fedcat.model.Limits;
+import io.fedcat.model.error.Problem;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPipeline;
+import io.netty.handler.codec.ByteToMessageCodec;
+import io.netty.handler.codec.CorruptedFrameException;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import java.util.List;
+
+/**
+ * A request, or the reply with the same id on the same connection. So a reply reaches only the process and the request
+ * that asked. On the wire: the payload's length, the id, whether it failed, the payload.
+ *
+ * @param failed the payload is a {@link Problem} in JSON
+ */
+@SuppressWarnings("ArrayRecordComponent") // Never compared.
+record Frame(long id, boolean failed, byte[] payload) {
+    private static final int HEADER_BYTES = Integer.BYTES + Long.BYTES + 1;
+
+    /** Room for a batch of entries that ends in one of the largest size. */
+    private static final int MOST_BYTES = 4 * Limits.REQUEST_BYTES;
+
+    static ChannelPipeline addCodec(Channel channel) {
+        return channel.pipeline().addLast(new FlushConsolidationHandler(), new Codec());
+    }
+
+    private static final class Codec extends ByteToMessageCodec<Frame> {
+        @Override
+        protected void encode(ChannelHandlerContext context, Frame frame, ByteBuf out) {
+            out.ensureWritable(HEADER_BYTES + frame.payload.length);
+            out.writeInt(frame.payload.length)
+                    .writeLong(frame.id)
+                    .writeBoolean(frame.failed)
+                    .writeBytes(frame.payload);
+        }
+
+        @Override
+        protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
+            if (in.readableBytes() < HEADER_BYTES) {
+                return;
+            }
+            int length = in.getInt(in.readerIndex());
+            if (length < 0 || length > MOST_BYTES) {
+                in.skipBytes(in.readableBytes());
+                throw new CorruptedFrameException(
+                        "expected a frame of at most " + MOST_BYTES + " bytes; found " + length);
+            }
+            if (in.readableBytes() >= HEADER_BYTES + length) {
+                Frame frame = new Frame(in.skipBytes(Integer.BYTES).readLong(), in.readBoolean(), new byte[length]);
+                in.readBytes(frame.payload);
+                out.add(frame);
+            }
+        }
+    }
+}

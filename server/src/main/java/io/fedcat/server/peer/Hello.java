@@ -1,0 +1,32 @@
+package io.fedcat.server.peer;
+
+import io.fedcat.model.cluster.Member;
+import io.fedcat.model.codec.ByteReader;
+import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.error.ErrorCode;
+import java.util.List;
+
+/** The first frame on a connection. It keeps strangers out, and nodes that were dialled by mistake. */
+record Hello(String cluster, Member from, String to, Verb verb) {
+    private static final String PROTOCOL = "fedcat-peer-1";
+    private static final List<Verb> VERBS = List.of(Verb.values());
+
+    static Hello decode(byte[] bytes) {
+        ByteReader in = new ByteReader(bytes);
+        String protocol = in.text();
+        if (!protocol.equals(PROTOCOL)) {
+            throw ErrorCode.MALFORMED.exception("expected the protocol %s; found '%.40s'", PROTOCOL, protocol);
+        }
+        return new Hello(in.text(), Member.parse(in.text()), in.text(), in.oneOf(VERBS));
+    }
+
+    byte[] encode() {
+        return new ByteWriter()
+                .text(PROTOCOL)
+                .text(cluster)
+                .text(from.toString())
+                .text(to)
+                .number(VERBS.indexOf(verb))
+                .toArray();
+    }
+}

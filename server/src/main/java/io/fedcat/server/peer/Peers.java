@@ -1,0 +1,129 @@
+package io.fedcat.server.peer;
+
+import io.fedcat.model.Limits;
+import io.fedcat.model.cluster.Member;
+import io.fedcat.model.cluster.NodeConfig;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.error.ErrorCode;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** This node's end of the peer network. All its work, handlers and replies included, runs on one thread: the peer loop. */
+public final class Peers {
+    /** Answers a request. It runs on the peer loop, so it must not block. */
+    public interface Handler {
+        CompletableFuture<byte[]> handle(Member from, byte[] request);
+    }
+
+    private static final int CONNECT_TIMEOUT_MS = 1000;
+    private static final WriteBufferWaterMark MOST_UNSENT = new WriteBufferWaterMark(16 << 20, 32 << 20);
+
+    private record Key(String name, String host, int port, Verb verb) {}
+
+    private final NodeConfig config;
+    private final boolean epoll = Epoll.isAvailable();
+    private final EventLoop loop;
+    private final Map<String, InetSocketAddress> routes = new HashMap<>();
+    private final Map<Key, Link> links = new ConcurrentHashMap<>();
+
+    public Peers(NodeConfig config) {
+        this.config = config;
+        this.loop = new MultiThreadIoEventLoopGroup(
+                        1,
+                        new DefaultThreadFactory("fedcat-peers", true),
+                        epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory())
+                .next();
+        config.routes().forEach((name, route) -> routes.put(name, parseRoute(route)));
+    }
+
+    public EventLoop loop() {
+        return loop;
+    }
+
+    public void listen(Map<Verb, Handler> handlers) throws IOException {
+        InetSocketAddress address =
+                new InetSocketAddress(config.bindAddress(), config.member().peerPort());
+        ChannelFuture bound = new ServerBootstrap()
+                .group(loop)
+                .channel(epoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, MOST_UNSENT)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        Frame.addCodec(channel).addLast(new Responder(config, handlers));
+                    }
+                })
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            throw new IOException(
+                    "Cannot listen for peers at " + address + ": "
+                            + bound.cause().getMessage(),
+                    bound.cause());
+        }
+    }
+
+    /** Never blocks. The future fails with a {@link CatalogException}: the peer's own, or {@code unavailable}. */
+    public CompletableFuture<byte[]> call(Member peer, Verb verb, byte[] request, long timeoutMs) {
+        return call(peer.name(), peer.host(), peer.peerPort(), verb, request, timeoutMs);
+    }
+
+    public CompletableFuture<byte[]> call(
+            String name, String host, int port, Verb verb, byte[] request, long timeoutMs) {
+        return links.computeIfAbsent(new Key(name, host, port, verb), this::link)
+                .call(request, timeoutMs);
+    }
+
+    /** Fails the calls that are waiting for this peer, when its answer is no longer worth waiting for. */
+    public void abandon(Member peer, Verb verb, String why) {
+        Link link = links.get(new Key(peer.name(), peer.host(), peer.peerPort(), verb));
+        if (link != null) {
+            loop.execute(() -> link.reset(why));
+        }
+    }
+
+    private Link link(Key key) {
+        Bootstrap dialler = new Bootstrap()
+                .group(loop)
+                .channel(epoll ? EpollSocketChannel.class : NioSocketChannel.class)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+                .option(ChannelOption.WRITE_BUFFER_WATER_MARK, MOST_UNSENT);
+        InetSocketAddress address =
+                routes.getOrDefault(key.name, InetSocketAddress.createUnresolved(key.host, key.port));
+        return new Link(loop, dialler, address, new Hello(config.cluster(), config.member(), key.name, key.verb));
+    }
+
+    private static InetSocketAddress parseRoute(String route) {
+        Matcher parts = Pattern.compile("([\\w.-]+):(\\d{1,5})").matcher(route);
+        if (!parts.matches()) {
+            throw ErrorCode.MALFORMED.exception("expected a route as host:port; found '%s'", route);
+        }
+        return InetSocketAddress.createUnresolved(
+                parts.group(1), (int) Limits.between("a port", Integer.parseInt(parts.group(2)), 1, 65_535));
+    }
+}

@@ -1,0 +1,79 @@
+package io.fedcat.server.peer;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fedcat.model.cluster.NodeConfig;
+import io.fedcat.model.codec.Json;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.error.Problem;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The answering end of one connection. Anything that it cannot understand closes the connection, and nothing more. */
+final class Responder extends SimpleChannelInboundHandler<Frame> {
+    private static final Logger LOG = LoggerFactory.getLogger(Responder.class);
+
+    /** A stranger redials many times a second. */
+    private static final long WARN_EVERY_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private static final AtomicLong WARN_AT_NANOS = new AtomicLong(System.nanoTime());
+
+    private final NodeConfig config;
+    private final Map<Verb, Peers.Handler> handlers;
+    private @Nullable Hello hello;
+
+    Responder(NodeConfig config, Map<Verb, Peers.Handler> handlers) {
+        this.config = config;
+        this.handlers = handlers;
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, Frame request) {
+        if (!context.channel().isActive()) {
+            return;
+        }
+        if (hello == null) {
+            hello = admit(Hello.decode(request.payload()));
+            return;
+        }
+        requireNonNull(handlers.get(hello.verb()))
+                .handle(hello.from(), request.payload())
+                .whenComplete((reply, failure) -> context.writeAndFlush(
+                        failure == null
+                                ? new Frame(request.id(), false, reply)
+                                : new Frame(request.id(), true, Json.write(Problem.of(failure))),
+                        context.voidPromise()));
+    }
+
+    /** A peer that does not read its replies is not read from, so it cannot fill this node's memory. */
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        context.channel().config().setAutoRead(context.channel().isWritable());
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (!(cause instanceof IOException) && System.nanoTime() - WARN_AT_NANOS.get() >= 0) {
+            WARN_AT_NANOS.set(System.nanoTime() + WARN_EVERY_NANOS);
+            LOG.warn("Closing a peer connection from {}: {}", context.channel().remoteAddress(), cause.toString());
+        }
+        context.close();
+    }
+
+    private Hello admit(Hello offered) {
+        if (!offered.cluster().equals(config.cluster())
+                || !offered.to().equals(config.member().name())) {
+            throw ErrorCode.BAD_MEMBERSHIP.exception(
+                    "expected a call for %s of cluster %s; found one for %.64s of cluster %.64s",
+                    config.member().name(), config.cluster(), offered.to(), offered.cluster());
+        }
+        return offered;
+    }
+}

@@ -1,0 +1,15 @@
+package io.fedcat.server.peer;
+
+/** What one node asks of another. Each verb has its own connection, so a snapshot never delays a read barrier. */
+public enum Verb {
+    /** The Raft library's messages. */
+    RAFT,
+    /** A read barrier's question: what is your term, and what has been committed if you lead? */
+    CONFIRM,
+    /** A recovering voter's question: what does your disk hold? */
+    REPORT,
+    /** A client's request, passed on to the leader. */
+    SUBMIT,
+    /** An operator's, likewise. */
+    CHANGE_VOTERS
+}

@@ -1,0 +1,154 @@
+package io.fedcat.server.raft;
+
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.Iterator;
+import com.alipay.sofa.jraft.Node;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.core.StateMachineAdapter;
+import com.alipay.sofa.jraft.entity.LeaderChangeContext;
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import com.alipay.sofa.jraft.error.RaftException;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import io.fedcat.catalog.Catalog;
+import io.fedcat.catalog.CatalogSnapshot;
+import io.fedcat.server.Halt;
+import io.fedcat.server.disk.DataDirectory;
+import io.fedcat.server.disk.DiskState;
+import io.fedcat.server.disk.Position;
+import io.fedcat.server.state.Entries;
+import io.fedcat.server.state.Leadership;
+import io.fedcat.server.state.Machine;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
+
+/** Feeds the {@link Machine} with the library's events, all on its apply thread. Any failure here stops the node. */
+final class MachineDriver extends StateMachineAdapter {
+    private static final String SNAPSHOT_FILE = "catalog";
+
+    /** Large entries bring a snapshot on early, so that they cannot fill the disk or make a restart slow. */
+    private static final long BYTES_PER_ENTRY = 1024;
+
+    private final Machine machine;
+    private final Node node;
+    private final DiskState disk;
+    private final long snapshotEvery;
+    private final Executor snapshotThread =
+            Executors.newSingleThreadExecutor(new DefaultThreadFactory("fedcat-snapshot", true));
+
+    private long entriesSinceSnapshot;
+    private long bytesSinceSnapshot;
+
+    MachineDriver(Machine machine, Node node, DiskState disk, long snapshotEvery) {
+        this.machine = machine;
+        this.node = node;
+        this.disk = disk;
+        this.snapshotEvery = snapshotEvery;
+    }
+
+    @Override
+    public void onApply(Iterator entries) {
+        try {
+            for (; entries.hasNext(); entries.next()) {
+                apply(entries);
+            }
+        } catch (Throwable e) {
+            throw Halt.because("entry " + entries.getIndex() + " of the log cannot be applied", e);
+        }
+        if (entriesSinceSnapshot >= snapshotEvery || bytesSinceSnapshot >= snapshotEvery * BYTES_PER_ENTRY) {
+            entriesSinceSnapshot = 0;
+            bytesSinceSnapshot = 0;
+            snapshotThread.execute(() -> node.snapshot(unused -> {}));
+        }
+    }
+
+    private void apply(Iterator entry) {
+        entriesSinceSnapshot++;
+        bytesSinceSnapshot += entry.getData().remaining();
+        if (entry.done() instanceof Proposal proposal) {
+            proposal.step().complete(machine.apply(entry.getTerm(), entry.getIndex(), proposal.command()));
+        } else {
+            machine.apply(entry.getTerm(), entry.getIndex(), Entries.decode(entry.getData()));
+        }
+    }
+
+    /** The catalog is an immutable value, so another thread can write it out while entries go on being applied. */
+    @Override
+    public void onSnapshotSave(SnapshotWriter writer, Closure done) {
+        Catalog catalog = machine.catalog();
+        snapshotThread.execute(() -> {
+            Path file = Path.of(writer.getPath(), SNAPSHOT_FILE);
+            try {
+                try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(file), 1 << 16)) {
+                    CatalogSnapshot.write(catalog, out);
+                }
+                DataDirectory.sync(file);
+            } catch (IOException e) {
+                throw Halt.because("the snapshot " + file + " cannot be written", e);
+            }
+            writer.addFile(SNAPSHOT_FILE);
+            done.run(Status.OK());
+        });
+    }
+
+    @Override
+    public boolean onSnapshotLoad(SnapshotReader reader) {
+        Path file = Path.of(reader.getPath(), SNAPSHOT_FILE);
+        try (InputStream in = new BufferedInputStream(Files.newInputStream(file), 1 << 16)) {
+            SnapshotMeta meta = reader.load();
+            machine.restore(meta.getLastIncludedIndex(), CatalogSnapshot.read(in));
+            Stream<PeerId> peers = Stream.concat(meta.getPeersList().stream(), meta.getOldPeersList().stream())
+                    .map(PeerId::parsePeer);
+            disk.snapshotStored(
+                    new Position(meta.getLastIncludedTerm(), meta.getLastIncludedIndex()), PeerIds.members(peers));
+            return true;
+        } catch (Throwable e) {
+            throw Halt.because("the snapshot " + file + " cannot be read", e);
+        }
+    }
+
+    @Override
+    public void onLeaderStart(long term) {
+        machine.lead(term, PeerIds.members(((NodeImpl) node).getCurrentConf().getPeers().stream()));
+    }
+
+    @Override
+    public void onConfigurationCommitted(Configuration voters) {
+        Leadership leadership = machine.leadership();
+        if (leadership != null) {
+            leadership.votersCommitted(PeerIds.members(voters.getPeers().stream()));
+        }
+    }
+
+    @Override
+    public void onLeaderStop(Status status) {
+        machine.follow(null);
+    }
+
+    @Override
+    public void onStartFollowing(LeaderChangeContext context) {
+        machine.follow(PeerIds.member(context.getLeaderId()));
+    }
+
+    @Override
+    public void onStopFollowing(LeaderChangeContext context) {
+        machine.follow(null);
+    }
+
+    @Override
+    public void onError(RaftException e) {
+        throw Halt.because("the log or a snapshot has failed: " + e.getStatus(), e);
+    }
+}

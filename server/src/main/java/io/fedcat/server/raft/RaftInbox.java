@@ -1,0 +1,134 @@
+package io.fedcat.server.raft;
+
+import com.alipay.sofa.jraft.rpc.Connection;
+import com.alipay.sofa.jraft.rpc.RaftServerService;
+import com.alipay.sofa.jraft.rpc.RpcContext;
+import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.alipay.sofa.jraft.storage.FileService;
+import com.google.protobuf.Message;
+import io.fedcat.model.cluster.Member;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.server.gate.Gate;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+
+/** Hands the library the requests that the gate lets through. */
+public final class RaftInbox {
+    /** One thread, because pipelined appends must be handled in the order in which they came. */
+    private final Executor inOrder =
+            Executors.newSingleThreadExecutor(new DefaultThreadFactory("fedcat-raft-inbox", true));
+
+    /** Installing a snapshot blocks until it has been copied, and heartbeats must pass meanwhile. */
+    private final Executor snapshots =
+            Executors.newCachedThreadPool(new DefaultThreadFactory("fedcat-snapshot-copy", true));
+
+    private final RaftServerService library;
+    private final Gate gate;
+    private final Member self;
+
+    /** A heartbeat that came too early: this log did not yet hold the entry that it commits. */
+    private @Nullable AppendEntriesRequest earlyNews;
+
+    RaftInbox(RaftServerService library, Gate gate, Member self) {
+        this.library = library;
+        this.gate = gate;
+        this.self = self;
+    }
+
+    public CompletableFuture<byte[]> receive(Member unusedSender, byte[] bytes) {
+        Message request = RaftCodec.decode(bytes);
+        CompletableFuture<byte[]> reply = new CompletableFuture<>();
+        Executor executor =
+                request instanceof InstallSnapshotRequest || request instanceof GetFileRequest ? snapshots : inOrder;
+        executor.execute(() -> {
+            RpcRequestClosure done = new RpcRequestClosure(new ReplyTo(reply));
+            try {
+                Message response = handle(request, done);
+                if (response != null) {
+                    done.sendResponse(response);
+                }
+            } catch (RuntimeException e) {
+                reply.completeExceptionally(e);
+            }
+        });
+        return reply;
+    }
+
+    /**
+     * Acts on a leader's word that its entry at {@code index} is committed. The library would learn that only from the
+     * next append or heartbeat, and readers would wait for it. So we hand it the heartbeat that the leader could have
+     * sent, which it checks against its log like any other.
+     */
+    public void learnCommit(Member leader, long term, long index) {
+        inOrder.execute(() -> deliverNews(AppendEntriesRequest.newBuilder()
+                .setGroupId(Replica.GROUP)
+                .setServerId(PeerIds.of(leader).toString())
+                .setPeerId(PeerIds.of(self).toString())
+                .setTerm(term)
+                .setPrevLogTerm(term)
+                .setPrevLogIndex(index)
+                .setCommittedIndex(index)
+                .build()));
+    }
+
+    private void deliverNews(AppendEntriesRequest heartbeat) {
+        if (Checkpoint.passes(gate, heartbeat)) {
+            boolean taken =
+                    library.handleAppendEntriesRequest(heartbeat, null) instanceof AppendEntriesResponse response
+                            && response.getSuccess();
+            earlyNews = taken ? null : heartbeat;
+        }
+    }
+
+    /** The response, or null if the library will give it to {@code done} later. */
+    private @Nullable Message handle(Message request, RpcRequestClosure done) {
+        if (!Checkpoint.passes(gate, request)) {
+            throw ErrorCode.UNAVAILABLE.exception("%s is still recovering", self.name());
+        }
+        if (request instanceof AppendEntriesRequest append) {
+            Message response = library.handleAppendEntriesRequest(append, done);
+            if (earlyNews != null
+                    && append.getPrevLogIndex() + append.getEntriesCount() >= earlyNews.getPrevLogIndex()) {
+                deliverNews(earlyNews);
+                earlyNews = null;
+            }
+            return response;
+        }
+        if (request instanceof RequestVoteRequest vote) {
+            return vote.getPreVote() ? library.handlePreVoteRequest(vote) : library.handleRequestVoteRequest(vote);
+        }
+        if (request instanceof InstallSnapshotRequest install) {
+            return library.handleInstallSnapshot(install, done);
+        }
+        if (request instanceof TimeoutNowRequest timeoutNow) {
+            return library.handleTimeoutNowRequest(timeoutNow, done);
+        }
+        return FileService.getInstance().handleGetFile((GetFileRequest) request, done);
+    }
+
+    private record ReplyTo(CompletableFuture<byte[]> reply) implements RpcContext {
+        @Override
+        public void sendResponse(Object response) {
+            reply.complete(RaftCodec.encode((Message) response));
+        }
+
+        @Override
+        public @Nullable Connection getConnection() {
+            return null;
+        }
+
+        @Override
+        public String getRemoteAddress() {
+            return "a peer";
+        }
+    }
+}

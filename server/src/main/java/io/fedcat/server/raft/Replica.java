@@ -1,0 +1,172 @@
+package io.fedcat.server.raft;
+
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.Node;
+import com.alipay.sofa.jraft.NodeManager;
+import com.alipay.sofa.jraft.RaftServiceFactory;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.entity.Task;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.rpc.RaftServerService;
+import io.fedcat.catalog.Command;
+import io.fedcat.catalog.Step;
+import io.fedcat.model.cluster.Member;
+import io.fedcat.model.cluster.NodeConfig;
+import io.fedcat.model.cluster.NodeStatus;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.server.disk.DataDirectory;
+import io.fedcat.server.disk.DiskState;
+import io.fedcat.server.gate.Gate;
+import io.fedcat.server.peer.Peers;
+import io.fedcat.server.state.Leadership;
+import io.fedcat.server.state.Machine;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** This node's part in the Raft group. */
+public final class Replica {
+    static final String GROUP = "catalog";
+
+    /** The library sizes its pools by the machine, but one group keeps only a few threads busy. */
+    private static final int LIBRARY_THREADS = 4;
+
+    private final Node node;
+    private final Machine machine;
+    private final RaftInbox inbox;
+
+    private Replica(Node node, Machine machine, RaftInbox inbox) {
+        this.node = node;
+        this.machine = machine;
+        this.inbox = inbox;
+    }
+
+    /** Loads the disk. No message passes until the gate opens. */
+    public static Replica start(NodeConfig config, DataDirectory directory, DiskState disk, Gate gate, Peers peers)
+            throws IOException {
+        System.setProperty("jraft.available_processors", Integer.toString(LIBRARY_THREADS));
+        PeerId self = PeerIds.of(config.member());
+        Node node = RaftServiceFactory.createRaftNode(GROUP, self);
+        Machine machine = new Machine(config);
+        NodeOptions options = new RaftClient.Options(new RaftOutbox(peers, gate, disk, machine));
+        options.setFsm(new MachineDriver(machine, node, disk, config.snapshotEvery()));
+        options.setServiceFactory(new Stores(config.member(), disk, gate));
+        options.setInitialConf(PeerIds.configuration(directory.founders()));
+        options.setLogUri(directory.subdirectory("log").toString());
+        options.setRaftMetaUri(directory.subdirectory("term").toString());
+        options.setSnapshotUri(directory.subdirectory("snapshots").toString());
+        tune(options, config.electionTimeoutMs());
+        NodeManager.getInstance().addAddress(self.getEndpoint());
+        if (!node.init(options)) {
+            throw new IOException("The log or the snapshot in " + config.dataDir()
+                    + " is damaged. Empty the directory; the node will catch up from the others.");
+        }
+        return new Replica(node, machine, new RaftInbox((RaftServerService) node, gate, config.member()));
+    }
+
+    private static void tune(NodeOptions options, int electionTimeoutMs) {
+        options.setElectionTimeoutMs(electionTimeoutMs);
+        options.setSnapshotIntervalSecs(0); // MachineDriver goes by the log's growth instead.
+        options.setTimerPoolSize(2);
+        options.setRpcProcessorThreadPoolSize(3 * LIBRARY_THREADS);
+        RaftOptions raft = options.getRaftOptions();
+        raft.setSyncMeta(true); // By default the term and the vote are not synced.
+        raft.setEnableLogEntryChecksum(true);
+        raft.setMaxElectionDelayMs(electionTimeoutMs / 2);
+        raft.setMaxByteCountPerRpc(1 << 20);
+        raft.setOpenStatistics(false);
+    }
+
+    public Machine machine() {
+        return machine;
+    }
+
+    public RaftInbox inbox() {
+        return inbox;
+    }
+
+    public NodeStatus.Role role() {
+        return switch (node.getNodeState()) {
+            case STATE_LEADER, STATE_TRANSFERRING -> NodeStatus.Role.LEADER;
+            case STATE_CANDIDATE -> NodeStatus.Role.CANDIDATE;
+            default -> NodeStatus.Role.FOLLOWER;
+        };
+    }
+
+    /** Appends an entry, only if this node still leads in that term. A failure leaves open whether it will apply. */
+    public CompletableFuture<Step> propose(Leadership leadership, Command command, byte[] entry) {
+        Proposal proposal = new Proposal(command, new CompletableFuture<>());
+        node.apply(new Task(ByteBuffer.wrap(entry), proposal, leadership.term()));
+        return proposal.step();
+    }
+
+    /** The voters that have answered this leader lately, itself included. */
+    public List<Member> liveVoters() {
+        try {
+            return PeerIds.members(node.listAlivePeers().stream());
+        } catch (IllegalStateException e) {
+            throw ErrorCode.UNAVAILABLE.exception("the leader has just changed");
+        }
+    }
+
+    /** Voters change one at a time, so that the old majorities overlap the new. The read barrier relies on that. */
+    public CompletableFuture<Void> addVoter(Member voter) {
+        return whenDone(done -> node.addPeer(PeerIds.of(voter), done));
+    }
+
+    public CompletableFuture<Void> removeVoter(Member voter) {
+        return whenDone(done -> node.removePeer(PeerIds.of(voter), done));
+    }
+
+    /** Tells a node with an empty disk who the voters are, without which it would take no part in an election. */
+    public void assumeVoters(List<Member> voters) {
+        if (((NodeImpl) node).getCurrentConf().isEmpty()) {
+            node.resetPeers(PeerIds.configuration(voters));
+        }
+    }
+
+    public CompletableFuture<Void> snapshot() {
+        return whenDone(node::snapshot);
+    }
+
+    /** If this node leads, makes another one the leader. Waits for that a second at most. */
+    public void handOverLeadership() {
+        if (node.isLeader() && node.transferLeadershipTo(PeerId.ANY_PEER).isOk()) {
+            CompletableFuture<Void> succeeded = new CompletableFuture<>();
+            machine.onLeaderChange((old, leader) -> {
+                if (leader != null) {
+                    succeeded.complete(null);
+                }
+            });
+            succeeded.completeOnTimeout(null, 1, TimeUnit.SECONDS).join();
+        }
+    }
+
+    private static CompletableFuture<Void> whenDone(Consumer<Closure> operation) {
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        Closure done = status -> {
+            if (status.isOk()) {
+                result.complete(null);
+            } else if (status.getRaftError() == RaftError.ECATCHUP) {
+                result.completeExceptionally(
+                        ErrorCode.BAD_MEMBERSHIP.exception(
+                                "expected the new voter to catch up; found that it does not answer. Start it first, with this cluster's id and peers."));
+            } else {
+                result.completeExceptionally(ErrorCode.UNAVAILABLE.exception("%s", status.getErrorMsg()));
+            }
+        };
+        try {
+            operation.accept(done);
+        } catch (IllegalArgumentException e) {
+            done.run(new Status(RaftError.EBUSY, "another change of the voters is under way"));
+        }
+        return result;
+    }
+}

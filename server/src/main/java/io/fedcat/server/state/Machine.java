@@ -1,0 +1,108 @@
+package io.fedcat.server.state;
+
+import io.fedcat.catalog.Catalog;
+import io.fedcat.catalog.Command;
+import io.fedcat.catalog.Step;
+import io.fedcat.model.cluster.Member;
+import io.fedcat.model.cluster.NodeConfig;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The newest catalog that this node has applied, and who leads. Only the apply thread changes it; any may read it. */
+public final class Machine {
+    private static final Logger LOG = LoggerFactory.getLogger(Machine.class);
+
+    public interface LeaderListener {
+        void changed(@Nullable Member old, @Nullable Member leader);
+    }
+
+    private final Member self;
+    private final Watchers watchers = new Watchers();
+    private final List<LeaderListener> leaderListeners = new CopyOnWriteArrayList<>();
+    private volatile Runnable applyListener = () -> {};
+
+    private volatile Catalog catalog = Catalog.EMPTY;
+    private volatile long appliedIndex;
+    private volatile @Nullable Member leader;
+    private volatile @Nullable Leadership leadership;
+
+    public Machine(NodeConfig config) {
+        this.self = config.member();
+    }
+
+    /** It may be stale. Only after a read barrier is it fit for a client. */
+    public Catalog catalog() {
+        return catalog;
+    }
+
+    public long appliedIndex() {
+        return appliedIndex;
+    }
+
+    public @Nullable Member leader() {
+        return leader;
+    }
+
+    /** Present while this node believes that it leads. */
+    public @Nullable Leadership leadership() {
+        return leadership;
+    }
+
+    public Watchers watchers() {
+        return watchers;
+    }
+
+    public void onLeaderChange(LeaderListener listener) {
+        leaderListeners.add(listener);
+    }
+
+    /** The listener runs on the apply thread after each entry, so it must be quick. */
+    public void onApply(Runnable listener) {
+        applyListener = listener;
+    }
+
+    public Step apply(long term, long index, Command command) {
+        Step step = catalog.apply(command);
+        // Before the state can be served, so that no barrier that starts afterwards settles for less.
+        Leadership own = leadership;
+        if (own != null && own.term() == term) {
+            own.applying(index);
+        }
+        publish(index, step.catalog());
+        step.changed().forEach(watchers::wake);
+        return step;
+    }
+
+    public void restore(long index, Catalog restored) {
+        publish(index, restored);
+        LOG.info("Loaded a snapshot of version {}, at entry {}", restored.version(), index);
+    }
+
+    /** Every entry of earlier terms has been applied by now, so the catalog's clock is the last stamp in the log. */
+    public void lead(long term, List<Member> voters) {
+        leadership = new Leadership(term, catalog.clock().clockMs(), voters);
+        LOG.info("Leading in term {}", term);
+        changeLeader(self);
+    }
+
+    public void follow(@Nullable Member newLeader) {
+        leadership = null;
+        LOG.info("Following {}", newLeader == null ? "nobody" : newLeader.name());
+        changeLeader(newLeader);
+    }
+
+    private void publish(long index, Catalog next) {
+        catalog = next;
+        appliedIndex = index;
+        applyListener.run();
+    }
+
+    private void changeLeader(@Nullable Member newLeader) {
+        Member old = leader;
+        leader = newLeader;
+        leaderListeners.forEach(listener -> listener.changed(old, newLeader));
+    }
+}

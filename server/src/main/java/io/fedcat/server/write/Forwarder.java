@@ -1,0 +1,87 @@
+package io.fedcat.server.write;
+
+import io.fedcat.model.cluster.Member;
+import io.fedcat.model.cluster.Voters;
+import io.fedcat.model.codec.Json;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.server.peer.Peers;
+import io.fedcat.server.peer.Verb;
+import io.fedcat.server.state.Machine;
+import io.fedcat.server.state.Submission;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+
+/**
+ * Lets any node take any write, by passing it to the leader. It never retries: a failure may or may not have reached the
+ * log, and the client, which holds the id, is the one to try again.
+ */
+public final class Forwarder {
+    private static final long SUBMIT_TIMEOUT_MS = 1500;
+    private static final long VOTER_CHANGE_TIMEOUT_MS = Duration.ofMinutes(2).toMillis();
+
+    /** Parsing a large request must not hold up the peer loop, which read barriers run on. */
+    private final Executor worker =
+            Executors.newSingleThreadExecutor(new DefaultThreadFactory("fedcat-forwarded", true));
+
+    private final Member self;
+    private final Peers peers;
+    private final Machine machine;
+    private final Proposer proposer;
+    private final Membership membership;
+
+    public Forwarder(Member self, Peers peers, Machine machine, Proposer proposer, Membership membership) {
+        this.self = self;
+        this.peers = peers;
+        this.machine = machine;
+        this.proposer = proposer;
+        this.membership = membership;
+        machine.onLeaderChange((old, leader) -> {
+            if (old != null) {
+                peers.abandon(old, Verb.SUBMIT, "it no longer leads");
+                peers.abandon(old, Verb.CHANGE_VOTERS, "it no longer leads");
+            }
+        });
+    }
+
+    /** @param replyOn where to encode the answer, to spare the apply thread */
+    public CompletableFuture<Verdict> submit(Submission submission, Executor replyOn) {
+        Member leader = leader();
+        return leader.equals(self)
+                ? proposer.submit(submission).thenApplyAsync(Verdict::of, replyOn)
+                : peers.call(leader, Verb.SUBMIT, submission.bytes(), SUBMIT_TIMEOUT_MS)
+                        .thenApplyAsync(Verdict::decode, replyOn);
+    }
+
+    public CompletableFuture<Voters> change(VoterChange change) {
+        Member leader = leader();
+        return leader.equals(self)
+                ? changeHere(change)
+                : peers.call(leader, Verb.CHANGE_VOTERS, Json.write(change), VOTER_CHANGE_TIMEOUT_MS)
+                        .thenApply(json -> Json.readReply(json, Voters.class));
+    }
+
+    public CompletableFuture<byte[]> receiveSubmission(Member unusedSender, byte[] bytes) {
+        return CompletableFuture.supplyAsync(() -> Submission.decode(bytes), worker)
+                .thenCompose(proposer::submit)
+                .thenApplyAsync(step -> Verdict.of(step).encode(), worker);
+    }
+
+    public CompletableFuture<byte[]> receiveVoterChange(Member unusedSender, byte[] json) {
+        return changeHere(Json.read(json, VoterChange.class)).thenApply(Json::write);
+    }
+
+    private CompletableFuture<Voters> changeHere(VoterChange change) {
+        return membership.change(change).thenApply(voters -> new Voters(self, voters));
+    }
+
+    private Member leader() {
+        Member leader = machine.leader();
+        if (leader == null) {
+            throw ErrorCode.UNAVAILABLE.exception("this node knows of no leader");
+        }
+        return leader;
+    }
+}

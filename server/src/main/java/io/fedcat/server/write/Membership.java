@@ -1,0 +1,58 @@
+package io.fedcat.server.write;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.fedcat.model.cluster.Member;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.server.barrier.Barrier;
+import io.fedcat.server.raft.Replica;
+import io.fedcat.server.state.Leadership;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** Changes the voters, on the leader, one at a time. */
+public final class Membership {
+    private final Replica replica;
+    private final Proposer proposer;
+
+    public Membership(Replica replica, Proposer proposer) {
+        this.replica = replica;
+        this.proposer = proposer;
+    }
+
+    CompletableFuture<List<Member>> change(VoterChange change) {
+        Leadership leadership = replica.machine().leadership();
+        if (leadership == null) {
+            return CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.exception("the leader has changed"));
+        }
+        // The tick proves that this node still leads, also when there turns out to be nothing to change.
+        return proposer.tick().orTimeout(Barrier.PATIENCE_NANOS, NANOSECONDS).thenComposeAsync(unused -> {
+            List<Member> before = leadership.voters();
+            List<Member> after = change.applyTo(before);
+            return after.equals(before) ? CompletableFuture.completedFuture(before) : replace(before, after);
+        });
+    }
+
+    private CompletableFuture<List<Member>> replace(List<Member> before, List<Member> after) {
+        List<Member> live = replica.liveVoters();
+        // A new voter counts as live, because it is not added until it has caught up.
+        long liveAfter = after.stream()
+                .filter(voter -> live.contains(voter) || !before.contains(voter))
+                .count();
+        if (liveAfter <= after.size() / 2) {
+            throw ErrorCode.BAD_MEMBERSHIP.exception(
+                    "expected a majority of %s to be up; found only %s. Remove the dead voters first.", after, live);
+        }
+        Member changed = Stream.concat(before.stream(), after.stream())
+                .filter(voter -> before.contains(voter) != after.contains(voter))
+                .findFirst()
+                .orElseThrow();
+        // Readers wait for entries that hold commands, so one must follow the configuration entries promptly.
+        return (after.contains(changed) ? replica.addVoter(changed) : replica.removeVoter(changed))
+                .thenApply(unused -> {
+                    proposer.tick();
+                    return after;
+                });
+    }
+}

@@ -1,0 +1,77 @@
+package io.fedcat.server.write;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.fedcat.catalog.Command;
+import io.fedcat.catalog.Step;
+import io.fedcat.model.cluster.NodeConfig;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.server.raft.Replica;
+import io.fedcat.server.state.Entries;
+import io.fedcat.server.state.Leadership;
+import io.fedcat.server.state.Machine;
+import io.fedcat.server.state.Submission;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+
+/** The leader's way into the log. It stamps each command with the catalog clock, and ticks so that the clock moves. */
+public final class Proposer {
+    private static final long TICK_MS = 250;
+
+    /** What may be in the log and not yet applied. Beyond it, a longer queue would only add to everyone's wait. */
+    private static final int MOST_BYTES_UNDER_WAY = 32 << 20;
+
+    /** A small request takes more memory than its bytes say. */
+    private static final int BYTES_PER_REQUEST = 2048;
+
+    private final long retentionMs;
+    private final Replica replica;
+    private final Machine machine;
+    private final Semaphore room = new Semaphore(MOST_BYTES_UNDER_WAY);
+
+    public Proposer(NodeConfig config, Replica replica) {
+        this.retentionMs = config.retentionMs();
+        this.replica = replica;
+        this.machine = replica.machine();
+    }
+
+    public void startTicking() {
+        // A new leader confirms no read until it has applied an entry of its own.
+        machine.onLeaderChange((old, leader) -> tick());
+        Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("fedcat-ticks", true))
+                .scheduleWithFixedDelay(this::tick, 0, TICK_MS, MILLISECONDS);
+    }
+
+    /** Completes on the apply thread. */
+    CompletableFuture<Step> submit(Submission submission) {
+        Leadership leadership = machine.leadership();
+        if (leadership == null) {
+            return notLeading();
+        }
+        int size = submission.bytes().length + BYTES_PER_REQUEST;
+        if (!room.tryAcquire(size)) {
+            return CompletableFuture.failedFuture(
+                    ErrorCode.OVERLOADED.exception("the leader has too many requests under way"));
+        }
+        long stampMs = leadership.stampMs();
+        return replica.propose(leadership, submission.stamped(stampMs), Entries.submit(stampMs, submission))
+                .whenComplete((unused, failure) -> room.release(size));
+    }
+
+    CompletableFuture<Step> tick() {
+        Leadership leadership = machine.leadership();
+        if (leadership == null) {
+            return notLeading();
+        }
+        // The version first: the tick says that the versions before it were superseded by the time of its stamp.
+        long version = machine.catalog().version();
+        Command.Tick tick = new Command.Tick(leadership.stampMs(), version, retentionMs);
+        return replica.propose(leadership, tick, Entries.tick(tick));
+    }
+
+    private static CompletableFuture<Step> notLeading() {
+        return CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.exception("the leader has changed"));
+    }
+}

@@ -1,0 +1,39 @@
+package io.fedcat.server.write;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fedcat.catalog.Answer;
+import io.fedcat.catalog.Step;
+import io.fedcat.model.codec.ByteReader;
+import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.codec.Json;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.request.Outcome;
+
+/**
+ * The state machine's answer to a request, ready to be sent.
+ *
+ * @param json the {@link Outcome}
+ * @param clockMs the catalog clock when it was given
+ */
+@SuppressWarnings("ArrayRecordComponent") // Never compared.
+public record Verdict(int httpStatus, long clockMs, byte[] json) {
+    /** @throws CatalogException if the request was turned away for its id */
+    static Verdict of(Step step) {
+        if (step.answer() instanceof Answer.Rejected rejected) {
+            throw new CatalogException(rejected.problem());
+        }
+        Outcome<?> outcome = ((Answer.Decided) requireNonNull(step.answer())).outcome();
+        int status = outcome instanceof Outcome.Saved ? 200 : outcome instanceof Outcome.Refused ? 409 : 410;
+        return new Verdict(status, step.catalog().clock().clockMs(), Json.write(outcome));
+    }
+
+    static Verdict decode(byte[] bytes) {
+        ByteReader in = new ByteReader(bytes);
+        return new Verdict(in.upTo(599), in.number(), in.bytes());
+    }
+
+    byte[] encode() {
+        return new ByteWriter().number(httpStatus).number(clockMs).bytes(json).toArray();
+    }
+}

@@ -1,0 +1,2 @@
+/** Takes requests to the leader, and through the log. */
+package io.fedcat.server.write;
