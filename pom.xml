@@ -28,6 +28,7 @@
     <module>server</module>
     <module>local</module>
     <module>workers</module>
+    <module>cli</module>
   </modules>
 
   <properties>
@@ -184,7 +185,7 @@
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
                 <!-- Off: two checks that misread the documentation of records, and one that fires on every callback chain. -->
-                <arg>-Xplugin:ErrorProne -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=io.fedcat -XepOpt:NullAway:HandleTestAssertionLibraries=true -Xep:MissingSummary:OFF -Xep:InvalidParam:OFF -Xep:FutureReturnValueIgnored:OFF</arg>
+                <arg>-Xplugin:ErrorProne -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=io.fedcat -XepOpt:NullAway:HandleTestAssertionLibraries=true -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.* -Xep:MissingSummary:OFF -Xep:InvalidParam:OFF -Xep:FutureReturnValueIgnored:OFF</arg>
               </compilerArgs>
               <annotationProcessorPaths>
                 <path>

@@ -12,15 +12,6 @@ import java.util.stream.IntStream;
 
 /** Founds a {@link LocalCluster}. What is not set here has the server's default. */
 public final class ClusterBuilder {
-    private static final List<String> NODE_FLAGS = List.of(
-            "-XX:MaxGCPauseMillis=10",
-            "-XX:+ExitOnOutOfMemoryError",
-            // A killed JVM would leave this file behind, and writing to it can stall a pause on a busy disk.
-            "-XX:+PerfDisableSharedMem",
-            "--enable-native-access=ALL-UNNAMED",
-            "-Dlogback.configurationFile=logback.xml",
-            "-Dfedcat.log=INFO");
-
     private final Path dir;
     private final List<String> jvmFlags = new ArrayList<>();
     private int nodes = 3;
@@ -179,8 +170,7 @@ public final class ClusterBuilder {
     }
 
     private List<String> flags() {
-        List<String> flags = new ArrayList<>(NODE_FLAGS);
-        flags.add("-Xmx" + heap);
+        List<String> flags = new ArrayList<>(List.of("-Xmx" + heap));
         flags.addAll(jvmFlags);
         return flags;
     }

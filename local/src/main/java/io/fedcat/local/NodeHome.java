@@ -1,7 +1,8 @@
 package io.fedcat.local;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.dataformat.yaml.YAMLFactory;
 import io.fedcat.model.cluster.NodeConfig;
@@ -9,6 +10,7 @@ import io.fedcat.model.codec.Json;
 import io.fedcat.server.ConfigFile;
 import io.fedcat.server.disk.DataDirectory;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -53,41 +55,25 @@ record NodeHome(Path root) {
 
     /** Creates it as one of the first voters. */
     void found(NodeConfig config, List<String> jvmFlags) {
-        try {
+        try (InputStream usual = requireNonNull(NodeHome.class.getResourceAsStream("node-jvm.options"))) {
             DataDirectory.found(config);
+            create(config, new String(usual.readAllBytes(), UTF_8) + "\n" + quoted(jvmFlags));
         } catch (IOException e) {
             throw new LocalClusterException("Could not found " + config.member().name(), e);
         }
-        create(config, jvmFlags);
     }
 
-    private void create(NodeConfig config, List<String> jvmFlags) {
-        try {
-            Files.createDirectories(root);
-            writeOptions(jvmOptions(), jvmFlags);
-            Files.write(config(), Json.mapper(new YAMLFactory()).writeValueAsBytes(config));
-        } catch (IOException e) {
-            throw new LocalClusterException("Could not write to " + root, e);
-        }
-    }
-
-    /** Creates it with the JVM options of another. */
+    /** Creates it with no data, and with the JVM options of another. */
     void createLike(NodeHome other, NodeConfig config) {
-        create(config, List.of());
         try {
-            Files.copy(other.jvmOptions(), jvmOptions(), REPLACE_EXISTING);
+            create(config, Files.readString(other.jvmOptions()));
         } catch (IOException e) {
             throw new LocalClusterException("Could not write to " + root, e);
         }
     }
 
-    /** Writes arguments as {@code java @file} reads them. */
-    static void writeOptions(Path file, List<String> arguments) throws IOException {
-        Files.write(
-                file,
-                arguments.stream()
-                        .map(argument -> '"' + argument.replace("\\", "\\\\").replace("\"", "\\\"") + '"')
-                        .toList());
+    void writeClassPath(String entries) throws IOException {
+        Files.writeString(classPath(), quoted(List.of("-cp", entries)));
     }
 
     String logTail() {
@@ -99,5 +85,18 @@ record NodeHome(Path root) {
         } catch (IOException e) {
             return "it has no log at " + log();
         }
+    }
+
+    private void create(NodeConfig config, String options) throws IOException {
+        Files.createDirectories(root);
+        Files.writeString(jvmOptions(), options);
+        Files.write(config(), Json.mapper(new YAMLFactory()).writeValueAsBytes(config));
+    }
+
+    /** Arguments as {@code java @file} reads them. */
+    private static String quoted(List<String> arguments) {
+        return arguments.stream()
+                .map(argument -> '"' + argument.replace("\\", "\\\\").replace("\"", "\\\"") + "\"\n")
+                .collect(joining());
     }
 }

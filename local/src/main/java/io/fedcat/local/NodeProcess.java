@@ -48,7 +48,7 @@ final class NodeProcess {
                 .redirectOutput(Redirect.appendTo(home.log().toFile()));
         builder.environment().putAll(environment);
         try {
-            NodeHome.writeOptions(home.classPath(), List.of("-cp", classPath()));
+            home.writeClassPath(classPath());
             Process process = builder.start();
             launched = process;
             own(process.toHandle());

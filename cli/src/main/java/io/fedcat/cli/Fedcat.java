@@ -1,0 +1,101 @@
+package io.fedcat.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fedcat.cli.cluster.ClusterCommand;
+import io.fedcat.cli.cluster.NodeCommand;
+import io.fedcat.cli.cluster.VoterCommand;
+import io.fedcat.cli.support.Connection;
+import io.fedcat.cli.support.Converters;
+import io.fedcat.cli.support.Failures;
+import io.fedcat.cli.table.CutCommand;
+import io.fedcat.cli.table.SchemaCommand;
+import io.fedcat.cli.table.TableCommand;
+import io.fedcat.cli.writer.ClaimCommand;
+import io.fedcat.cli.writer.ClockCommand;
+import io.fedcat.cli.writer.CommitCommand;
+import io.fedcat.cli.writer.PinCommand;
+import java.io.PrintWriter;
+import java.util.List;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code fedcat} command. */
+@Command(
+        name = "fedcat",
+        description = "A transactional catalog that makes a log, a row store and files read as one table.",
+        synopsisSubcommandLabel = "COMMAND",
+        exitCodeListHeading = "%nExit codes:%n",
+        exitCodeList = {
+            "0:Done.",
+            "1:Failed.",
+            "2:The command or its input is malformed.",
+            "3:Refused by the catalog. Nothing has changed.",
+            "4:Unknown. The change may have been saved, or may be yet.",
+            "5:Unavailable. No majority answered."
+        })
+public final class Fedcat {
+    /** In the order in which the help lists them. */
+    private static final List<Class<?>> COMMANDS = List.of(
+            TableCommand.class,
+            SchemaCommand.class,
+            CutCommand.class,
+            CommitCommand.class,
+            ClaimCommand.class,
+            PinCommand.class,
+            ClockCommand.class,
+            ClusterCommand.class,
+            VoterCommand.class,
+            NodeCommand.class);
+
+    @Mixin(name = Connection.MIXIN)
+    final Connection connection = new Connection();
+
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            scope = ScopeType.INHERIT,
+            description = "Show this help.")
+    boolean help;
+
+    private Fedcat() {}
+
+    public static void main(String[] arguments) {
+        System.exit(run(new PrintWriter(System.out, true, UTF_8), new PrintWriter(System.err, true, UTF_8), arguments));
+    }
+
+    /** Runs one command, and returns its exit code. */
+    public static int run(PrintWriter out, PrintWriter err, String... arguments) {
+        Fedcat fedcat = new Fedcat();
+        CommandLine line = new CommandLine(fedcat);
+        commandsFor(List.of(arguments)).forEach(line::addSubcommand);
+        line.addSubcommand(new HelpCommand());
+        Converters.register(line);
+        Failures.register(line);
+        try {
+            return line.setOut(out)
+                    .setErr(err)
+                    .setCaseInsensitiveEnumValuesAllowed(true)
+                    .setExpandAtFiles(false)
+                    .setUsageHelpWidth(100)
+                    .execute(arguments);
+        } finally {
+            fedcat.connection.close();
+            out.flush();
+            err.flush();
+        }
+    }
+
+    /** Describing a command loads all that it mentions, so only those that the arguments name are described. */
+    private static List<Class<?>> commandsFor(List<String> arguments) {
+        List<Class<?>> named = COMMANDS.stream()
+                .filter(command ->
+                        arguments.contains(command.getAnnotation(Command.class).name()))
+                .toList();
+        return named.isEmpty() ? COMMANDS : named;
+    }
+}

@@ -1,0 +1,86 @@
+package io.fedcat.cli.cluster;
+
+import io.fedcat.cli.support.CatalogCommand;
+import io.fedcat.cli.support.NodeSurvey;
+import io.fedcat.local.LocalCluster;
+import io.fedcat.local.LocalNode;
+import io.fedcat.model.cluster.NodeConfig;
+import io.fedcat.server.ConfigFile;
+import io.fedcat.server.disk.DataDirectory;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "cluster", description = "Found a cluster, see how it is, or run one on this machine.")
+public final class ClusterCommand extends CatalogCommand {
+    static final class Local {
+        @Option(names = "--dir", required = true, paramLabel = "DIR", description = "Where its disks and logs are.")
+        Path dir;
+
+        LocalCluster open() {
+            return LocalCluster.open(dir);
+        }
+    }
+
+    @Command(description = "Start a cluster on this machine, new or stopped. Returns once it serves.")
+    void up(@Mixin Local local, @Mixin Founding founding) {
+        LocalCluster cluster = founding.bringUp(local.dir);
+        ClusterReport report = ClusterReport.of(cluster);
+        print(report, report.text() + "\n\nexport FEDCAT_URL=" + cluster.catalogUrl());
+    }
+
+    @Command(name = "start-node", description = "Restart one node of a local cluster. Returns once it is launched.")
+    void startNode(@Parameters(paramLabel = "NAME") String name, @Mixin Local local) {
+        LocalNode node = local.open().node(name);
+        node.stop();
+        node.start();
+        long pid = node.pid();
+        print(
+                Map.of("name", name, "pid", pid),
+                "Launched %s as process %d. It logs to %s".formatted(name, pid, node.logFile()));
+    }
+
+    @Command(name = "add-node", description = "Start one more node in a local cluster, ready for 'voter add'.")
+    void addNode(@Mixin Local local) {
+        LocalNode node = local.open().addNode();
+        print(
+                Map.of("member", node.member()),
+                "Started %s. To make it a voter:\n\nfedcat voter add %s".formatted(node.name(), node.member()));
+    }
+
+    @Command(description = "Show each node's role, and what it waits for. It needs no majority.")
+    void status(
+            @Option(names = "--dir", paramLabel = "DIR", description = "A local cluster. Default: ask the catalog.")
+                    @Nullable
+                    Path dir) {
+        ClusterReport report = dir == null
+                ? ClusterReport.of(new NodeSurvey(catalog(), clientOptions()))
+                : ClusterReport.of(LocalCluster.open(dir));
+        print(report, report.text());
+    }
+
+    @Command(description = "Stop a local cluster. Its data stays, and 'up' starts it again.")
+    void down(@Mixin Local local) {
+        LocalCluster cluster = local.open();
+        cluster.close();
+        print(ClusterReport.of(cluster), "Stopped the cluster. Its data stays in " + cluster.dir());
+    }
+
+    @Command(description = "Make a node's empty disk one of a new cluster's first voters. Do it once for each.")
+    void found(
+            @Option(names = "--config", required = true, paramLabel = "FILE", description = "As 'server' takes it.")
+                    Path file)
+            throws IOException {
+        NodeConfig config = ConfigFile.read(file);
+        DataDirectory.found(config);
+        print(
+                config,
+                "Founded %s in cluster %s. The cluster serves once all its founders have been started."
+                        .formatted(config.member().name(), config.cluster()));
+    }
+}

@@ -1,0 +1,97 @@
+package io.fedcat.cli.cluster;
+
+import io.fedcat.cli.support.Grid;
+import io.fedcat.cli.support.NodeSurvey;
+import io.fedcat.local.LocalCluster;
+import io.fedcat.local.LocalNode;
+import io.fedcat.model.cluster.Member;
+import io.fedcat.model.cluster.NodeStatus;
+import java.net.URI;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What {@code cluster status} prints. Scripts rely on its keys, which are there even when their values are null. */
+record ClusterReport(List<Node> nodes) {
+    /**
+     * @param pid known only of a running node of a local cluster
+     * @param role the node's own word, or {@code down}, or {@code silent} for a process that is starting or frozen
+     */
+    record Node(
+            String name,
+            URI url,
+            @Nullable Long pid,
+            String role,
+            @Nullable String dataDir,
+            @Nullable Long term,
+            @Nullable Long version,
+            @Nullable String waitingFor) {
+        static Node of(Member member, @Nullable Long pid, @Nullable String dataDir, @Nullable NodeStatus status) {
+            if (status == null) {
+                return new Node(
+                        member.name(), member.url(), pid, pid == null ? "down" : "silent", dataDir, null, null, null);
+            }
+            return new Node(
+                    member.name(),
+                    member.url(),
+                    pid,
+                    status.role().toString(),
+                    dataDir,
+                    status.term(),
+                    status.version(),
+                    status.waitingFor());
+        }
+
+        static Node of(LocalNode node) {
+            Long pid = node.process().map(ProcessHandle::pid).orElse(null);
+            // Whatever answers on the port of a dead node is not that node.
+            NodeStatus status = pid == null ? null : node.status().orElse(null);
+            return of(node.member(), pid, node.dataDir().toString(), status);
+        }
+    }
+
+    static ClusterReport of(LocalCluster cluster) {
+        // A thread each, so that several frozen nodes cost one wait.
+        List<CompletableFuture<Node>> nodes = cluster.nodes().stream()
+                .map(node -> CompletableFuture.supplyAsync(() -> Node.of(node), task -> new Thread(task).start()))
+                .toList();
+        return new ClusterReport(nodes.stream().map(CompletableFuture::join).toList());
+    }
+
+    /** The nodes that the user named and that answer, and the voters that any of those knows of. */
+    static ClusterReport of(NodeSurvey survey) {
+        List<URI> named = survey.options().nodes();
+        Map<Member, NodeStatus> answers = new HashMap<>();
+        Stream.concat(Stream.of(survey.any()), survey.of(named).stream())
+                .forEach(status -> answers.put(status.member(), status));
+        List<Member> members = answers.values().stream()
+                .flatMap(status -> Stream.concat(Stream.of(status.member()), status.voters().stream()))
+                .distinct()
+                .sorted(Comparator.comparing(Member::name))
+                .toList();
+        survey.of(members.stream()
+                        .filter(member -> !answers.containsKey(member) && !named.contains(member.url()))
+                        .map(Member::url)
+                        .toList())
+                .forEach(status -> answers.put(status.member(), status));
+        return new ClusterReport(members.stream()
+                .map(member -> Node.of(member, null, null, answers.get(member)))
+                .toList());
+    }
+
+    String text() {
+        Grid grid = new Grid("NODE", "ROLE", "URL", "PID", "TERM", "VERSION");
+        StringBuilder waits = new StringBuilder();
+        for (Node node : nodes) {
+            grid.row(node.name(), node.role(), node.url(), node.pid(), node.term(), node.version());
+            if (node.waitingFor() != null) {
+                waits.append('\n').append(node.name()).append(": ").append(node.waitingFor());
+            }
+        }
+        return waits.isEmpty() ? grid.toString() : grid + "\n" + waits;
+    }
+}

@@ -1,0 +1,72 @@
+package io.fedcat.cli.cluster;
+
+import io.fedcat.cli.support.ExitCode;
+import io.fedcat.local.ClusterBuilder;
+import io.fedcat.local.LocalCluster;
+import io.fedcat.model.cluster.NodeConfig;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of {@code cluster up}. They shape a new cluster, and must agree with one that exists. */
+final class Founding {
+    private static final int USUAL_BASE_PORT = 7400;
+
+    @Option(names = "--nodes", paramLabel = "N", description = "How many voters. Default: 3.")
+    @Nullable
+    Integer nodes;
+
+    @Option(names = "--replicas", paramLabel = "N", description = "How many read replicas. Only 0 so far.")
+    int replicas;
+
+    @Option(
+            names = "--base-port",
+            paramLabel = "P",
+            description = "The first of two ports a node, HTTP ports first. Default: 7400, or any if those are taken.")
+    @Nullable
+    Integer basePort;
+
+    @Option(names = "--retention", paramLabel = "TIME", description = "How long a cut stays pinned. Default: 10m.")
+    @Nullable
+    Duration retention;
+
+    @Option(names = "--heap", paramLabel = "SIZE", description = "Each new node's greatest heap. Default: 1g.")
+    @Nullable
+    String heap;
+
+    /** Founds the cluster unless it exists, starts the nodes that are down, and waits until they serve. */
+    LocalCluster bringUp(Path dir) {
+        if (replicas != 0) {
+            throw ExitCode.USAGE.failure("read replicas are not built yet, so --replicas must be 0; found " + replicas);
+        }
+        if (!LocalCluster.existsIn(dir)) {
+            return builder(dir).start();
+        }
+        LocalCluster cluster = LocalCluster.open(dir);
+        NodeConfig first = cluster.node(0).config();
+        requireAsFounded("--nodes", nodes, first.peers().size() + 1);
+        requireAsFounded("--base-port", basePort, first.member().httpPort());
+        requireAsFounded("--retention", retention, Duration.ofMillis(first.retentionMs()));
+        cluster.start();
+        return cluster;
+    }
+
+    private ClusterBuilder builder(Path dir) {
+        ClusterBuilder builder = LocalCluster.in(dir).detached().preferBasePort(USUAL_BASE_PORT);
+        Optional.ofNullable(nodes).ifPresent(builder::nodes);
+        Optional.ofNullable(basePort).ifPresent(builder::basePort);
+        Optional.ofNullable(retention).ifPresent(builder::retention);
+        Optional.ofNullable(heap).ifPresent(builder::heap);
+        return builder;
+    }
+
+    private static <T> void requireAsFounded(String option, @Nullable T given, T founded) {
+        if (given != null && !given.equals(founded)) {
+            throw ExitCode.USAGE.failure(
+                    "the cluster in that directory was founded with another %s. Leave it out, or name a new directory"
+                            .formatted(option));
+        }
+    }
+}

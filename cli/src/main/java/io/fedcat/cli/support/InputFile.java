@@ -1,0 +1,32 @@
+package io.fedcat.cli.support;
+
+import com.fasterxml.jackson.dataformat.yaml.YAMLFactory;
+import io.fedcat.model.codec.Json;
+import io.fedcat.model.error.CatalogException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import picocli.CommandLine.Option;
+
+/** The {@code -f} of commands that read one of the model's values. */
+public final class InputFile {
+    @Option(
+            names = {"-f", "--file"},
+            required = true,
+            paramLabel = "FILE",
+            description = "YAML or JSON, or - for standard input.")
+    Path path;
+
+    public <T> T read(Class<T> type) throws IOException {
+        boolean piped = path.toString().equals("-");
+        byte[] bytes = piped ? System.in.readAllBytes() : Files.readAllBytes(path);
+        try {
+            return Json.read(Json.mapper(new YAMLFactory()), bytes, type);
+        } catch (CatalogException e) {
+            throw e.code()
+                    .exception(
+                            "%s: %s",
+                            piped ? "standard input" : path, e.problem().message());
+        }
+    }
+}

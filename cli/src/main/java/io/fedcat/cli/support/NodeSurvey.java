@@ -1,0 +1,36 @@
+package io.fedcat.cli.support;
+
+import io.fedcat.client.ClientOptions;
+import io.fedcat.client.FedcatClient;
+import io.fedcat.model.cluster.NodeStatus;
+import io.fedcat.model.error.ErrorCode;
+import java.net.URI;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** Asks nodes what they know by themselves, which they say even without a majority. */
+public record NodeSurvey(FedcatClient catalog, ClientOptions options) {
+    /** The first answer of any node that the user named. */
+    public NodeStatus any() {
+        CompletableFuture<NodeStatus> first = new CompletableFuture<>();
+        CompletableFuture.allOf(options.nodes().stream()
+                        .map(node -> catalog.cluster().status(node).thenAccept(first::complete))
+                        .toArray(CompletableFuture<?>[]::new))
+                .whenComplete((all, failure) -> first.completeExceptionally(
+                        ErrorCode.UNAVAILABLE.exception("none of %s answered", options.nodes())));
+        return first.join();
+    }
+
+    /** The answers of those that answer. */
+    public List<NodeStatus> of(Collection<URI> nodes) {
+        List<NodeStatus> answers = new CopyOnWriteArrayList<>();
+        CompletableFuture.allOf(nodes.stream()
+                        .map(node -> catalog.cluster().status(node).thenAccept(answers::add))
+                        .toArray(CompletableFuture<?>[]::new))
+                .exceptionally(someWereSilent -> null)
+                .join();
+        return answers;
+    }
+}

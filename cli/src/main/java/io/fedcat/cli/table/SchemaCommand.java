@@ -1,0 +1,75 @@
+package io.fedcat.cli.table;
+
+import io.fedcat.cli.support.CatalogCommand;
+import io.fedcat.model.change.Alter;
+import io.fedcat.model.change.SchemaEdit;
+import io.fedcat.model.request.Outcome;
+import io.fedcat.model.request.Receipt;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "schema", description = "Change a table's columns, in all its sources at once.")
+public final class SchemaCommand extends CatalogCommand {
+    private static final String TYPES = "boolean, int, long, float, double, decimal(P,S), date, time, timestamp,"
+            + " timestamptz, string, uuid or binary.";
+
+    @Command(description = "Show the columns, and the field that holds each in every source.")
+    void show(@Parameters(paramLabel = "TABLE") TableName name) {
+        Table table = catalog().cut(name).join().table();
+        print(table.schema(), TableText.schema(table));
+    }
+
+    @Command(name = "add-column", description = "Add a column. It is null in every existing row.")
+    void addColumn(
+            @Parameters(paramLabel = "TABLE") TableName table,
+            @Parameters(paramLabel = "NAME") String column,
+            @Parameters(paramLabel = "TYPE", description = TYPES) ColumnType type) {
+        alter(table, new SchemaEdit.Add(column, type), "Added " + column);
+    }
+
+    @Command(name = "rename-column", description = "Change the name that queries use. Producers keep the old one.")
+    void renameColumn(
+            @Parameters(paramLabel = "TABLE") TableName table,
+            @Parameters(paramLabel = "NAME") String column,
+            @Parameters(paramLabel = "NEW_NAME") String to) {
+        alter(table, new SchemaEdit.Rename(column, to), "Renamed " + column + " to " + to);
+    }
+
+    @Command(name = "drop-column", description = "Drop a column. Pinned cuts still show it.")
+    void dropColumn(@Parameters(paramLabel = "TABLE") TableName table, @Parameters(paramLabel = "NAME") String column) {
+        alter(table, new SchemaEdit.Drop(column), "Dropped " + column);
+    }
+
+    @Command(name = "widen-column", description = "Widen int to long, float to double, or a decimal to more digits.")
+    void widenColumn(
+            @Parameters(paramLabel = "TABLE") TableName table,
+            @Parameters(paramLabel = "NAME") String column,
+            @Parameters(paramLabel = "TYPE") ColumnType type) {
+        alter(table, new SchemaEdit.Widen(column, type), "Widened " + column + " to " + type);
+    }
+
+    @Command(
+            name = "remap-column",
+            description = "Read a column from another field of one source. Work in flight there is refused.")
+    void remapColumn(
+            @Parameters(paramLabel = "TABLE") TableName table,
+            @Parameters(paramLabel = "NAME") String column,
+            @Parameters(paramLabel = "SOURCE") String source,
+            @Parameters(paramLabel = "FIELD", description = "A log's key, a row store's column, or a file's field id.")
+                    String field) {
+        alter(
+                table,
+                new SchemaEdit.Remap(column, source, field),
+                "Mapped %s to %s of %s".formatted(column, field, source));
+    }
+
+    private void alter(TableName name, SchemaEdit edit, String done) {
+        Outcome.Saved<Receipt.Committed> saved = saved(new TableEditor(catalog(), user())
+                .edit(name, table -> new Alter(name, table.schema().id(), List.of(edit))));
+        print(saved, done + " at version " + saved.receipt().version() + ".");
+    }
+}

@@ -1,0 +1,43 @@
+package io.fedcat.cli.table;
+
+import io.fedcat.model.change.SourceSpec;
+import java.nio.file.Path;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** Makes relative locations absolute, since those who read a cut have other working directories. */
+final class StoreDirectory {
+    private static final Pattern ABSOLUTE = Pattern.compile("/|[A-Za-z][A-Za-z0-9+.-]*:");
+
+    @Option(
+            names = "--store-dir",
+            paramLabel = "DIR",
+            description = "Where locations that are relative paths go. Default: ./fedcat-data/<the cluster's id>.")
+    @Nullable
+    Path directory;
+
+    /** @param clusterId keeps a new cluster from the stores of an old one, whose tokens would fence its writers */
+    SourceSpec resolve(SourceSpec source, Supplier<String> clusterId) {
+        if (ABSOLUTE.matcher(source.location()).lookingAt()) {
+            return source;
+        }
+        if (directory == null) {
+            directory = Path.of("fedcat-data", clusterId.get());
+        }
+        return new SourceSpec(
+                source.name(),
+                source.kind(),
+                directory
+                        .resolve(source.location())
+                        .toAbsolutePath()
+                        .normalize()
+                        .toString(),
+                source.lanes(),
+                source.start(),
+                source.snapshot(),
+                source.fieldOffset(),
+                source.mapping());
+    }
+}

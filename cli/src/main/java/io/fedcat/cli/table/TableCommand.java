@@ -1,0 +1,160 @@
+package io.fedcat.cli.table;
+
+import io.fedcat.cli.support.CatalogCommand;
+import io.fedcat.cli.support.Grid;
+import io.fedcat.cli.support.InputFile;
+import io.fedcat.cli.support.NodeSurvey;
+import io.fedcat.cli.support.Text;
+import io.fedcat.model.Limits;
+import io.fedcat.model.change.AddLanes;
+import io.fedcat.model.change.AttachSource;
+import io.fedcat.model.change.Change;
+import io.fedcat.model.change.ColumnSpec;
+import io.fedcat.model.change.CreateTable;
+import io.fedcat.model.change.DetachSource;
+import io.fedcat.model.change.DropTable;
+import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.codec.Omittable;
+import io.fedcat.model.report.History;
+import io.fedcat.model.report.TableList;
+import io.fedcat.model.request.Commit;
+import io.fedcat.model.request.Outcome;
+import io.fedcat.model.request.Receipt;
+import io.fedcat.model.retention.Retention;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "table", description = "Create, change and look at tables.")
+public final class TableCommand extends CatalogCommand {
+    /** What {@code table create} reads. */
+    record Definition(
+            TableName table,
+            List<ColumnSpec> columns,
+            @Omittable List<SourceSpec> sources) {}
+
+    @Command(description = "Create a table from a file such as examples/shipment_events.yaml.")
+    void create(@Mixin InputFile file, @Mixin StoreDirectory stores) throws IOException {
+        Definition table = file.read(Definition.class);
+        List<SourceSpec> sources =
+                table.sources().stream().map(source -> located(source, stores)).toList();
+        report(
+                save(Commit.of(user(), new CreateTable(table.table(), table.columns(), sources))),
+                "Created " + table.table());
+    }
+
+    @Command(description = "List the tables, of one namespace or of all.")
+    void list(@Parameters(paramLabel = "NAMESPACE", arity = "0..1") @Nullable String namespace) {
+        TableList page = catalog().tables(namespace, null, Limits.PAGE_SIZE).join();
+        List<TableList.Entry> tables = new ArrayList<>(page.tables());
+        while (page.more()) {
+            TableName last = tables.get(tables.size() - 1).name();
+            page = catalog().tables(namespace, last, Limits.PAGE_SIZE).join();
+            tables.addAll(page.tables());
+        }
+        Grid grid = new Grid("TABLE", "ID", "CHANGED AT", "COLUMNS", "SOURCES");
+        tables.forEach(
+                table -> grid.row(table.name(), table.id(), table.changedAt(), table.columns(), table.sources()));
+        print(new TableList(page.version(), tables, false), grid);
+    }
+
+    @Command(description = "Show a table's columns and sources.")
+    void show(@Parameters(paramLabel = "TABLE") TableName name) {
+        Table table = catalog().cut(name).join().table();
+        print(table, TableText.heading(table) + "\n\n" + TableText.schema(table) + "\n\n" + TableText.sources(table));
+    }
+
+    @Command(description = "Drop a table and end its claims. The stores keep their data.")
+    void drop(@Parameters(paramLabel = "TABLE") TableName name) {
+        edit(name, table -> new DropTable(name, table.schema().id()), "Dropped " + name);
+    }
+
+    @Command(description = "Add a source to a table. The file holds one entry of a table's 'sources'.")
+    void attach(@Parameters(paramLabel = "TABLE") TableName name, @Mixin InputFile file, @Mixin StoreDirectory stores)
+            throws IOException {
+        SourceSpec source = located(file.read(SourceSpec.class), stores);
+        edit(name, table -> new AttachSource(name, table.schema().id(), source), "Attached " + source.name());
+    }
+
+    @Command(description = "Remove a source that shows no rows.")
+    void detach(@Parameters(paramLabel = "TABLE") TableName name, @Parameters(paramLabel = "SOURCE") String source) {
+        edit(name, table -> new DetachSource(name, table.schema().id(), source), "Detached " + source);
+    }
+
+    @Command(name = "add-lanes", description = "Add empty lanes to a log or a row store.")
+    void addLanes(
+            @Parameters(paramLabel = "TABLE") TableName name,
+            @Parameters(paramLabel = "SOURCE") String source,
+            @Parameters(paramLabel = "COUNT", description = "How many more.") int count) {
+        Limits.between("the number of new lanes", count, 1, Limits.LANES_PER_SOURCE);
+        edit(
+                name,
+                table -> new AddLanes(
+                        name,
+                        table.schema().id(),
+                        source,
+                        table.source(source).lanes().count(),
+                        LaneVector.zeros(count)),
+                "Added " + Text.count(count, "lane") + " to " + source);
+    }
+
+    @Command(description = "Show who changed a table last, and under which token.")
+    void history(
+            @Parameters(paramLabel = "TABLE") TableName name,
+            @Option(names = "--before", paramLabel = "VERSION", description = "Show only older commits.") @Nullable
+                    Long before,
+            @Option(
+                            names = "--limit",
+                            paramLabel = "N",
+                            defaultValue = "20",
+                            description = "How many commits. Default: 20.")
+                    int limit) {
+        History history = catalog().history(name, before, limit).join();
+        print(history, TableText.history(history, catalog().clock().join().clockMs()));
+    }
+
+    @Command(description = "Print each commit to a table as it is saved. It misses none, even if nodes fail.")
+    void watch(
+            @Parameters(paramLabel = "TABLE") TableName name,
+            @Option(names = "--after", paramLabel = "VERSION", description = "Where to begin. Default: the newest.")
+                    @Nullable
+                    Long after,
+            @Option(names = "--limit", paramLabel = "N", description = "End after this many commits.") @Nullable
+                    Long limit) {
+        long from = after == null ? catalog().cut(name).join().version() : after;
+        Watch watch = new Watch(catalog(), name, from, this::note);
+        // A closed pipe, as after 'head', shows only as an error on the stream.
+        for (long printed = 0; (limit == null || printed < limit) && !out().checkError(); printed++) {
+            History.Entry entry = watch.next();
+            print(entry, TableText.lines(entry));
+        }
+    }
+
+    @Command(description = "Show what the collector must keep of a table's stores.")
+    void retention(@Parameters(paramLabel = "TABLE") TableName name) {
+        Retention retention = catalog().retention(name).join();
+        print(retention, TableText.retention(retention));
+    }
+
+    private SourceSpec located(SourceSpec source, StoreDirectory stores) {
+        return stores.resolve(
+                source, () -> new NodeSurvey(catalog(), clientOptions()).any().cluster());
+    }
+
+    private void edit(TableName name, Function<Table, Change> change, String done) {
+        report(saved(new TableEditor(catalog(), user()).edit(name, change)), done);
+    }
+
+    private void report(Outcome.Saved<Receipt.Committed> saved, String done) {
+        print(saved, done + " at version " + saved.receipt().version() + ".");
+    }
+}

@@ -1,0 +1,19 @@
+# Tidewater Freight's table: the last minutes in a log, the last day in a row store, and history in files.
+#
+#   bin/fedcat table create -f examples/shipment_events.yaml
+#
+# A location that is a relative path goes under --store-dir. The first write to a store creates it.
+table: tidewater.shipment_events
+
+columns:
+  - {name: event_id, type: long, key: true}
+  - {name: shipment_id, type: long}
+  - {name: event_time, type: timestamptz}
+  - {name: status, type: string}
+  - {name: port, type: string}
+  - {name: weight_kg, type: double}
+
+sources:
+  - {name: log, kind: log, lanes: 256, location: shipment_events/log}
+  - {name: rows, kind: rows, lanes: 16, location: shipment_events/rows}
+  - {name: files, kind: files, location: shipment_events/files}
