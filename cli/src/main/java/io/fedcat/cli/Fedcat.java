@@ -19,7 +19,6 @@ import java.io.PrintWriter;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.HelpCommand;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
@@ -73,7 +72,6 @@ public final class Fedcat {
         Fedcat fedcat = new Fedcat();
         CommandLine line = new CommandLine(fedcat);
         commandsFor(List.of(arguments)).forEach(line::addSubcommand);
-        line.addSubcommand(new HelpCommand());
         Converters.register(line);
         Failures.register(line);
         try {
