@@ -560,8 +560,8 @@ components:
       type: string
       pattern: '^\d{1,18}-[\w-]{1,64}$'
       description: |
-        `<born>-<nonce>`: a recent reading of the catalog clock, and a nonce that no other request uses. A reading from
-        the future is `malformed`.
+        `<born>-<nonce>`: a recent reading of the catalog clock, and a nonce that no other request uses. A reading that is
+        more than a minute ahead is `malformed`.
       examples: [5120-mover-7-41]
 
     # ---- Cuts
