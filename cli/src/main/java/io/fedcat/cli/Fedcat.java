@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fedcat.cli.cluster.ClusterCommand;
 import io.fedcat.cli.cluster.NodeCommand;
+import io.fedcat.cli.cluster.ServerCommand;
 import io.fedcat.cli.cluster.VoterCommand;
 import io.fedcat.cli.support.Connection;
 import io.fedcat.cli.support.Converters;
@@ -47,6 +48,7 @@ public final class Fedcat {
             ClaimCommand.class,
             PinCommand.class,
             ClockCommand.class,
+            ServerCommand.class,
             ClusterCommand.class,
             VoterCommand.class,
             NodeCommand.class);

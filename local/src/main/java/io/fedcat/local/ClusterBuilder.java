@@ -32,8 +32,8 @@ public final class ClusterBuilder {
 
     /** How many voters found it; 3 if not set. */
     public ClusterBuilder nodes(int count) {
-        if (count < 1 || count > 9) {
-            throw new LocalClusterException("Expected 1 to 9 nodes; found " + count);
+        if (count < 1 || count > 7) {
+            throw new LocalClusterException("Expected 1 to 7 nodes; found " + count);
         }
         nodes = count;
         return this;

@@ -2,6 +2,7 @@ package io.fedcat.local;
 
 import static java.util.stream.Collectors.joining;
 
+import io.fedcat.server.ServerMain;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Launches a node's JVM, and finds it again, also from another process than the one that launched it. */
 final class NodeProcess {
-    private static final String MAIN_CLASS = "io.fedcat.server.ServerMain";
+    private static final String MAIN_CLASS = ServerMain.class.getName();
     private static final Path JAVA = Path.of(System.getProperty("java.home"), "bin", "java");
 
     private final NodeHome home;
