@@ -17,6 +17,7 @@ import io.fedcat.server.write.Forwarder;
 import io.fedcat.server.write.Membership;
 import io.fedcat.server.write.Proposer;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,7 +67,8 @@ final class Server {
                         gate,
                         barrier,
                         forwarder,
-                        new Operator(config, gate, disk, recovery, replica)));
+                        new Operator(config, gate, disk, recovery, replica),
+                        new Usage(Path.of(config.dataDir()), peers)));
         LOG.info(
                 "{} of cluster {} is listening at {}, with term {} and its log at {}",
                 config.member().name(),

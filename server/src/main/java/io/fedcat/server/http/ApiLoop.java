@@ -115,7 +115,10 @@ final class ApiLoop extends VerticleBase {
             case NODE, HEALTH -> exchange -> exchange.json(operator.status());
             case VOUCH -> exchange -> exchange.jsonLater(operator.vouch(), context);
             case SNAPSHOT -> exchange -> exchange.jsonLater(operator.snapshot(), context);
-            case METRICS -> exchange -> exchange.send(200, Metrics.MEDIA_TYPE, Buffer.buffer(metrics.scrape()));
+            case METRICS ->
+                exchange -> context.executeBlocking(metrics::scrape, false)
+                        .onSuccess(text -> exchange.send(200, Metrics.MEDIA_TYPE, Buffer.buffer(text)))
+                        .onFailure(exchange::fail);
         };
     }
 

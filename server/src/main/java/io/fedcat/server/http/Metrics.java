@@ -3,6 +3,7 @@ package io.fedcat.server.http;
 import static java.util.Objects.requireNonNull;
 
 import io.fedcat.model.request.RequestKind;
+import io.fedcat.server.Usage;
 import io.fedcat.server.barrier.Barrier;
 import io.fedcat.server.state.Machine;
 import io.micrometer.core.instrument.Counter;
@@ -24,7 +25,7 @@ final class Metrics {
 
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final Counter cuts = registry.counter("fedcat.cuts");
-    private final Counter cutBytes = registry.counter("fedcat.cut.bytes");
+    private final Counter cutBytes = registry.counter("fedcat.sent.bytes", "to", "readers");
     private final Map<RequestKind, Map<Integer, Counter>> requests = new EnumMap<>(RequestKind.class);
 
     Metrics(Services services) {
@@ -37,6 +38,14 @@ final class Metrics {
         gauge("fedcat.leading", () -> machine.leadership() == null ? 0 : 1);
         gauge("fedcat.leader.known", () -> machine.leader() == null ? 0 : 1);
         gauge("fedcat.cleared", () -> services.gate().isCleared() ? 1 : 0);
+        Usage usage = services.usage();
+        gauge("fedcat.process.resident.bytes", Usage::residentBytes);
+        gauge("fedcat.disk.bytes", usage::diskBytes);
+        FunctionCounter.builder("fedcat.process.cpu.seconds", usage, unused -> Usage.cpuSeconds())
+                .register(registry);
+        FunctionCounter.builder("fedcat.sent.bytes", usage, Usage::bytesSentToPeers)
+                .tag("to", "peers")
+                .register(registry);
         FunctionCounter.builder("fedcat.barrier.rounds", services.barrier(), Barrier::passed)
                 .register(registry);
         for (RequestKind kind : RequestKind.values()) {

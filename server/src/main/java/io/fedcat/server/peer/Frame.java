@@ -10,6 +10,7 @@ import io.netty.handler.codec.ByteToMessageCodec;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * A request, or the reply with the same id on the same connection. So a reply reaches only the process and the request
@@ -24,13 +25,20 @@ record Frame(long id, boolean failed, byte[] payload) {
     /** Room for a batch of entries that ends in one of the largest size. */
     private static final int MOST_BYTES = 4 * Limits.REQUEST_BYTES;
 
-    static ChannelPipeline addCodec(Channel channel) {
-        return channel.pipeline().addLast(new FlushConsolidationHandler(), new Codec());
+    static ChannelPipeline addCodec(Channel channel, LongAdder sentBytes) {
+        return channel.pipeline().addLast(new FlushConsolidationHandler(), new Codec(sentBytes));
     }
 
     private static final class Codec extends ByteToMessageCodec<Frame> {
+        private final LongAdder sentBytes;
+
+        Codec(LongAdder sentBytes) {
+            this.sentBytes = sentBytes;
+        }
+
         @Override
         protected void encode(ChannelHandlerContext context, Frame frame, ByteBuf out) {
+            sentBytes.add(HEADER_BYTES + frame.payload.length);
             out.ensureWritable(HEADER_BYTES + frame.payload.length);
             out.writeInt(frame.payload.length)
                     .writeLong(frame.id)

@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,7 @@ final class Link {
     private final Bootstrap dialler;
     private final InetSocketAddress address;
     private final Hello hello;
+    private final LongAdder sentBytes;
 
     private Map<Long, Pending> pending = new HashMap<>();
     private final List<Frame> unsent = new ArrayList<>();
@@ -52,11 +54,12 @@ final class Link {
     private long quietSinceNanos;
     private String lastFailure = "";
 
-    Link(EventLoop loop, Bootstrap dialler, InetSocketAddress address, Hello hello) {
+    Link(EventLoop loop, Bootstrap dialler, InetSocketAddress address, Hello hello, LongAdder sentBytes) {
         this.loop = loop;
         this.dialler = dialler;
         this.address = address;
         this.hello = hello;
+        this.sentBytes = sentBytes;
     }
 
     /** Calls from one thread are sent in order. */
@@ -162,7 +165,7 @@ final class Link {
                     .handler(new ChannelInitializer<>() {
                         @Override
                         protected void initChannel(Channel opened) {
-                            Frame.addCodec(opened).addLast(Connection.this);
+                            Frame.addCodec(opened, sentBytes).addLast(Connection.this);
                         }
                     })
                     .connect(resolved);

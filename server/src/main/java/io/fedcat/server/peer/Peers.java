@@ -28,6 +28,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -47,6 +48,7 @@ public final class Peers {
     private final boolean epoll = Epoll.isAvailable();
     private final EventLoop loop;
     private final Map<String, InetSocketAddress> routes = new HashMap<>();
+    private final LongAdder sentBytes = new LongAdder();
     private final Map<Key, Link> links = new ConcurrentHashMap<>();
 
     public Peers(NodeConfig config) {
@@ -63,6 +65,10 @@ public final class Peers {
         return loop;
     }
 
+    public long sentBytes() {
+        return sentBytes.sum();
+    }
+
     public void listen(Map<Verb, Handler> handlers) throws IOException {
         InetSocketAddress address =
                 new InetSocketAddress(config.bindAddress(), config.member().peerPort());
@@ -75,7 +81,7 @@ public final class Peers {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        Frame.addCodec(channel).addLast(new Responder(config, handlers));
+                        Frame.addCodec(channel, sentBytes).addLast(new Responder(config, handlers));
                     }
                 })
                 .bind(address)
@@ -115,7 +121,8 @@ public final class Peers {
                 .option(ChannelOption.WRITE_BUFFER_WATER_MARK, MOST_UNSENT);
         InetSocketAddress address =
                 routes.getOrDefault(key.name, InetSocketAddress.createUnresolved(key.host, key.port));
-        return new Link(loop, dialler, address, new Hello(config.cluster(), config.member(), key.name, key.verb));
+        return new Link(
+                loop, dialler, address, new Hello(config.cluster(), config.member(), key.name, key.verb), sentBytes);
     }
 
     private static InetSocketAddress parseRoute(String route) {
