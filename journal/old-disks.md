@@ -1,0 +1,72 @@
+# Old and empty disks
+
+## The problem
+
+Raft assumes that a disk never goes back. Restored backups, cloned volumes and wiped directories all break that, and then
+plain Raft loses saved commits: A and C save one, A dies, C returns with yesterday's disk, and B and C elect a leader that
+never saw it. Earlier research reproduced this on both SOFAJRaft and Ratis. A disk cannot show its own age, so the answer
+has to come from somewhere else.
+
+## Options
+
+The verdicts in this table come from earlier research, which explored a model of each rule for 3 and 5 voters.
+
+| Rule for a starting voter | Verdict |
+|---|---|
+| Withhold its vote until its first successful read barrier | Safe for votes, but a restart of the majority never elects anyone, and it still acknowledges a deposed leader |
+| Ask a majority what they hold | Fails with 5 voters |
+| Ask all the others, once | Fails with 5 voters: an answer can be forgotten by a restart before the round ends |
+| Ask all the others, twice from the same processes | Holds, but two restarted processes wait for a dead third |
+| The same, with a witness in memory-backed storage | Holds, and after mere process crashes any majority resumes |
+
+We built the last.
+
+## The rule
+
+The code in `io.fedcat.server.gate` cites these clauses.
+
+1. A voter starts **closed**, and no Raft message passes. It still tells anyone who asks its term, its log's position and
+   an id drawn at this start.
+2. It queries all the other voters in rounds. A round counts if each answered it and the one before under the same id.
+   The first counted round opens it and fixes its **least term**. Each counted round sets its **floor**, the best position.
+3. A vote request passes, in or out, only above the least term and at or above the floor. A leader's messages pass only
+   from the least term up.
+4. It is **cleared**, and serves clients, once its disk has reached both.
+5. Its **witness** records the term and position before any peer can learn of them.
+6. After a restart, the witness stands in for the first counted round.
+7. A voter that knows it has lost data casts no vote until it is cleared.
+8. With no witness and a voter missing, it waits. It can be removed and added again while a majority serves; otherwise an
+   operator must vouch for the disks.
+9. Founding is a command of its own. An empty directory can only join.
+
+## What the model left out
+
+The model has one log write that is durable at once, fixed voters and no library. Each of these came from reading the
+library's source beside the rule, not from a failed run.
+
+- **A leader sends entries while it writes them.** The design raised the witness before sending. Kill all three under
+  load, and the leader's witness then names an entry that no disk holds, so it would refuse every candidate until the
+  third node returned. The witness now follows the durable log only. That is safe, because the leader counts its own
+  copy only once it is durable.
+- **The same gap, from the other side.** A follower can acknowledge an entry, lose its disk and ask the leader, all before
+  the leader's own write ends. The leader still counts that acknowledgement. So a leader reports what it has *sent*.
+- **A lone voter needs no message to win.** A gate on the transport cannot stop it, and a disk from the days when the
+  cluster had one voter believes that it is alone. The gate therefore also checks the vote for itself, in `TermStore`.
+- **An old disk has an old idea of whom to ask.** The voters are taken from the best log among the answers, and from both
+  sides of a change that is under way.
+- **"Ask all" would block the replacement of a dead voter**, because the newcomer would wait for it. A node opens without
+  a counted round when a majority confirms that it is not a voter, since nothing can rest on its promises then.
+- **A known loss stays known.** If every disk went back, a counted round would lower the floor and the cluster would carry
+  on as if nothing had happened. A voter whose witness proves a loss keeps that position as its floor until an operator
+  vouches.
+- **The witness carries the kernel's boot id**, in case its directory turns out to survive a reboot.
+
+## What it costs
+
+One write of 128 bytes to memory-backed storage for each log sync. After a reboot, a voter needs all the others. With one
+of three rebooted and another down there is no service, which is the price of not guessing.
+
+## What it does not cover
+
+A majority of disks going back at once, with their witnesses gone too, cannot be noticed by anyone. A removed voter must
+be erased before it is started again. A witness must not be carried over from another run of the same node elsewhere.
