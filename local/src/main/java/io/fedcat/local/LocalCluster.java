@@ -173,6 +173,14 @@ public final class LocalCluster implements AutoCloseable {
         return node;
     }
 
+    /** Has another process killed if this JVM ends while the cluster is open, even if that process is frozen. */
+    public void own(ProcessHandle process) {
+        if (reaper == null) {
+            throw new LocalClusterException("A detached cluster outlives this JVM, and so can own no process");
+        }
+        reaper.watch(process);
+    }
+
     /** Kills the nodes, also detached ones, and erases their witnesses. The directory stays, with disks and logs. */
     @Override
     public void close() {

@@ -1,7 +1,5 @@
 package io.fedcat.local;
 
-import static java.util.stream.Collectors.joining;
-
 import io.fedcat.server.ServerMain;
 import java.io.File;
 import java.io.IOException;
@@ -9,7 +7,6 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 /** Launches a node's JVM, and finds it again, also from another process than the one that launched it. */
 final class NodeProcess {
     private static final String MAIN_CLASS = ServerMain.class.getName();
-    private static final Path JAVA = Path.of(System.getProperty("java.home"), "bin", "java");
 
     private final NodeHome home;
     private final @Nullable Reaper reaper;
@@ -49,7 +45,7 @@ final class NodeProcess {
                 .redirectOutput(Redirect.appendTo(home.log().toFile()));
         builder.environment().putAll(environment);
         try {
-            home.writeClassPath(classPath());
+            home.writeClassPath(Jvm.classPath());
             Process process = builder.start();
             launched = process;
             own(process.toHandle());
@@ -77,7 +73,7 @@ final class NodeProcess {
             command.add(Files.isExecutable(Path.of("/usr/bin/setsid")) ? "setsid" : "nohup");
         }
         command.addAll(prefix);
-        command.addAll(List.of(JAVA.toString(), "@" + home.jvmOptions(), "@" + home.classPath(), MAIN_CLASS));
+        command.addAll(List.of(Jvm.JAVA.toString(), "@" + home.jvmOptions(), "@" + home.classPath(), MAIN_CLASS));
         command.add(home.config().toString());
         return command;
     }
@@ -109,13 +105,5 @@ final class NodeProcess {
         if (reaper != null) {
             reaper.watch(process);
         }
-    }
-
-    /** Surefire starts its JVM on a temporary jar that only points at the class path, and names the real one apart. */
-    private static String classPath() {
-        String entries = System.getProperty("surefire.test.class.path", System.getProperty("java.class.path"));
-        return Arrays.stream(entries.split(File.pathSeparator))
-                .map(entry -> Path.of(entry).toAbsolutePath().toString())
-                .collect(joining(File.pathSeparator));
     }
 }

@@ -1,0 +1,32 @@
+package io.fedcat.local;
+
+import static java.util.stream.Collectors.joining;
+
+import java.io.File;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** How to start another JVM on this one's JDK and class path. */
+public final class Jvm {
+    static final Path JAVA = Path.of(System.getProperty("java.home"), "bin", "java");
+
+    private Jvm() {}
+
+    public static List<String> command(List<String> flags, Class<?> main, String... arguments) {
+        List<String> command = new ArrayList<>(List.of(JAVA.toString()));
+        command.addAll(flags);
+        command.addAll(List.of("-cp", classPath(), main.getName()));
+        command.addAll(List.of(arguments));
+        return command;
+    }
+
+    /** Surefire starts its JVM on a temporary jar that only points at the class path, and names the real one apart. */
+    static String classPath() {
+        String entries = System.getProperty("surefire.test.class.path", System.getProperty("java.class.path"));
+        return Arrays.stream(entries.split(File.pathSeparator))
+                .map(entry -> Path.of(entry).toAbsolutePath().toString())
+                .collect(joining(File.pathSeparator));
+    }
+}
