@@ -62,7 +62,19 @@ public final class LocalCluster implements AutoCloseable {
         if (!existsIn(dir)) {
             throw new LocalClusterException("Expected a cluster in " + dir + "; found none. 'cluster up' makes one");
         }
-        return new LocalCluster(Directories.create(dir), false, new Addresses(), List.of(), null);
+        LocalCluster cluster = new LocalCluster(Directories.create(dir), false, new Addresses(), List.of(), null);
+        for (LocalNode node : cluster.nodes) {
+            // A copy of the directory would otherwise run on the original's disks.
+            if (!node.dataDir().equals(Path.of(node.config().dataDir()))) {
+                throw new LocalClusterException(
+                        "Expected the data_dir in %s to be %s; found %s. If the cluster has moved, edit that"
+                                .formatted(
+                                        node.configFile(),
+                                        node.dataDir(),
+                                        node.config().dataDir()));
+            }
+        }
+        return cluster;
     }
 
     public Path dir() {
