@@ -1,0 +1,91 @@
+package io.fedcat.catalog;
+
+import static io.fedcat.catalog.Fixture.EVENTS;
+import static io.fedcat.catalog.Fixture.TTL_MS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fedcat.catalog.snapshot.FrameWriter;
+import io.fedcat.catalog.tables.Tables;
+import io.fedcat.model.report.Clock;
+import io.fedcat.model.request.TakePin;
+import io.fedcat.model.retention.Pin;
+import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.TableName;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** That a restored catalog behaves as the original is checked by {@code RowByRowTest}. */
+class CatalogSnapshotTest {
+    private final Fixture f = new Fixture();
+
+    @BeforeEach
+    void fillEveryPart() {
+        f.publish("rows", 0, 10);
+        f.save(f.correction(0, 5L));
+        f.submit(new TakePin("backup", 1L, "job", TTL_MS)).orThrow();
+        f.tick(1);
+    }
+
+    @Test
+    void aSnapshotOfManyFramesComesBackAsTheSameBytes() {
+        IntStream.range(0, 2000).forEach(i -> f.save(Fixture.create(new TableName("fleet", "t" + i), 8)));
+        byte[] snapshot = Snapshots.of(f.catalog);
+
+        assertThat(snapshot.length).isGreaterThan(500_000);
+        assertThat(Snapshots.of(Snapshots.restore(snapshot))).isEqualTo(snapshot);
+        assertThat(Snapshots.restore(Snapshots.of(Catalog.EMPTY)).clock()).isEqualTo(new Clock(0, 0, 0, 0));
+    }
+
+    @Test
+    void damageToAnyByteIsNoticedAndSoIsAnEarlyEnd() {
+        byte[] snapshot = Snapshots.of(f.catalog);
+        for (int i = 0; i < snapshot.length; i++) {
+            byte[] damaged = snapshot.clone();
+            damaged[i] ^= (byte) (1 << (i % 8));
+            assertBroken(damaged, "snapshot");
+            assertBroken(Arrays.copyOf(snapshot, i), "ends early");
+        }
+    }
+
+    @Test
+    void anotherFormatIsRefused() throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        FrameWriter out = new FrameWriter(bytes);
+        out.item().text("fedcat catalog snapshot, format 2");
+        out.finish();
+
+        assertBroken(bytes.toByteArray(), "format 2");
+    }
+
+    @Test
+    void anImpossibleStateIsRefusedThoughItsChecksumIsRight() {
+        State state = f.catalog.state();
+        Source backward =
+                f.table().source("log").with(new LaneBounds(LaneVector.of(5), LaneVector.of(4), LaneVector.EMPTY));
+
+        assertBroken(with(state.tables().changed(state.tables().get(EVENTS).with(backward))), "start after its end");
+        assertBroken(with(Tables.EMPTY), "a live claim on an attached source");
+        assertBroken(
+                Snapshots.of(new Catalog(state.with(state.pins().take(new Pin("ahead", 99, "job", TTL_MS))))),
+                "retained version");
+    }
+
+    private byte[] with(Tables tables) {
+        State old = f.catalog.state();
+        return Snapshots.of(new Catalog(new State(
+                old.clockMs(), tables, old.versions(), old.claims(), old.pins(), old.horizon(), old.outcomes())));
+    }
+
+    private static void assertBroken(byte[] snapshot, String reason) {
+        assertThatThrownBy(() -> Snapshots.restore(snapshot))
+                .isInstanceOf(BrokenInvariant.class)
+                .hasMessageContaining(reason);
+    }
+}

@@ -1,0 +1,112 @@
+package io.fedcat.catalog;
+
+import static io.fedcat.catalog.Fixture.EVENTS;
+import static io.fedcat.catalog.Fixture.RETENTION_MS;
+import static io.fedcat.catalog.Fixture.assertRefused;
+import static io.fedcat.model.error.ErrorCode.BELOW_HORIZON;
+import static io.fedcat.model.error.ErrorCode.FUTURE_VERSION;
+import static io.fedcat.model.error.ErrorCode.PIN_EXISTS;
+import static io.fedcat.model.error.ErrorCode.UNKNOWN_PIN;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fedcat.model.Limits;
+import io.fedcat.model.change.DropTable;
+import io.fedcat.model.report.Clock;
+import io.fedcat.model.request.RenewPin;
+import io.fedcat.model.request.TakePin;
+import io.fedcat.model.table.Cut;
+import io.fedcat.model.table.Table;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class HorizonTest {
+    private static final long MARGIN_MS = RETENTION_MS / 20;
+    private static final long DAY_MS = Limits.TTL_MS;
+
+    private final Fixture f = new Fixture();
+
+    @Test
+    void aVersionIsKeptFromWhenItWasSupersededNotFromWhenItWasMade() {
+        f.outwaitRetention();
+        Cut served = f.catalog.cut(List.of(EVENTS));
+        long successor = f.publish("log", 0, 10);
+        f.tick(0);
+
+        f.tick(served.pinnedForMs() + MARGIN_MS - 1);
+        assertThat(f.horizon()).isEqualTo(served.version());
+        f.tick(1);
+        assertThat(f.horizon()).isEqualTo(successor);
+    }
+
+    @Test
+    void aTickVouchesOnlyForVersionsAppliedBeforeItWasStamped() {
+        Command.Tick delayed = new Command.Tick(f.now(), f.catalog.version(), RETENTION_MS);
+        f.publish("log", 0, 10);
+        f.apply(delayed);
+
+        f.tick(DAY_MS);
+
+        assertThat(f.horizon()).isEqualTo(delayed.appliedVersion());
+    }
+
+    @Test
+    void theClockAndTheRetentionNeverFall() {
+        f.tick(5000);
+
+        f.apply(new Command.Tick(10, 0, 1));
+
+        assertThat(f.catalog.clock()).isEqualTo(new Clock(1, 5000, 0, RETENTION_MS));
+    }
+
+    @Test
+    void theLongestRetentionDoesNotOverflow() {
+        f.apply(new Command.Tick(1, 1, Long.MAX_VALUE));
+        f.tick(DAY_MS);
+
+        assertThat(f.horizon()).isZero();
+    }
+
+    @Test
+    void aTickFromALeaderWithMoreVersionsStopsTheReplica() {
+        assertThatThrownBy(() -> f.apply(new Command.Tick(0, 2, RETENTION_MS))).isInstanceOf(BrokenInvariant.class);
+    }
+
+    @Test
+    void aNamedPinHoldsItsVersionUntilItEnds() {
+        Table pinned = f.table();
+        f.publish("log", 0, 10);
+        f.submit(new TakePin("backup", 1L, "job", DAY_MS)).orThrow();
+        long dropped = f.save(new DropTable(EVENTS, f.schemaId()));
+        f.outwaitRetention();
+
+        Cut cut = f.catalog.cutAtPin("backup", List.of(EVENTS));
+        assertThat(cut).isEqualTo(new Cut(1, DAY_MS - f.now() - 1000, List.of(pinned)));
+        assertThat(f.horizon()).isEqualTo(1);
+
+        f.tick(DAY_MS - f.now() - 1);
+        assertThat(f.catalog.cutAtPin("backup", List.of(EVENTS)).pinnedForMs()).isZero();
+        f.tick(1);
+        assertThat(f.horizon()).isEqualTo(dropped);
+        assertRefused(f.submit(new RenewPin("backup", DAY_MS)), UNKNOWN_PIN);
+    }
+
+    @Test
+    void renewalNeverShortensAPin() {
+        f.submit(new TakePin("backup", null, "job", DAY_MS)).orThrow();
+
+        assertThat(f.submit(new RenewPin("backup", 1)).orThrow().pin().expiresAtMs())
+                .isEqualTo(DAY_MS);
+    }
+
+    @Test
+    void aPinNeedsAFreeNameAndARetainedVersion() {
+        f.publish("log", 0, 10);
+        f.outwaitRetention();
+        f.submit(new TakePin("backup", 2L, "job", DAY_MS)).orThrow();
+
+        assertRefused(f.submit(new TakePin("backup", 2L, "other", DAY_MS)), PIN_EXISTS, "job");
+        assertRefused(f.submit(new TakePin("old", 1L, "job", DAY_MS)), BELOW_HORIZON);
+        assertRefused(f.submit(new TakePin("new", 3L, "job", DAY_MS)), FUTURE_VERSION);
+    }
+}

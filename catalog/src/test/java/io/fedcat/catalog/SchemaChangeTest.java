@@ -1,0 +1,176 @@
+package io.fedcat.catalog;
+
+import static io.fedcat.catalog.Fixture.EVENTS;
+import static io.fedcat.catalog.Fixture.add;
+import static io.fedcat.catalog.Fixture.assertRefused;
+import static io.fedcat.catalog.Fixture.widen;
+import static io.fedcat.model.claim.ClaimKind.MOVE;
+import static io.fedcat.model.claim.ClaimKind.WRITE;
+import static io.fedcat.model.error.ErrorCode.SCHEMA_CHANGED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fedcat.model.change.AddLanes;
+import io.fedcat.model.change.Alter;
+import io.fedcat.model.change.AttachSource;
+import io.fedcat.model.change.Change;
+import io.fedcat.model.change.Correct;
+import io.fedcat.model.change.CreateTable;
+import io.fedcat.model.change.DetachSource;
+import io.fedcat.model.change.DropTable;
+import io.fedcat.model.change.HandOff;
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.change.SchemaEdit;
+import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.request.Commit;
+import io.fedcat.model.schema.Field;
+import io.fedcat.model.table.LaneVector;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Rule 3: work under an older schema is saved only if it reads the same under the current one. */
+class SchemaChangeTest {
+    private final Fixture f = new Fixture();
+
+    @BeforeEach
+    void publishSomeRows() {
+        f.publish("log", 0, 10);
+        f.publish("rows", 0, 10);
+    }
+
+    @Test
+    void addRenameDropAndWidenAbortNoWork() {
+        List<Change> inFlight =
+                List.of(f.copy("log", 0, 10), f.copy("rows", 0, 5), f.correction(0, 7L), f.publication("rows", 1, 3));
+
+        f.save(f.alter(add("note"), new SchemaEdit.Rename("id", "event_id"), new SchemaEdit.Drop("weight")));
+        f.save(f.alter(widen("pallets", "long"), widen("price", "decimal(12,2)"), add("weight")));
+
+        inFlight.forEach(f::save);
+    }
+
+    @Test
+    void anAddedColumnIsMappedEverywhereInTheSameVersionAndHidesEarlierRecords() {
+        long version = f.save(f.alter(add("note")));
+
+        assertThat(f.schemaId()).isEqualTo(version);
+        assertThat(lastField("log")).isEqualTo(new Field(5, "note", version, false, LaneVector.of(10, 0, 0, 0)));
+        assertThat(lastField("rows")).isEqualTo(new Field(5, "c5", version, false, LaneVector.of(1, 0, 0, 0)));
+        assertThat(lastField("files")).isEqualTo(new Field(5, "5", version, false, LaneVector.EMPTY));
+    }
+
+    @Test
+    void anOldSchemaCannotCopyRowsThatMayHaveTheNewColumn() {
+        long old = f.schemaId();
+        f.save(f.alter(add("note")));
+        f.publish("log", 0, 20);
+        f.save(f.correction(0, 3L));
+        f.save(f.alter(add("later")));
+
+        f.refuse(SCHEMA_CHANGED, f.handOff("log", f.claim("log", MOVE), old, LaneRange.of(0, 0, 11)), "'note'");
+        f.refuse(SCHEMA_CHANGED, f.handOff("rows", f.claim("rows", MOVE), old, f.prefix("rows", 0, 10)));
+        f.refuse(SCHEMA_CHANGED, new Correct(EVENTS, "rows", f.claim("rows", WRITE), old, 0, 10, 2, List.of(3L)));
+        f.save(f.handOff("log", f.claim("log", MOVE), old, LaneRange.of(0, 0, 10)));
+    }
+
+    @Test
+    void aLaneYoungerThanAColumnHasItThroughout() {
+        long old = f.schemaId();
+        f.save(f.alter(add("note")));
+        f.save(new AddLanes(EVENTS, f.schemaId(), "log", 4, LaneVector.of(0)));
+        f.publish("log", 4, 1);
+
+        assertThat(lastField("log").firstPosition(4)).isZero();
+        f.refuse(SCHEMA_CHANGED, f.handOff("log", f.claim("log", MOVE), old, LaneRange.of(4, 0, 1)));
+    }
+
+    @Test
+    void aLaterAlterPrunesFirstPositionsThatHaveLeftTheLog() {
+        long old = f.schemaId();
+        f.save(f.alter(add("note")));
+        f.save(f.copy("log", 0, 10));
+        f.publish("log", 0, 20);
+
+        f.save(f.alter(new SchemaEdit.Drop("price")));
+
+        assertThat(lastField("log").from().size()).isZero();
+        f.refuse(SCHEMA_CHANGED, f.handOff("log", f.claim("log", MOVE), old, LaneRange.of(0, 10, 20)));
+    }
+
+    @Test
+    void aRemapRefusesOnlyTheWorkOnItsSource() {
+        HandOff fromLog = f.copy("log", 0, 10);
+        HandOff fromRows = f.copy("rows", 0, 10);
+
+        f.save(f.alter(new SchemaEdit.Remap("weight", "log", "weight_kg")));
+
+        f.refuse(SCHEMA_CHANGED, fromLog, "'weight'");
+        f.save(fromRows);
+    }
+
+    @Test
+    void aFloatThatBecomesADoubleRefusesCopiesMadeAsFloats() {
+        List<Change> inFlight = List.of(f.copy("log", 0, 10), f.copy("rows", 0, 10));
+
+        f.save(f.alter(widen("weight", "double")));
+
+        inFlight.forEach(change -> f.refuse(SCHEMA_CHANGED, change));
+    }
+
+    @Test
+    void aFoldCannotTakeInFilesOfANewerSchema() {
+        long old = f.schemaId();
+        long folder = f.claim("files", WRITE);
+        f.save(f.alter(widen("pallets", "long")));
+        f.save(f.copy("log", 0, 10));
+
+        f.refuse(SCHEMA_CHANGED, f.fold(folder, old, f.manifests()));
+        f.save(f.fold(folder, f.schemaId(), f.manifests()));
+        f.refuse(SCHEMA_CHANGED, f.fold(folder, old, List.of()));
+    }
+
+    @Test
+    void filesWrittenForADetachedStoreCannotEnterItsNamesake() {
+        f.save(
+                new DropTable(EVENTS, f.schemaId()),
+                new CreateTable(
+                        EVENTS,
+                        Fixture.COLUMNS.subList(1, 2),
+                        Fixture.create(EVENTS, 1).sources()));
+        f.publish("log", 0, 10);
+        HandOff handOff = f.copy("log", 0, 10);
+        f.save(new DetachSource(EVENTS, f.schemaId(), "files"));
+        f.save(new AttachSource(EVENTS, f.schemaId(), SourceSpec.files("files", "/elsewhere")));
+        f.refuse(SCHEMA_CHANGED, handOff);
+
+        f.save(f.alter(add("note"), new SchemaEdit.Drop("pallets")));
+        f.refuse(SCHEMA_CHANGED, handOff);
+    }
+
+    @Test
+    void aNameThatIsUsedAgainGetsANewIdAndFieldsOfItsOwn() {
+        f.save(f.alter(new SchemaEdit.Drop("price"), new SchemaEdit.Rename("weight", "kg"), add("weight")));
+
+        assertThat(f.table().schema().column("weight").id()).isEqualTo(5);
+        assertThat(lastField("log").name()).isEqualTo("weight_5");
+        assertThat(lastField("rows").name()).isEqualTo("c5");
+    }
+
+    @Test
+    void aSchemaIsChangedOnlyFromTheCurrentOneAndOnceInACommit() {
+        Alter first = f.alter(add("one"));
+        Alter rival = f.alter(add("two"));
+        Alter guess = new Alter(EVENTS, f.catalog.version() + 1, List.of(add("two")));
+
+        assertRefused(f.submit(Commit.of("tester", first, guess)), SCHEMA_CHANGED, "a second");
+        f.refuse(SCHEMA_CHANGED, f.handOff("log", f.claim("log", MOVE), f.schemaId() + 1, LaneRange.of(0, 0, 10)));
+        f.save(first);
+        f.refuse(SCHEMA_CHANGED, rival);
+        f.refuse(SCHEMA_CHANGED, new DropTable(EVENTS, rival.schemaId()));
+    }
+
+    private Field lastField(String source) {
+        List<Field> mapping = f.table().source(source).mapping();
+        return mapping.get(mapping.size() - 1);
+    }
+}

@@ -1,0 +1,192 @@
+package io.fedcat.catalog.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fedcat.model.change.AddLanes;
+import io.fedcat.model.change.Alter;
+import io.fedcat.model.change.AttachSource;
+import io.fedcat.model.change.ColumnSpec;
+import io.fedcat.model.change.CreateTable;
+import io.fedcat.model.change.DetachSource;
+import io.fedcat.model.change.DropTable;
+import io.fedcat.model.change.SchemaEdit;
+import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.Field;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Those who change what a table is: its columns, mappings, sources and lanes. */
+final class Editors {
+    private static final List<ColumnType> TYPES =
+            Stream.of("int", "long", "float", "double").map(ColumnType::parse).toList();
+    private static final List<ColumnSpec> FIRST_COLUMNS = List.of(
+            new ColumnSpec("id", ColumnType.parse("int"), true),
+            new ColumnSpec("a", ColumnType.parse("float"), false),
+            new ColumnSpec("b", ColumnType.parse("int"), false));
+
+    private final World world;
+    private final Writers writers;
+
+    Editors(World world, Writers writers) {
+        this.world = world;
+        this.writers = writers;
+    }
+
+    Work create(Dice dice, TableName name) {
+        List<SourceSpec> sources = Arrays.stream(SourceKind.values())
+                .map(kind -> spec(dice, kind, kind.toString(), null))
+                .toList();
+        return new Work("create", new CreateTable(name, FIRST_COLUMNS, sources), now -> Work.Verdict.REFUSED, after -> {
+            world.forget(name);
+            FIRST_COLUMNS.forEach(column -> world.truth(name).addColumn(column.name(), column.type(), column.key()));
+        });
+    }
+
+    Work drop(Table cut) {
+        return new Work(
+                "drop",
+                new DropTable(cut.name(), cut.schema().id()),
+                now -> Work.Verdict.of(hasSameSchema(now, cut), true),
+                after -> world.claims.end(claim -> claim.table().equals(cut.name())));
+    }
+
+    /** A file store may come with rows. */
+    Work attach(Dice dice, Table cut) {
+        SourceKind kind = dice.pick(List.of(SourceKind.values()));
+        SourceSpec.ExistingSnapshot snapshot =
+                kind == SourceKind.FILES && dice.oneIn(3) ? new SourceSpec.ExistingSnapshot(0, "existing") : null;
+        SourceSpec spec = spec(dice, kind, kind + (dice.oneIn(3) ? "2" : ""), snapshot);
+        return new Work(
+                "attach",
+                new AttachSource(cut.name(), cut.schema().id(), spec),
+                now -> Work.Verdict.of(
+                        hasSameSchema(now, cut) && now.find(spec.name()).isEmpty(), true),
+                after -> {
+                    if (snapshot != null) {
+                        Row row = writers.newRow(dice, cut.schema());
+                        world.stores.write(after.source(spec.name()), snapshot.metadata(), List.of(row));
+                        world.truth(cut.name()).insert(row);
+                    }
+                });
+    }
+
+    private SourceSpec spec(Dice dice, SourceKind kind, String name, SourceSpec.@Nullable ExistingSnapshot snapshot) {
+        int lanes = kind == SourceKind.FILES ? 0 : 1 + dice.below(2);
+        LaneVector start = LaneVector.of(
+                LongStream.generate(() -> dice.below(3)).limit(lanes).toArray());
+        return new SourceSpec(
+                name, kind, "store" + world.stores.unique(), lanes, start, snapshot, StoredRow.FIELD_OFFSET, Map.of());
+    }
+
+    Work detach(Table cut, Source source) {
+        return new Work(
+                "detach",
+                new DetachSource(cut.name(), cut.schema().id(), source.name()),
+                now -> Work.Verdict.of(hasSameSchema(now, cut), false),
+                after -> world.claims.end(claim ->
+                        claim.table().equals(cut.name()) && claim.source().equals(source.name())));
+    }
+
+    Work addLane(Dice dice, Table cut, Source source) {
+        int count = source.lanes().count();
+        return new Work(
+                "add lanes",
+                new AddLanes(cut.name(), cut.schema().id(), source.name(), count, LaneVector.of(dice.below(3))),
+                now -> Work.Verdict.of(
+                        hasSameSchema(now, cut)
+                                && now.source(source.name()).lanes().count() == count,
+                        true),
+                after -> {});
+    }
+
+    /** Names are few, so columns are often dropped and added again, or edited twice in one alter. */
+    Work alter(Dice dice, Table cut) {
+        List<SchemaEdit> edits = Stream.generate(() -> edit(dice, cut))
+                .limit(dice.oneIn(4) ? 2 : 1)
+                .toList();
+        return new Work(
+                edits.size() > 1
+                        ? "alter twice"
+                        : "alter: " + edits.get(0).getClass().getSimpleName(),
+                new Alter(cut.name(), cut.schema().id(), edits),
+                now -> Work.Verdict.of(hasSameSchema(now, cut), false),
+                after -> edits.forEach(edit -> applyToTruth(edit, after)));
+    }
+
+    private static SchemaEdit edit(Dice dice, Table cut) {
+        String name = dice.pick(StoredRow.NAMES);
+        int kind = dice.below(cut.sources().isEmpty() ? 9 : 11);
+        if (kind < 4) {
+            return new SchemaEdit.Add(name, dice.pick(TYPES));
+        } else if (kind < 6) {
+            return new SchemaEdit.Drop(name);
+        } else if (kind < 7) {
+            return new SchemaEdit.Rename(name, dice.pick(StoredRow.NAMES));
+        } else if (kind < 9) {
+            return new SchemaEdit.Widen(name, TYPES.get(dice.oneIn(2) ? 1 : 3));
+        }
+        Source source = dice.pick(cut.sources());
+        return new SchemaEdit.Remap(name, source.name(), dice.pick(StoredRow.foreignFields(source.kind())));
+    }
+
+    private void applyToTruth(SchemaEdit edit, Table after) {
+        Truth truth = world.truth(after.name());
+        if (edit instanceof SchemaEdit.Add add) {
+            truth.addColumn(add.column(), add.type(), false);
+            return;
+        }
+        Column column = truth.column(edit.column());
+        if (edit instanceof SchemaEdit.Drop) {
+            truth.dropColumn(column);
+        } else if (edit instanceof SchemaEdit.Rename rename) {
+            truth.redefine(column, rename.to(), column.type());
+        } else if (edit instanceof SchemaEdit.Remap remap) {
+            Source source = after.source(remap.source());
+            world.exposed(source);
+            for (StoredRow row : world.stores.visible(source)) {
+                truth.update(
+                        row.origin(),
+                        column.id(),
+                        Row.fit(column.type(), row.fields().get(remap.field())));
+            }
+        } else if (edit instanceof SchemaEdit.Widen widen) {
+            assertThat(TYPES.indexOf(widen.type())).as("the wider type").isEqualTo(TYPES.indexOf(column.type()) + 1);
+            truth.redefine(column, column.name(), widen.type());
+            if (column.type().kind() == ColumnType.Kind.FLOAT) {
+                showAllDigits(truth, column, after);
+            }
+        }
+    }
+
+    /** Values that are still in a log stop being rounded. Nulls stay null. */
+    private void showAllDigits(Truth truth, Column column, Table after) {
+        for (Source source : after.sources()) {
+            if (source.kind() != SourceKind.FILES) {
+                world.exposed(source);
+            }
+            for (Field field : source.mapping()) {
+                if (source.kind() == SourceKind.LOG && field.column() == column.id()) {
+                    world.stores.visible(source).stream()
+                            .filter(row -> truth.row(row.origin()).values().containsKey(column.id()))
+                            .forEach(row -> truth.update(
+                                    row.origin(), column.id(), row.fields().get(field.name())));
+                }
+            }
+        }
+    }
+
+    private static boolean hasSameSchema(Table now, Table cut) {
+        return now.schema().id() == cut.schema().id();
+    }
+}
