@@ -21,10 +21,11 @@
     <module>catalog</module>
     <module>client</module>
     <module>stores/api</module>
-    <module>engines/splits</module>
     <module>stores/contract</module>
     <module>stores/log</module>
     <module>engines/duckdb</module>
+    <module>stores/iceberg</module>
+    <module>engines/splits</module>
     <module>server</module>
     <module>local</module>
     <module>workers</module>

@@ -2,6 +2,7 @@ package io.fedcat.stores;
 
 import io.fedcat.model.change.ColumnSpec;
 import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.change.SourceSpec.ExistingSnapshot;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.SourceKind;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param fields its top-level fields of the types that fedcat has
  */
 public record ExistingTable(
-        String location, SourceSpec.@Nullable ExistingSnapshot snapshot, int lastFieldId, List<ExistingField> fields) {
+        String location, @Nullable ExistingSnapshot snapshot, int lastFieldId, List<ExistingField> fields) {
 
     /** A field of the Iceberg table. */
     public record ExistingField(int id, String name, ColumnType type) {}

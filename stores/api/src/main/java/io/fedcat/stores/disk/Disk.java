@@ -20,6 +20,12 @@ public final class Disk {
         }
     }
 
+    /** Makes a new file durable: its contents, and its entry in its directory. */
+    public static void syncWithName(Path file) throws IOException {
+        sync(file);
+        sync(file.resolveSibling("."));
+    }
+
     /**
      * Creates a directory and its parents, durably. Those that exist are synced too, because whoever created them may
      * have been stopped before it did so.

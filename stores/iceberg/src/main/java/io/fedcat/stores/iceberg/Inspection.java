@@ -1,0 +1,85 @@
+package io.fedcat.stores.iceberg;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fedcat.model.change.SourceSpec.ExistingSnapshot;
+import io.fedcat.stores.ExistingTable;
+import io.fedcat.stores.ExistingTable.ExistingField;
+import io.fedcat.stores.Location;
+import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.iceberg.parquet.IcebergTypes;
+import io.fedcat.stores.iceberg.parquet.ParquetReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.exceptions.NotFoundException;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.types.Types.NestedField;
+
+/** Checks that someone else's Iceberg table reads the same through fedcat as it does through Iceberg. */
+final class Inspection {
+    private final FileIO io;
+
+    Inspection(FileIO io) {
+        this.io = io;
+    }
+
+    ExistingTable of(String fileOrDirectory) {
+        String path = fileOrDirectory.endsWith(".json") ? fileOrDirectory : currentMetadata(fileOrDirectory);
+        TableMetadata table = StoredSnapshot.readMetadata(io, path);
+        String owner = table.properties().get(NextSnapshot.OWNER_PROPERTY);
+        if (owner != null) {
+            throw new StoreException(
+                    "%s belongs to the fedcat table %s, whose collector would delete its files".formatted(path, owner));
+        }
+        Snapshot snapshot = table.currentSnapshot();
+        if (snapshot != null) {
+            Listing.of(io, table, snapshot).forEach(Inspection::checkFieldIds);
+        }
+        return new ExistingTable(
+                table.location(),
+                snapshot == null ? null : new ExistingSnapshot(snapshot.snapshotId(), path),
+                table.lastColumnId(),
+                fields(table));
+    }
+
+    private static List<ExistingField> fields(TableMetadata table) {
+        List<ExistingField> fields = new ArrayList<>();
+        for (NestedField field : table.schema().columns()) {
+            if (field.initialDefaultLiteral() != null) {
+                throw new StoreException(
+                        "expected no initial default, which would read as null; found one on " + field);
+            }
+            IcebergTypes.toColumnType(field.type())
+                    .ifPresent(type -> fields.add(new ExistingField(field.fieldId(), field.name(), type)));
+        }
+        return fields;
+    }
+
+    private static void checkFieldIds(Listing listing) {
+        List<String> paths =
+                listing.bareFiles(file -> new Location(file.location()).path().toString());
+        if (!paths.isEmpty()) {
+            ParquetReader.anyWithoutFieldIds(paths).ifPresent(path -> {
+                throw new StoreException(
+                        "expected field ids in %s; found none. Rewrite the table's data files first.".formatted(path));
+            });
+        }
+    }
+
+    /** Only a table that is kept without a catalog says which of its metadata files is current. */
+    private String currentMetadata(String directory) {
+        try (InputStream hint =
+                io.newInputFile(directory + "/metadata/version-hint.text").newStream()) {
+            return directory + "/metadata/v" + new String(hint.readAllBytes(), UTF_8).strip() + ".metadata.json";
+        } catch (IOException | NotFoundException e) {
+            throw new StoreException(
+                    "%s does not say which metadata file is current; name the one that its catalog does"
+                            .formatted(directory),
+                    e);
+        }
+    }
+}

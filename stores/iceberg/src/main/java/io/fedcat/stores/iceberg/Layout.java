@@ -1,0 +1,84 @@
+package io.fedcat.stores.iceberg;
+
+import io.fedcat.model.claim.FileToken;
+import io.fedcat.stores.Location;
+import io.fedcat.stores.Tenancy;
+import io.fedcat.stores.disk.Disk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.List;
+
+/**
+ * Where a table's files go: {@code <location>/fedcat/<table id>-<source>/}. Table ids are never reused, so no other
+ * table, and no owner of an attached one, has a file there.
+ */
+final class Layout {
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    private final Path location;
+    private final Path home;
+    private volatile boolean created;
+
+    Layout(Tenancy tenancy) {
+        this.location = tenancy.location().path();
+        this.home = location.resolve("fedcat").resolve(tenancy.tableId() + "-" + tenancy.source());
+    }
+
+    static String nameOf(String path) {
+        return path.substring(path.lastIndexOf('/') + 1);
+    }
+
+    String home() {
+        return home.toString();
+    }
+
+    List<String> directories() {
+        return List.of(home + "/data", home + "/metadata");
+    }
+
+    String newDataFile(long token) {
+        return newFile("data", token, ".parquet");
+    }
+
+    String newMetadataFile(long token, String suffix) {
+        return newFile("metadata", token, suffix);
+    }
+
+    boolean isOwn(String path) {
+        return path.startsWith(home + "/");
+    }
+
+    /** A path as the catalog holds it, which is short because every cut carries it. */
+    String relative(String path) {
+        return location.relativize(Path.of(path)).toString();
+    }
+
+    String resolve(String path) {
+        Location given = new Location(path);
+        return given.isLocal()
+                ? location.resolve(path.replaceFirst("^file:", "")).toString()
+                : path;
+    }
+
+    private String newFile(String directory, long token, String suffix) {
+        if (!created) {
+            create();
+        }
+        String name = FileToken.prefix(token) + HexFormat.of().toHexDigits(RANDOM.nextLong()) + suffix;
+        return home.resolve(directory).resolve(name).toString();
+    }
+
+    private void create() {
+        try {
+            for (String directory : directories()) {
+                Disk.createDirectories(Path.of(directory));
+            }
+            created = true;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,121 @@
+package io.fedcat.stores.iceberg;
+
+import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.error.StoreException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.apache.avro.AvroRuntimeException;
+import org.apache.avro.file.DataFileStream;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.ManifestFiles;
+import org.apache.iceberg.ManifestReader;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotSummary;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.exceptions.NotFoundException;
+import org.apache.iceberg.io.FileIO;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One manifest, ready to be read. Avro takes a file that was cut short for a shorter list, so each list is checked
+ * against the count of rows that whatever points to it has.
+ */
+record Listing(FileIO io, ManifestFile manifest, Map<Integer, PartitionSpec> specs) {
+    private static final List<String> WITHOUT_RANGES =
+            List.of("file_path", "file_format", "partition", "record_count", "file_size_in_bytes");
+
+    static Listing loose(FileIO io, String path, @Nullable Long rows) {
+        ManifestFile manifest = new LooseManifest(path, io.newInputFile(path).getLength(), rows);
+        return new Listing(io, manifest, Map.of(0, PartitionSpec.unpartitioned()));
+    }
+
+    /** The manifests of a snapshot, the newest first. */
+    static List<Listing> of(FileIO io, TableMetadata table, Snapshot snapshot) {
+        List<Listing> listings;
+        try {
+            if (snapshot.deleteManifests(io).stream()
+                    .anyMatch(some -> some.hasAddedFiles() || some.hasExistingFiles())) {
+                throw new StoreException("expected no delete files in %s; found some. Rewrite its data files first."
+                        .formatted(table.metadataFileLocation()));
+            }
+            listings = snapshot.dataManifests(io).stream()
+                    .map(manifest -> new Listing(io, manifest, table.specsById()))
+                    .toList();
+        } catch (NotFoundException | UncheckedIOException | AvroRuntimeException e) {
+            throw new MissingDataException("could not read the manifests of " + table.metadataFileLocation(), e);
+        }
+        String total = snapshot.summary() == null ? null : snapshot.summary().get(SnapshotSummary.TOTAL_RECORDS_PROP);
+        if (total != null && listings.stream().allMatch(Listing::isCounted)) {
+            long rows = listings.stream().mapToLong(Listing::rows).sum();
+            expectRows(Long.parseLong(total), rows, snapshot.manifestListLocation());
+        }
+        return listings;
+    }
+
+    /** Its files with all that it says of them. {@code keep} must copy what it keeps, as Iceberg reuses them. */
+    <T> List<T> files(Function<DataFile, T> keep) {
+        return read(List.of("*"), keep);
+    }
+
+    /** Quicker, for those who need no ranges. */
+    <T> List<T> bareFiles(Function<DataFile, T> keep) {
+        return read(WITHOUT_RANGES, keep);
+    }
+
+    /** The schema that it was written under, which says what types its ranges have. */
+    Schema schema() {
+        try (InputStream in = io.newInputFile(manifest).newStream();
+                DataFileStream<?> avro = new DataFileStream<>(in, new GenericDatumReader<>())) {
+            return SchemaParser.fromJson(avro.getMetaString("schema"));
+        } catch (IOException | NotFoundException | AvroRuntimeException e) {
+            throw new MissingDataException("could not read " + manifest.path(), e);
+        }
+    }
+
+    private <T> List<T> read(List<String> columns, Function<DataFile, T> keep) {
+        List<T> kept = new ArrayList<>();
+        long rows = 0;
+        try (ManifestReader<DataFile> files =
+                ManifestFiles.read(manifest, io, specs).select(columns)) {
+            for (DataFile file : files) {
+                if (file.format() != FileFormat.PARQUET) {
+                    throw new StoreException("expected only Parquet files; found " + file.location());
+                }
+                rows += file.recordCount();
+                kept.add(keep.apply(file));
+            }
+        } catch (IOException | UncheckedIOException | NotFoundException | AvroRuntimeException e) {
+            throw new MissingDataException("could not read " + manifest.path(), e);
+        }
+        if (isCounted()) {
+            expectRows(rows(), rows, manifest.path());
+        }
+        return kept;
+    }
+
+    /** A retention has no counts, and nor have the oldest Iceberg tables. */
+    private boolean isCounted() {
+        return manifest.addedRowsCount() != null && manifest.existingRowsCount() != null;
+    }
+
+    private long rows() {
+        return manifest.addedRowsCount() + manifest.existingRowsCount();
+    }
+
+    private static void expectRows(long expected, long found, String path) {
+        if (found != expected) {
+            throw new MissingDataException("expected %s to list %d rows; found %d".formatted(path, expected, found));
+        }
+    }
+}

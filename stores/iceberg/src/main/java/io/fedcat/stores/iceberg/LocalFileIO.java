@@ -1,0 +1,125 @@
+package io.fedcat.stores.iceberg;
+
+import io.fedcat.stores.Location;
+import io.fedcat.stores.disk.Disk;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import org.apache.iceberg.io.FileInfo;
+import org.apache.iceberg.io.InputFile;
+import org.apache.iceberg.io.OutputFile;
+import org.apache.iceberg.io.PositionOutputStream;
+import org.apache.iceberg.io.SupportsPrefixOperations;
+
+/** The local disk as Iceberg sees an object store: a file is written once, and is durable when it has been closed. */
+final class LocalFileIO implements SupportsPrefixOperations {
+    @Override
+    public InputFile newInputFile(String location) {
+        return org.apache.iceberg.Files.localInput(path(location).toFile());
+    }
+
+    @Override
+    public OutputFile newOutputFile(String location) {
+        return new NewFile(path(location));
+    }
+
+    @Override
+    public void deleteFile(String location) {
+        try {
+            Files.deleteIfExists(path(location));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Lists one directory. The collector goes by no clock, so the times are left at 0. */
+    @Override
+    public List<FileInfo> listPrefix(String directory) {
+        try {
+            return Disk.list(path(directory)).stream()
+                    .map(file -> new FileInfo(file.toString(), Disk.size(file), 0))
+                    .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public void deletePrefix(String directory) {
+        listPrefix(directory).forEach(file -> deleteFile(file.location()));
+    }
+
+    private static Path path(String location) {
+        return new Location(location).path();
+    }
+
+    private record NewFile(Path path) implements OutputFile {
+        @Override
+        public PositionOutputStream create() {
+            try {
+                return new SyncedStream(path);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+
+        /** Names are never used twice, so there is nothing to overwrite. */
+        @Override
+        public PositionOutputStream createOrOverwrite() {
+            return create();
+        }
+
+        @Override
+        public String location() {
+            return path.toString();
+        }
+
+        @Override
+        public InputFile toInputFile() {
+            return org.apache.iceberg.Files.localInput(path.toFile());
+        }
+    }
+
+    private static final class SyncedStream extends PositionOutputStream {
+        private final Path path;
+        private final OutputStream out;
+        private long position;
+        private boolean synced;
+
+        SyncedStream(Path path) throws IOException {
+            this.path = path;
+            this.out = new BufferedOutputStream(Files.newOutputStream(path, StandardOpenOption.CREATE_NEW));
+        }
+
+        @Override
+        public long getPos() {
+            return position;
+        }
+
+        @Override
+        public void write(int oneByte) throws IOException {
+            out.write(oneByte);
+            position++;
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) throws IOException {
+            out.write(bytes, offset, length);
+            position += length;
+        }
+
+        @Override
+        public void close() throws IOException {
+            if (!synced) {
+                out.close();
+                Disk.syncWithName(path);
+                synced = true;
+            }
+        }
+    }
+}

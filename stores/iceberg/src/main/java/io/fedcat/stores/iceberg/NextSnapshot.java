@@ -1,0 +1,153 @@
+package io.fedcat.stores.iceberg;
+
+import io.fedcat.model.table.Snapshot;
+import io.fedcat.stores.row.Projection;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.AppendFiles;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.LocationProviders;
+import org.apache.iceberg.Metrics;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.RewriteFiles;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.SnapshotUpdate;
+import org.apache.iceberg.SortOrder;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.LocationProvider;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes one snapshot with Iceberg's own operations. What Iceberg takes for a commit only changes this object; the real
+ * one is the fold that the caller sends to the catalog.
+ */
+final class NextSnapshot implements TableOperations {
+    /** Marks the tables that fedcat wrote. */
+    static final String OWNER_PROPERTY = "fedcat.table";
+
+    static final int FORMAT_VERSION = 2;
+
+    private final FileIO io;
+    private final Layout layout;
+    private final long token;
+    private final long schemaId;
+    private TableMetadata current;
+
+    NextSnapshot(
+            FileIO io, Layout layout, String owner, long token, Projection columns, @Nullable StoredSnapshot base) {
+        this.io = io;
+        this.layout = layout;
+        this.token = token;
+        this.schemaId = columns.schemaId();
+        TableMetadata.Builder table = base == null ? TableMetadata.buildFromEmpty(FORMAT_VERSION) : from(base);
+        Schema schema = base == null ? Schemas.of(columns) : Schemas.succeeding(base.table(), columns);
+        if (base == null || !base.table().location().equals(layout.home())) {
+            table.setLocation(layout.home()).assignUUID();
+        }
+        this.current = table.setCurrentSchema(schema, schema.highestFieldId())
+                .setDefaultPartitionSpec(PartitionSpec.unpartitioned())
+                .setDefaultSortOrder(SortOrder.unsorted())
+                // Iceberg's own tools must delete nothing, as they do not know what cuts are pinned.
+                .setProperties(Map.of(OWNER_PROPERTY, owner, TableProperties.GC_ENABLED, "false"))
+                .build();
+    }
+
+    Snapshot adding(List<DataFile> files) {
+        AppendFiles append = table().newAppend();
+        files.forEach(file -> append.appendFile(inThisTable(file)));
+        return save(append);
+    }
+
+    Snapshot replacing(List<DataFile> files, DataFile replacement) {
+        RewriteFiles rewrite = table().newRewrite()
+                .validateFromSnapshot(current.currentSnapshot().snapshotId())
+                .addFile(inThisTable(replacement));
+        files.forEach(rewrite::deleteFile);
+        return save(rewrite);
+    }
+
+    private static TableMetadata.Builder from(StoredSnapshot base) {
+        TableMetadata table = base.table();
+        return TableMetadata.buildFrom(table)
+                .upgradeFormatVersion(Math.max(table.formatVersion(), FORMAT_VERSION))
+                .removeProperties(table.properties().keySet())
+                .setProperties(Map.of(TableProperties.METADATA_PREVIOUS_VERSIONS_MAX, "1"))
+                .setBranchSnapshot(base.snapshot().snapshotId(), SnapshotRef.MAIN_BRANCH);
+    }
+
+    private Table table() {
+        return new BaseTable(this, layout.home(), report -> {});
+    }
+
+    /** In a table that was attached, the spec without partitions may have any id. */
+    private DataFile inThisTable(DataFile file) {
+        Metrics metrics = new Metrics(
+                file.recordCount(),
+                null,
+                file.valueCounts(),
+                file.nullValueCounts(),
+                null,
+                file.lowerBounds(),
+                file.upperBounds());
+        return DataFiles.builder(current.spec())
+                .withPath(file.location())
+                .withFormat(file.format())
+                .withFileSizeInBytes(file.fileSizeInBytes())
+                .withMetrics(metrics)
+                .build();
+    }
+
+    private Snapshot save(SnapshotUpdate<?> update) {
+        // Only the collector deletes.
+        update.deleteWith(unused -> {});
+        update.commit();
+        long id = current.currentSnapshot().snapshotId();
+        // The catalog keeps the history. Without this, each metadata file would be larger than the last.
+        TableMetadata alone = TableMetadata.buildFrom(current)
+                .removeSnapshots(current.snapshots().stream()
+                        .filter(old -> old.snapshotId() != id)
+                        .toList())
+                .build();
+        String path = layout.newMetadataFile(token, ".metadata.json");
+        TableMetadataParser.write(alone, io.newOutputFile(path));
+        return new Snapshot(id, layout.relative(path), schemaId);
+    }
+
+    @Override
+    public TableMetadata current() {
+        return current;
+    }
+
+    @Override
+    public TableMetadata refresh() {
+        return current;
+    }
+
+    @Override
+    public void commit(TableMetadata base, TableMetadata next) {
+        current = next;
+    }
+
+    @Override
+    public FileIO io() {
+        return io;
+    }
+
+    @Override
+    public String metadataFileLocation(String name) {
+        return layout.newMetadataFile(token, name.substring(name.lastIndexOf('.')));
+    }
+
+    @Override
+    public LocationProvider locationProvider() {
+        return LocationProviders.locationsFor(layout.home(), Map.of());
+    }
+}

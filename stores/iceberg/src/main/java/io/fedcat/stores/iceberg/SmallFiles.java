@@ -1,0 +1,37 @@
+package io.fedcat.stores.iceberg;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
+
+/** Chooses the files that a compaction makes into one. */
+final class SmallFiles {
+    private static final int MOST_FILES = 1000;
+
+    private SmallFiles() {}
+
+    /**
+     * The smallest files, as many as fit the target. The largest is left out while it is over twice all the others
+     * together. So a row's file grows by half each time that it is rewritten, and that happens only a few times.
+     *
+     * @return two files or more, the oldest first; or none
+     */
+    static List<DataFile> choose(Stream<DataFile> files, long targetBytes) {
+        List<DataFile> small = files.filter(file -> file.fileSizeInBytes() <= targetBytes / 2)
+                .limit(MOST_FILES)
+                .sorted(Comparator.comparingLong(DataFile::fileSizeInBytes))
+                .toList();
+        int chosen = 0;
+        long total = 0;
+        for (int i = 0; i < small.size() && total + small.get(i).fileSizeInBytes() <= targetBytes; i++) {
+            if (small.get(i).fileSizeInBytes() <= 2 * total) {
+                chosen = i + 1;
+            }
+            total += small.get(i).fileSizeInBytes();
+        }
+        return small.subList(0, chosen).stream()
+                .sorted(Comparator.comparing(DataFile::dataSequenceNumber))
+                .toList();
+    }
+}

@@ -1,0 +1,37 @@
+package io.fedcat.stores.iceberg.parquet;
+
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.stores.DataFile;
+import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.row.Projection;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** A field of the Parquet files and of the Iceberg schema. Readers go by its id alone. */
+public record FileField(int id, String name, ColumnType type) {
+    /** No column can have one of these names. */
+    private static final List<FileField> ORIGIN = List.of(
+            new FileField(DataFile.ORIGIN_SOURCE, "origin-source", ColumnType.of(ColumnType.Kind.STRING)),
+            new FileField(DataFile.ORIGIN_LANE, "origin-lane", ColumnType.of(ColumnType.Kind.INT)),
+            new FileField(DataFile.ORIGIN_POSITION, "origin-position", ColumnType.of(ColumnType.Kind.LONG)));
+
+    /** One for each column, then the origin's source, lane and position. */
+    public static List<FileField> of(Projection columns) {
+        List<FileField> fields = new ArrayList<>();
+        Set<Integer> ids = new HashSet<>();
+        for (int i = 0; i < columns.size(); i++) {
+            Column column = columns.columns().get(i);
+            String id = columns.fields().get(i).name();
+            if (!id.matches("1?\\d{1,9}") || !ids.add(Integer.valueOf(id))) {
+                throw new StoreException("expected '%s' to have a field id of its own in '%s'; found '%s'. Remap it."
+                        .formatted(column.name(), columns.source(), id));
+            }
+            fields.add(new FileField(Integer.parseInt(id), column.name(), column.type()));
+        }
+        fields.addAll(ORIGIN);
+        return List.copyOf(fields);
+    }
+}

@@ -1,0 +1,72 @@
+package io.fedcat.stores.iceberg.parquet;
+
+import java.nio.ByteBuffer;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.Metrics;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.util.UnicodeUtil;
+import org.jspecify.annotations.Nullable;
+
+/** Reads from a new file what its manifest will say of it: its rows, and the nulls and range of each field. */
+final class FileMetrics {
+    /** As Iceberg's own writers do, to keep manifests small. */
+    private static final int MOST_FIELDS = 100;
+
+    private static final int MOST_CHARACTERS = 16;
+
+    private FileMetrics() {}
+
+    static Metrics read(Connection database, String path, List<FileField> all) throws SQLException {
+        List<FileField> fields = all.stream()
+                .filter(field -> IcebergTypes.hasRange(field.type()))
+                .limit(MOST_FIELDS)
+                .toList();
+        String query = "SELECT count(*), %s FROM %s"
+                .formatted(Sql.each(fields, FileMetrics::aggregates), Sql.readParquet(List.of(path), fields));
+        try (Statement sql = database.createStatement();
+                ResultSet result = sql.executeQuery(query)) {
+            result.next();
+            int next = 1;
+            long rows = result.getLong(next++);
+            Map<Integer, Long> values = new HashMap<>();
+            Map<Integer, Long> nulls = new HashMap<>();
+            Map<Integer, ByteBuffer> lower = new HashMap<>();
+            Map<Integer, ByteBuffer> upper = new HashMap<>();
+            for (FileField field : fields) {
+                values.put(field.id(), rows);
+                nulls.put(field.id(), rows - result.getLong(next++));
+                Object least = result.getObject(next++);
+                Object most = result.getObject(next++);
+                put(
+                        lower,
+                        field,
+                        least instanceof String text ? UnicodeUtil.truncateStringMin(text, MOST_CHARACTERS) : least);
+                put(
+                        upper,
+                        field,
+                        most instanceof String text ? UnicodeUtil.truncateStringMax(text, MOST_CHARACTERS) : most);
+            }
+            return new Metrics(rows, null, values, nulls, null, lower, upper);
+        }
+    }
+
+    private static String aggregates(FileField field) {
+        String name = Sql.name(field);
+        return "count(%s), %s, %s"
+                .formatted(name, Sql.asStored(field, "min(" + name + ")"), Sql.asStored(field, "max(" + name + ")"));
+    }
+
+    private static void put(Map<Integer, ByteBuffer> bounds, FileField field, @Nullable Object bound) {
+        if (bound != null) {
+            Type type = IcebergTypes.of(field.type());
+            bounds.put(field.id(), Conversions.toByteBuffer(type, bound));
+        }
+    }
+}

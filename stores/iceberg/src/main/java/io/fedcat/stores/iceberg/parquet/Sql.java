@@ -1,0 +1,76 @@
+package io.fedcat.stores.iceberg.parquet;
+
+import static java.util.stream.Collectors.joining;
+
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Properties;
+import java.util.function.Function;
+import org.duckdb.DuckDBConnection;
+import org.duckdb.DuckDBDriver;
+
+/** The pieces of DuckDB's SQL with which Parquet is written and read. */
+final class Sql {
+    private Sql() {}
+
+    /** A database for one job, which gives back all its memory when it is closed. Callers bring their own threads. */
+    static DuckDBConnection connect() throws SQLException {
+        Properties settings = new Properties();
+        settings.setProperty("threads", "1");
+        settings.setProperty("temp_directory", "");
+        settings.setProperty("autoinstall_known_extensions", "false");
+        settings.setProperty("autoload_known_extensions", "false");
+        settings.setProperty(DuckDBDriver.JDBC_STREAM_RESULTS, "true");
+        return DriverManager.getConnection("jdbc:duckdb:", settings).unwrap(DuckDBConnection.class);
+    }
+
+    static String readParquet(List<String> paths, List<FileField> fields) {
+        String schema = each(
+                fields,
+                field -> "%s: {name: %s, type: '%s', default_value: NULL}"
+                        .formatted(field.id(), literal(field.name()), type(field)));
+        return "read_parquet(%s, hive_partitioning = false, schema = MAP {%s})".formatted(paths(paths), schema);
+    }
+
+    static String copy(String query, List<FileField> fields, String path) {
+        String ids = each(fields, field -> name(field) + ": " + field.id());
+        return "COPY (%s) TO %s (FORMAT parquet, COMPRESSION zstd, USE_TMP_FILE false, FIELD_IDS {%s})"
+                .formatted(query, literal(path), ids);
+    }
+
+    /** DuckDB takes each path as a pattern, so its wildcards are escaped. */
+    static String paths(List<String> paths) {
+        return "[" + each(paths, path -> literal(path.replaceAll("[*?\\[]", "[$0]"))) + "]";
+    }
+
+    /** An expression for a value as Iceberg holds it. The driver's own dates depend on the calendar and time zone. */
+    static String asStored(FileField field, String value) {
+        return switch (field.type().kind()) {
+            case DATE -> "CAST(%s - DATE '1970-01-01' AS INTEGER)".formatted(value);
+            case TIME, TIMESTAMP, TIMESTAMPTZ -> "epoch_us(%s)".formatted(value);
+            default -> value;
+        };
+    }
+
+    static String type(FileField field) {
+        return switch (field.type().kind()) {
+            case LONG -> "BIGINT";
+            case STRING -> "VARCHAR";
+            case BINARY -> "BLOB";
+            default -> field.type().toString();
+        };
+    }
+
+    static String name(FileField field) {
+        return '"' + field.name() + '"';
+    }
+
+    static <T> String each(List<T> items, Function<T, String> sql) {
+        return items.stream().map(sql).collect(joining(", "));
+    }
+
+    private static String literal(String text) {
+        return "'" + text.replace("'", "''") + "'";
+    }
+}
