@@ -23,6 +23,7 @@
     <module>stores/api</module>
     <module>stores/contract</module>
     <module>stores/log</module>
+    <module>stores/jdbc</module>
     <module>engines/duckdb</module>
     <module>stores/iceberg</module>
     <module>engines/splits</module>

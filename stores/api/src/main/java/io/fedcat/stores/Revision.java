@@ -5,7 +5,7 @@ import java.util.List;
 
 /**
  * The next revision of one row-store lane. Its writer must read the lane's bounds after its claim was granted, and may
- * stage again only once it knows the outcome of its last commit.
+ * stage again only once it knows the outcome of its last commit. Every revision must be staged, even one with no rows.
  *
  * @param token of the write claim on the lane
  * @param attempt higher than that of the writer's earlier stagings under this token

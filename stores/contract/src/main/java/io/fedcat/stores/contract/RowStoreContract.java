@@ -1,0 +1,229 @@
+package io.fedcat.stores.contract;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.retention.Retention;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.stores.Revision;
+import io.fedcat.stores.RowStore;
+import io.fedcat.stores.error.FencedException;
+import io.fedcat.stores.error.MisfitException;
+import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.row.Origin;
+import io.fedcat.stores.row.Row;
+import io.fedcat.stores.row.RowReader;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What every {@link RowStore} must do. */
+public abstract class RowStoreContract extends StoreContract {
+    private static final Origin ORIGIN = new Origin("log", 4, 40);
+
+    private Fixture events;
+    private RowStore store;
+
+    @BeforeEach
+    final void openStore() {
+        events = Fixture.of(SourceKind.ROWS, location());
+        store = open(events);
+    }
+
+    @Test
+    void eachRevisionReadsAsItWas() {
+        stage(1, 0, 0, rows(0, 3, "first"));
+        stage(1, 3, 1, List.of(row(1, "corrected"), row(3, "added")), 2L);
+        stage(1, 4, 2, List.of(row(1, "again")));
+
+        assertThat(read(0, 3, 1)).isEqualTo(rows(0, 3, "first"));
+        assertThat(read(0, 4, 2)).containsExactly(row(0, "first"), row(1, "corrected"), row(3, "added"));
+        assertThat(read(1, 3, 3)).containsExactly(row(1, "again"));
+    }
+
+    @Test
+    void keepsEveryValueOfEveryType() {
+        events = EveryType.addTo(events);
+        stage(1, 0, 0, EveryType.rows());
+
+        assertThat(read(0, EveryType.rows().size(), 1)).isEqualTo(EveryType.rows());
+    }
+
+    @Test
+    void whatAFencedWriterStagedNeverShows() {
+        stage(1, 0, 0, rows(0, 3, "first"));
+        stage(1, 3, 1, List.of(row(0, "stale"), row(3, "stale"), row(4, "stale")), 1L);
+        stage(2, 3, 1, List.of(row(2, "new"), row(4, "new")));
+
+        assertThatExceptionOfType(FencedException.class).isThrownBy(() -> stage(1, 3, 1, List.of(row(0, "stale"))));
+        assertThat(read(0, 5, 2)).containsExactly(row(0, "first"), row(1, "first"), row(2, "new"), row(4, "new"));
+    }
+
+    @Test
+    void refusesAnEarlierAttemptAndBoundsThatHaveGoneBack() {
+        store.stage(new Revision(1, 2, 0, 0, 0, rows(0, 1, "second try"), List.of()), events.all());
+        assertThatExceptionOfType(FencedException.class)
+                .isThrownBy(
+                        () -> store.stage(new Revision(1, 1, 0, 0, 0, rows(0, 1, "late"), List.of()), events.all()));
+
+        stage(2, 1, 1, rows(1, 2, "next"));
+        assertThatExceptionOfType(FencedException.class).isThrownBy(() -> stage(3, 0, 0, rows(0, 1, "anew")));
+        assertThat(read(0, 1, 1)).isEqualTo(rows(0, 1, "second try"));
+    }
+
+    @Test
+    void aStagingThatFailsLeavesNoTrace() {
+        stage(1, 0, 0, rows(0, 2, "first"));
+        stage(1, 2, 1, List.of(), 1L);
+
+        assertThatExceptionOfType(MisfitException.class)
+                .isThrownBy(() -> stage(2, 2, 2, List.of(row(2, "fits"), Row.of(ORIGIN, 3, "three", null))))
+                .withMessageContaining("position 3 of lane 0");
+        assertMissing(() -> stage(2, 2, 2, List.of(row(1, "was deleted"))));
+        stage(1, 2, 2, rows(2, 3, "next"));
+        assertThat(read(0, 3, 3)).containsExactly(row(0, "first"), row(2, "next"));
+    }
+
+    @Test
+    void findsRowsByKeyAsOfARevision() {
+        stage(1, 0, 0, rows(0, 3, "first"));
+        stage(1, 3, 1, List.of(row(1, "corrected")), 2L);
+
+        assertThat(store.find(range(0, 3, 1), events.all(), List.of(102))).containsExactly(row(2, "first"));
+        assertThat(store.find(range(0, 3, 2), events.all(), List.of(102L))).isEmpty();
+        assertThat(store.find(range(0, 3, 2), events.all(), List.of(101L))).containsExactly(row(1, "corrected"));
+        assertThat(store.find(range(2, 3, 2), events.all(), List.of(101L))).isEmpty();
+    }
+
+    @Test
+    void columnsGoByFieldThroughRenamesWideningAndDrops() {
+        events = events.add(3, "weight", "float");
+        stage(1, 0, 0, List.of(Row.of(ORIGIN, 0, 1L, "old", 0.1f)));
+        Fixture pinned = events;
+        events = events.drop("note").change("weight", "mass", "double").add(4, "note", "string");
+        Row old = Row.of(ORIGIN, 0, 1L, (double) 0.1f, null);
+        assertThat(read(0, 1, 1)).containsExactly(old);
+
+        stage(1, 1, 1, List.of(Row.of(ORIGIN, 1, 2L, 0.1, "new")));
+        assertThat(read(0, 2, 2)).containsExactly(old, Row.of(ORIGIN, 1, 2L, 0.1, "new"));
+        assertThat(column(0, store.read(range(0, 1, 1), pinned.only("note")))).containsExactly("old");
+
+        store.collect(retaining(0, 1));
+        assertThat(read(0, 1, 1)).containsExactly(old);
+        assertMissing(() -> store.read(range(0, 1, 1), pinned.all()).toList());
+    }
+
+    @Test
+    void findsThePositionAtATime() {
+        stage(1, 0, 0, rows(0, 5, "old"));
+        Instant between = nextMillisecond();
+        stage(1, 5, 1, List.of(row(2, "corrected")));
+        stage(1, 5, 2, rows(5, 9, "young"));
+
+        assertThat(store.positionAt(range(1, 9, 3), Instant.EPOCH)).isEqualTo(1);
+        assertThat(store.positionAt(range(1, 9, 3), between)).isEqualTo(5);
+        assertThat(store.positionAt(range(1, 9, 3), nextMillisecond())).isEqualTo(9);
+    }
+
+    @Test
+    void whatWasNeverStagedIsMissingUnlessTheRangeIsEmpty() {
+        assertThat(read(3, 3, 7)).isEmpty();
+        assertMissing(() -> read(0, 1, 1));
+        stage(1, 0, 0, rows(0, 2, "first"));
+
+        assertMissing(() -> read(0, 3, 1));
+        assertMissing(() -> read(0, 2, 2));
+        assertMissing(() -> stage(1, 2, 2, rows(2, 3, "after a lost revision")));
+    }
+
+    @Test
+    void collectingFreesOldPositionsAndRevisionsAndNoMore() {
+        stage(1, 0, 0, rows(0, 20_000, "first"));
+        stage(1, 20_000, 1, List.of(row(19_998, "second")));
+        stage(1, 20_000, 2, List.of(row(19_998, "third")));
+        assertThat(read(0, 20_000, 1)).isEqualTo(rows(0, 20_000, "first"));
+
+        assertThat(open(events).collect(retaining(19_998, 2))).isPositive();
+
+        assertThat(read(19_998, 20_000, 2)).containsExactly(row(19_998, "second"), row(19_999, "first"));
+        assertMissing(() -> read(19_997, 20_000, 2));
+        assertMissing(() -> read(19_998, 20_000, 1));
+    }
+
+    @Test
+    void aScanThatIsOvertakenByTheCollectorGivesEveryRowOrFails() {
+        stage(1, 0, 0, rows(0, 5000, "first"));
+        try (RowReader rows = store.read(range(0, 5000, 1), events.all())) {
+            rows.next();
+            open(events).collect(retaining(5000, 1));
+            assertThat(rows)
+                    .satisfiesAnyOf(
+                            rest -> assertMissing(rest::toList),
+                            rest -> assertThat(rest.toList()).hasSize(4999));
+        }
+    }
+
+    @Test
+    void aRetentionFromBeforeAColumnWasAddedDoesNotDropIt() {
+        stage(1, 0, 0, rows(0, 1, "first"));
+        Retention old = retaining(0, 1);
+        events = events.add(3, "weight", "int");
+        stage(1, 1, 1, List.of(Row.of(ORIGIN, 1, 2L, "second", 7)));
+
+        store.collect(old);
+        assertThat(column(0, store.read(range(0, 2, 2), events.only("weight")))).containsExactly(null, 7);
+    }
+
+    @Test
+    void aTableThatIsCreatedAgainHasRowsOfItsOwn() {
+        stage(5, 0, 0, rows(0, 3, "dropped"));
+        Fixture again = events.as("test.events", 2).add(3, "weight", "int").drop("weight");
+        RowStore fresh = open(again);
+        fresh.stage(new Revision(6, 1, 0, 0, 0, rows(0, 2, "again"), List.of()), again.all());
+
+        fresh.collect(retaining(3, 1));
+        assertThat(fresh.read(range(0, 2, 1), again.all()).toList()).isEqualTo(rows(0, 2, "again"));
+        fresh.collect(again.retaining(LaneVector.of(2), LaneVector.of(1)));
+        assertThat(read(0, 3, 1)).isEqualTo(rows(0, 3, "dropped"));
+    }
+
+    /** Rows at these positions, whose ids are 100 higher. */
+    public static List<Row> rows(long from, long to, String note) {
+        return LongStream.range(from, to)
+                .mapToObj(position -> row(position, note))
+                .toList();
+    }
+
+    private static Row row(long position, String note) {
+        return Row.of(new Origin("log", 4, 10 * position), position, 100 + position, note);
+    }
+
+    private static LaneRange range(long from, long to, long revision) {
+        return new LaneRange(0, from, to, revision);
+    }
+
+    private void stage(long token, long end, long base, List<Row> rows, Long... deleted) {
+        store.stage(new Revision(token, base + 1, 0, end, base, rows, List.of(deleted)), events.all());
+    }
+
+    private List<Row> read(long from, long to, long revision) {
+        return open(events).read(range(from, to, revision), events.all()).toList();
+    }
+
+    private Retention retaining(long start, long revision) {
+        return events.retaining(LaneVector.of(start), LaneVector.of(revision));
+    }
+
+    private RowStore open(Fixture fixture) {
+        return anotherProcess().rows(fixture.table(), fixture.source());
+    }
+
+    private static void assertMissing(ThrowingCallable use) {
+        assertThatExceptionOfType(MissingDataException.class).isThrownBy(use);
+    }
+}

@@ -1,0 +1,89 @@
+package io.fedcat.stores.jdbc.sqlite;
+
+import io.fedcat.stores.disk.Disk;
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.UUID;
+
+/** The files in a lane's directory. Each name starts with the number of its generation, and the highest database counts. */
+final class Generations {
+    private static final String DATABASE = ".db";
+    private static final String SEAL = ".sealed";
+
+    private final Path directory;
+
+    /**
+     * @param number 0 before the first
+     * @param sealed whether it is being replaced, so that what is written to it now may be left behind
+     */
+    record Newest(long number, boolean sealed) {}
+
+    Generations(Path directory) {
+        this.directory = directory;
+    }
+
+    Newest newest() throws IOException {
+        List<Path> files = Disk.list(directory);
+        long number = files.stream()
+                .filter(file -> file.toString().endsWith(DATABASE))
+                .mapToLong(Generations::numberOf)
+                .max()
+                .orElse(0);
+        return new Newest(number, number == 0 || files.contains(directory.resolve(number + SEAL)));
+    }
+
+    Path database(long number) {
+        return directory.resolve(number + DATABASE);
+    }
+
+    void seal(long number) throws IOException {
+        Files.write(directory.resolve(number + SEAL), new byte[0], StandardOpenOption.CREATE);
+    }
+
+    Path newDraft(long number) throws IOException {
+        Disk.createDirectories(directory);
+        return directory.resolve(number + "." + UUID.randomUUID() + ".draft");
+    }
+
+    /** Makes a draft the database of its generation, unless another process has been quicker. */
+    void install(Path draft) throws IOException {
+        Disk.sync(draft);
+        try {
+            Files.createLink(database(numberOf(draft)), draft);
+        } catch (FileAlreadyExistsException e) {
+            // Either draft will do: both were copied after the seal.
+        }
+        Files.deleteIfExists(draft);
+    }
+
+    /** Makes the newest generation's name durable, which whoever installed it may not have lived to do. */
+    void sync() throws IOException {
+        Disk.sync(directory);
+    }
+
+    /** Deletes the generations before the newest, and drafts that can no longer be installed. */
+    void deleteObsolete() throws IOException {
+        long newest = newest().number();
+        for (Path file : Disk.list(directory)) {
+            if (numberOf(file) < newest
+                    || (numberOf(file) == newest
+                            && file.getFileName().toString().contains(".draft"))) {
+                sync();
+                Disk.delete(file);
+            }
+        }
+    }
+
+    long bytes() throws IOException {
+        return Disk.list(directory).stream().mapToLong(Disk::size).sum();
+    }
+
+    private static long numberOf(Path file) {
+        String name = file.getFileName().toString();
+        return Long.parseLong(name.substring(0, name.indexOf('.')));
+    }
+}

@@ -1,0 +1,164 @@
+package io.fedcat.stores.jdbc.sqlite;
+
+import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.error.StoreException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
+import org.sqlite.SQLiteErrorCode;
+
+/**
+ * The SQLite database of one lane, which a frozen writer cannot block.
+ *
+ * <p>SQLite has no server that could end another process's transaction. So a writer that has waited too long for the
+ * lock leaves it behind: it seals the database, copies what has been committed, and goes on in the copy, which is the
+ * next <b>generation</b>. A transaction counts only if its generation is still unsealed after it has committed, since
+ * then every copy will have it. Any other runs again in the next generation, where a stale writer meets the newer token.
+ */
+public final class LaneDatabase implements AutoCloseable {
+    private final Path directory;
+    private final Generations generations;
+    private final Update setUp;
+
+    private @Nullable SqliteFile open;
+    private long openGeneration;
+    private long durableGeneration;
+
+    /** A transaction that reads. It may be run more than once. */
+    public interface Query<T> {
+        T apply(Connection connection) throws SQLException;
+    }
+
+    /** A transaction that writes. It may be run again after it has committed, which must then change nothing. */
+    public interface Update {
+        void apply(Connection connection) throws SQLException;
+    }
+
+    /** @param setUp creates the tables, before the first write */
+    public LaneDatabase(Path directory, Update setUp) {
+        this.directory = directory;
+        this.generations = new Generations(directory);
+        this.setUp = setUp;
+    }
+
+    public boolean exists() {
+        return newest().number() > 0;
+    }
+
+    public synchronized <T> T read(Query<T> query) {
+        while (true) {
+            long generation = newest().number();
+            if (generation == 0) {
+                throw new MissingDataException("expected a database in " + directory + "; found none");
+            }
+            try {
+                T result = open(generation).read(query);
+                // An old generation's files may have been deleted while they were being opened.
+                if (newest().number() == generation) {
+                    return result;
+                }
+            } catch (SQLException | MissingDataException e) {
+                failUnlessReplaced(generation, e);
+            }
+        }
+    }
+
+    public synchronized void write(Update update) {
+        while (true) {
+            Generations.Newest newest = newest();
+            try {
+                if (newest.sealed()) {
+                    replace(newest.number());
+                } else if (tryWrite(newest.number(), update) && newest().equals(newest)) {
+                    return;
+                }
+            } catch (SQLException | IOException | MissingDataException e) {
+                failUnlessReplaced(newest.number(), e);
+            }
+        }
+    }
+
+    /** Gives back the space of old generations and of deleted rows. */
+    public synchronized void shrink() {
+        long generation = newest().number();
+        try {
+            generations.deleteObsolete();
+            open(generation).checkpoint();
+        } catch (SQLException | IOException e) {
+            failUnlessReplaced(generation, e);
+        }
+    }
+
+    public long bytes() {
+        try {
+            return generations.bytes();
+        } catch (IOException e) {
+            throw new StoreException("could not list " + directory, e);
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        try (SqliteFile closing = open) {
+            open = null;
+        } catch (SQLException e) {
+            throw new StoreException("could not close the database in " + directory, e);
+        }
+    }
+
+    private boolean tryWrite(long generation, Update update) throws SQLException, IOException {
+        if (durableGeneration != generation) {
+            generations.sync();
+            durableGeneration = generation;
+        }
+        try {
+            open(generation).write(update);
+            return true;
+        } catch (SQLException e) {
+            if (e.getErrorCode() != SQLiteErrorCode.SQLITE_BUSY.code) {
+                throw e;
+            }
+            generations.seal(generation);
+            return false;
+        }
+    }
+
+    /** Anyone who finds a seal does this, in case the one who left it has stopped. */
+    private void replace(long generation) throws SQLException, IOException {
+        Path draft = generations.newDraft(generation + 1);
+        if (generation == 0) {
+            SqliteFile.prepare(draft, setUp);
+        } else {
+            open(generation).copyTo(draft);
+            SqliteFile.prepare(draft, copied -> {});
+        }
+        generations.install(draft);
+    }
+
+    private SqliteFile open(long generation) throws SQLException {
+        if (open == null || openGeneration != generation) {
+            close();
+            open = new SqliteFile(generations.database(generation));
+            openGeneration = generation;
+        }
+        return open;
+    }
+
+    private Generations.Newest newest() {
+        try {
+            return generations.newest();
+        } catch (IOException e) {
+            throw new StoreException("could not list " + directory, e);
+        }
+    }
+
+    private void failUnlessReplaced(long generation, Exception failure) {
+        if (newest().number() == generation) {
+            throw failure instanceof StoreException known
+                    ? known
+                    : new StoreException("could not use the database in " + directory, failure);
+        }
+    }
+}

@@ -1,0 +1,127 @@
+package io.fedcat.stores.jdbc.sqlite;
+
+import io.fedcat.stores.disk.Disk;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.Statement;
+import org.jspecify.annotations.Nullable;
+import org.sqlite.SQLiteConfig;
+import org.sqlite.SQLiteConnection;
+import org.sqlite.SQLiteOpenMode;
+
+/** One process's connections to one database. It has a write-ahead log, so readers and the writer never wait for each other. */
+final class SqliteFile implements AutoCloseable {
+    /** How long to wait for a lock. A larger database has longer transactions, and costs more to replace. */
+    private static final int PATIENCE_MS = 2000;
+
+    private static final int BYTES_PER_FURTHER_MS = 20_000;
+    private static final int CHECKPOINT_PATIENCE_MS = 100;
+
+    private final Path path;
+    private final SQLiteConnection reader;
+    private @Nullable SQLiteConnection writer;
+
+    SqliteFile(Path path) throws SQLException {
+        this.path = path;
+        SQLiteConfig config = new SQLiteConfig();
+        config.setReadOnly(true);
+        this.reader = connect(path, config);
+    }
+
+    /** Makes a draft that nobody else has open ready for use, after {@code first} has run on it. */
+    static void prepare(Path draft, LaneDatabase.Update first) throws SQLException {
+        try (Connection connection = connect(draft, new SQLiteConfig())) {
+            // So that deleting rows gives their space back.
+            run(connection, "PRAGMA auto_vacuum = FULL");
+            run(connection, "PRAGMA synchronous = OFF");
+            first.apply(connection);
+            run(connection, "PRAGMA journal_mode = WAL");
+        }
+    }
+
+    <T> T read(LaneDatabase.Query<T> query) throws SQLException {
+        return inTransaction(reader, "BEGIN", query);
+    }
+
+    void write(LaneDatabase.Update update) throws SQLException {
+        SQLiteConnection connection = writer();
+        connection.setBusyTimeout(PATIENCE_MS + (int) (Disk.size(path) / BYTES_PER_FURTHER_MS));
+        inTransaction(connection, "BEGIN IMMEDIATE", locked -> {
+            update.apply(locked);
+            return true;
+        });
+    }
+
+    /** Copies what has been committed, whoever holds the write lock. */
+    void copyTo(Path draft) throws SQLException {
+        try (PreparedStatement vacuum = reader.prepareStatement("VACUUM INTO ?")) {
+            vacuum.setString(1, draft.toString());
+            vacuum.execute();
+        }
+    }
+
+    /** Empties the write-ahead log, unless someone is using it. Only then do the files shrink. */
+    void checkpoint() throws SQLException {
+        if (Disk.size(Path.of(path + "-wal")) > 0) {
+            SQLiteConnection connection = writer();
+            connection.setBusyTimeout(CHECKPOINT_PATIENCE_MS);
+            run(connection, "PRAGMA wal_checkpoint(TRUNCATE)");
+        }
+    }
+
+    /**
+     * The last connection to close would lock everyone out, readers too, while it tidied up. One that can only read does
+     * not, so that one is closed last.
+     */
+    @Override
+    public void close() throws SQLException {
+        try (reader) {
+            if (writer != null) {
+                writer.close();
+            }
+        }
+    }
+
+    private SQLiteConnection writer() throws SQLException {
+        if (writer == null) {
+            // The reader counts as connected only once it has read.
+            run(reader, "PRAGMA schema_version");
+            SQLiteConfig config = new SQLiteConfig();
+            config.resetOpenMode(SQLiteOpenMode.CREATE);
+            config.setSynchronous(SQLiteConfig.SynchronousMode.FULL);
+            writer = connect(path, config);
+        }
+        return writer;
+    }
+
+    private static SQLiteConnection connect(Path path, SQLiteConfig config) throws SQLException {
+        config.setBusyTimeout(PATIENCE_MS);
+        config.setGetGeneratedKeys(false);
+        return config.createConnection("jdbc:sqlite:" + path.toUri()).unwrap(SQLiteConnection.class);
+    }
+
+    private static <T> T inTransaction(Connection connection, String begin, LaneDatabase.Query<T> work)
+            throws SQLException {
+        run(connection, begin);
+        try {
+            T result = work.apply(connection);
+            run(connection, "COMMIT");
+            return result;
+        } catch (SQLException | RuntimeException e) {
+            try {
+                run(connection, "ROLLBACK");
+            } catch (SQLException rolledBackAlready) {
+                e.addSuppressed(rolledBackAlready);
+            }
+            throw e;
+        }
+    }
+
+    private static void run(Connection connection, String sql) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute(sql);
+        }
+    }
+}

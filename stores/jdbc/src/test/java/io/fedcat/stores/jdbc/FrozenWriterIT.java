@@ -1,0 +1,78 @@
+package io.fedcat.stores.jdbc;
+
+import static io.fedcat.stores.contract.RowStoreContract.rows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.stores.Revision;
+import io.fedcat.stores.RowStore;
+import io.fedcat.stores.Stores;
+import io.fedcat.stores.contract.ChildProcess;
+import io.fedcat.stores.contract.Fixture;
+import io.fedcat.stores.error.FencedException;
+import io.fedcat.stores.row.Row;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Writers in other processes are frozen at random lines and replaced, until two have been caught holding the lock. */
+class FrozenWriterIT {
+    private static final int BATCH = 500;
+
+    @Test
+    @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void theReplacementGoesOnAndTheFrozenWriterIsFencedWhenItWakes(@TempDir Path directory) throws IOException {
+        Fixture events = Fixture.of(SourceKind.ROWS, directory.toString());
+        List<Row> committed = new ArrayList<>();
+        try (Stores stores = new Stores()) {
+            RowStore store = stores.rows(events.table(), events.source());
+            for (long base = 0; !Files.exists(directory.resolve("1-store/lane-0/3.db")); base++) {
+                try (ChildProcess stale =
+                        new ChildProcess(directory, Writer.class, directory.toString(), Long.toString(base))) {
+                    stale.readLine();
+                    stale.freeze();
+                    Revision replacement = revision(2 * base + 2, 1, base, "replacement");
+                    store.stage(replacement, events.all());
+                    committed.addAll(replacement.rows());
+
+                    stale.thaw();
+                    assertThat(stale.readLine()).isEqualTo("fenced");
+                }
+                LaneRange all = new LaneRange(0, 0, committed.size(), base + 1);
+                assertThat(store.read(all, events.all()).toList()).isEqualTo(committed);
+            }
+        }
+    }
+
+    private static Revision revision(long token, long attempt, long base, String note) {
+        return new Revision(
+                token, attempt, 0, base * BATCH, base, rows(base * BATCH, (base + 1) * BATCH, note), List.of());
+    }
+
+    /** Stages one revision again and again, as if each of its commits were refused. */
+    static final class Writer {
+        private Writer() {}
+
+        public static void main(String[] arguments) {
+            Fixture events = Fixture.of(SourceKind.ROWS, arguments[0]);
+            long base = Long.parseLong(arguments[1]);
+            try (Stores stores = new Stores()) {
+                for (long attempt = 1; attempt < 100_000; attempt++) {
+                    stores.rows(events.table(), events.source())
+                            .stage(revision(2 * base + 1, attempt, base, "stale"), events.all());
+                    if (attempt == 5) {
+                        System.out.println("busy");
+                    }
+                }
+            } catch (FencedException e) {
+                System.out.println("fenced");
+            }
+        }
+    }
+}

@@ -1,0 +1,89 @@
+package io.fedcat.stores.jdbc.sqlite;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LaneDatabaseTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void aWriterThatStallsInItsTransactionIsLeftBehindAndThenRunsAgain() {
+        try (LaneDatabase stalled = open();
+                LaneDatabase replacement = open();
+                LaneDatabase reader = open()) {
+            stalled.write(connection -> add(connection, "committed"));
+            assertThat(words(reader)).isEqualTo("committed");
+
+            AtomicBoolean firstRun = new AtomicBoolean(true);
+            stalled.write(connection -> {
+                add(connection, "stalled");
+                if (firstRun.getAndSet(false)) {
+                    replacement.write(other -> add(other, "replacement"));
+                    replacement.shrink();
+                    assertThat(words(reader)).isEqualTo("committed,replacement");
+                }
+            });
+
+            assertThat(words(reader)).isEqualTo("committed,replacement,stalled");
+            assertThat(directory).isDirectoryNotContaining("glob:**/1.*");
+        }
+    }
+
+    @Test
+    void theNextWriterFinishesAReplacementThatWasCutShort() throws IOException {
+        try (LaneDatabase lane = open()) {
+            lane.write(connection -> add(connection, "before"));
+            new Generations(directory).seal(1);
+            assertThat(words(lane)).isEqualTo("before");
+
+            lane.write(connection -> add(connection, "after"));
+            assertThat(words(lane)).isEqualTo("before,after");
+            assertThat(new Generations(directory).newest()).isEqualTo(new Generations.Newest(2, false));
+        }
+    }
+
+    @Test
+    void deletedRowsGiveTheirSpaceBackAlsoInACopy() throws IOException {
+        try (LaneDatabase lane = open()) {
+            lane.write(connection -> run(connection, "INSERT INTO words VALUES (randomblob(10000000))"));
+            new Generations(directory).seal(1);
+            lane.write(connection -> run(connection, "DELETE FROM words"));
+            lane.shrink();
+
+            assertThat(lane.bytes()).isLessThan(100_000);
+        }
+    }
+
+    private LaneDatabase open() {
+        return new LaneDatabase(directory, connection -> run(connection, "CREATE TABLE words (word)"));
+    }
+
+    private static void add(Connection connection, String word) throws SQLException {
+        run(connection, "INSERT INTO words VALUES ('" + word + "')");
+    }
+
+    private static String words(LaneDatabase lane) {
+        return lane.read(connection -> {
+            try (Statement sql = connection.createStatement();
+                    ResultSet result = sql.executeQuery("SELECT group_concat(word) FROM words")) {
+                return result.getString(1);
+            }
+        });
+    }
+
+    private static void run(Connection connection, String sql) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute(sql);
+        }
+    }
+}
