@@ -1,6 +1,7 @@
 package io.fedcat.model.codec;
 
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.BeanDescription;
@@ -8,14 +9,12 @@ import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonDeserializer;
-import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
-import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import io.fedcat.model.error.CatalogException;
@@ -37,9 +36,7 @@ public final class Json {
                 .addModule(new SimpleModule().setDeserializerModifier(new EmptyValues()))
                 .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
                 .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-                .enable(
-                        DeserializationFeature.FAIL_ON_TRAILING_TOKENS,
-                        DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
+                .enable(DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
                 .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
                 .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
                 .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
@@ -66,37 +63,18 @@ public final class Json {
 
     /** @throws CatalogException saying where the input is wrong and how */
     public static <T> T read(ObjectMapper mapper, byte[] input, Class<T> type) {
-        T value;
-        try {
-            value = mapper.readValue(input, type);
-        } catch (JsonMappingException e) {
-            throw explain(e);
+        try (JsonParser parser = mapper.createParser(input)) {
+            T value = mapper.readValue(parser, type);
+            if (value == null) {
+                throw ErrorCode.MALFORMED.exception("expected an object; found null");
+            }
+            if (parser.nextToken() != null) {
+                throw ErrorCode.MALFORMED.exception("expected one object; found more after it");
+            }
+            return value;
         } catch (IOException e) {
-            throw ErrorCode.MALFORMED.exception(
-                    "expected well-formed input; %.300s",
-                    e instanceof JsonProcessingException syntax ? syntax.getOriginalMessage() : e.getMessage());
+            throw JsonMistakes.explain(e, mapper, input);
         }
-        if (value == null) {
-            throw ErrorCode.MALFORMED.exception("expected an object; found null");
-        }
-        return value;
-    }
-
-    private static CatalogException explain(JsonMappingException e) {
-        StringBuilder path = new StringBuilder("$");
-        e.getPath()
-                .forEach(step -> path.append(
-                        step.getFieldName() == null ? "[" + step.getIndex() + "]" : "." + step.getFieldName()));
-        if (e.getCause() instanceof CatalogException invalid) {
-            return invalid.code()
-                    .exception("at %.200s: %s", path, invalid.problem().message());
-        }
-        if (e instanceof UnrecognizedPropertyException unknown) {
-            return ErrorCode.MALFORMED.exception(
-                    "at %.200s: expected one of the keys %s; found '%.200s'",
-                    path, unknown.getKnownPropertyIds(), unknown.getPropertyName());
-        }
-        return ErrorCode.MALFORMED.exception("at %.200s: %.400s", path, e.getOriginalMessage());
     }
 
     /** Gives the model's own collections their empty values. */

@@ -126,11 +126,17 @@ class JsonTest {
             {'author':'me','changes':[{'type':'drop_table','table':'a.b','schema_id':1,'x':1}]}| found 'x'
             {'author':'me','changes':[{'type':'drop_table','table':'../b','schema_id':1}]}     | a namespace
             {'author':'me','changes':[{'type':'burn'}]}                                        | hand_off
+            {'author':'me','changes':[7]}                                                      | whose 'type' is one of
+            {'author':'me','changes':{}}                                                       | expected an array; found an object
+            {'changes':[{'schema_id':'1','table':'a.b','type':'drop_table'}],'author':'me'}    | integer; found the string '1'
+            {'author':'me','changes':[{'type':'drop_table','table':[],'schema_id':1}]}         | expected a string; found an array
+            {'author':'me','changes':[{'type':'drop_table','table':'a.b','schema_id':1}]} 7    | found more
             """)
     void badInputSaysWhatIsWrong(String json, String hint) {
         assertThatThrownBy(() -> Json.read(json.replace('\'', '"').getBytes(UTF_8), Commit.class))
                 .isInstanceOfSatisfying(
                         CatalogException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.MALFORMED))
-                .hasMessageContaining(hint);
+                .hasMessageContainingAll("expected", "found", hint)
+                .hasMessageNotContaining("io.fedcat");
     }
 }
