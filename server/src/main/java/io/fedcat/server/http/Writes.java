@@ -6,6 +6,7 @@ import io.fedcat.model.Headers;
 import io.fedcat.model.Limits;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.codec.Json;
+import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.RequestId;
 import io.fedcat.model.request.RequestKind;
@@ -14,7 +15,9 @@ import io.fedcat.server.write.Verdict;
 import io.fedcat.server.write.VoterChange;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
+import io.vertx.core.Promise;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import java.util.concurrent.CompletableFuture;
@@ -83,21 +86,33 @@ final class Writes {
         exchange.send(verdict.httpStatus(), Exchange.JSON, Buffer.buffer(verdict.json()));
     }
 
-    /** Beyond the limit the rest is read and dropped, so that the client gets its error rather than a reset. */
+    /**
+     * Fails as soon as the body is known to be too large, since it may never end. The rest is read and dropped, so that
+     * the client gets its error rather than a reset.
+     */
     private static Future<byte[]> body(HttpServerRequest request) {
+        String announced = request.getHeader(HttpHeaders.CONTENT_LENGTH);
+        if (announced != null) {
+            checkSize(Exchange.parseNumber("a length", announced));
+        }
         Buffer body = Buffer.buffer();
+        Promise<byte[]> whole = Promise.promise();
         request.handler(chunk -> {
-            if (request.bytesRead() <= Limits.REQUEST_BYTES) {
+            try {
+                checkSize(request.bytesRead());
                 body.appendBuffer(chunk);
+            } catch (CatalogException tooLarge) {
+                whole.tryFail(tooLarge);
             }
         });
-        return request.end().transform(ended -> {
-            if (ended.failed()) {
-                throw ErrorCode.MALFORMED.exception(
-                        "expected a whole request; %.200s", ended.cause().getMessage());
-            }
-            Limits.atMost("bytes in a request", request.bytesRead(), Limits.REQUEST_BYTES);
-            return Future.succeededFuture(body.getBytes());
-        });
+        request.end()
+                .onSuccess(unused -> whole.tryComplete(body.getBytes()))
+                .onFailure(broken -> whole.tryFail(
+                        ErrorCode.MALFORMED.exception("expected a whole request; %.200s", broken.getMessage())));
+        return whole.future();
+    }
+
+    private static void checkSize(long bytes) {
+        Limits.atMost("bytes in a request", bytes, Limits.REQUEST_BYTES);
     }
 }
