@@ -31,6 +31,7 @@
     <module>local</module>
     <module>workers</module>
     <module>cli</module>
+    <module>acceptance</module>
   </modules>
 
   <properties>

@@ -75,7 +75,8 @@ paths:
       summary: A cut of several tables at one version.
       description: |
         With `Accept: application/vnd.fedcat.cut.v1` the reply is binary, and leaves out what the client holds already.
-        See `binary-cuts.md`. There a missing table is marked absent; in JSON it is `unknown_table`.
+        See `binary-cuts.md`. There a missing table is marked absent; in JSON it is `unknown_table`. A cut at a named
+        pin is always JSON.
       parameters:
         - name: table
           in: query
@@ -352,12 +353,7 @@ paths:
       tags: [pins]
       summary: The newest version, the catalog clock and the horizon.
       responses:
-        "200":
-          description: Where the catalog stands.
-          content:
-            application/json:
-              schema: {$ref: "#/components/schemas/Clock"}
-              example: {version: 9, clock_ms: 7300, horizon: 0, retention_ms: 600000}
+        "200": {$ref: "#/components/responses/Clock"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
   /v1/voters:
@@ -402,7 +398,7 @@ paths:
       operationId: vouch
       tags: [cluster]
       summary: Tell a waiting node that the disks it can reach hold everything that was ever saved.
-      description: If that is untrue, saved commits are lost. See "Old and empty disks" in `promises.md`.
+      description: If that is untrue, saved commits are lost; see promise 9.3. A node that is not waiting ignores it.
       responses: &nodeCommand
         "200": {$ref: "#/components/responses/NodeStatus"}
         "409": {$ref: "#/components/responses/Conflict"}
@@ -421,7 +417,7 @@ paths:
       tags: [cluster]
       summary: Whether the process lives.
       responses:
-        "200": {$ref: "#/components/responses/Text"}
+        "200": {$ref: "#/components/responses/NodeStatus"}
 
   /readyz:
     get:
@@ -429,7 +425,7 @@ paths:
       tags: [cluster]
       summary: Whether this node can serve a cut now.
       responses:
-        "200": {$ref: "#/components/responses/Text"}
+        "200": {$ref: "#/components/responses/Clock"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
   /metrics:
@@ -438,7 +434,10 @@ paths:
       tags: [cluster]
       summary: This node's metrics, in Prometheus's text format. The catalog's own begin with `fedcat_`.
       responses:
-        "200": {$ref: "#/components/responses/Text"}
+        "200":
+          description: The metrics.
+          content:
+            text/plain: {}
 
 components:
   parameters:
@@ -448,7 +447,7 @@ components:
       in: query
       description: Read at this named pin's version. Only such cuts may be older than earlier ones.
       schema: {$ref: "#/components/schemas/Text"}
-    Limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000}}
+    Limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
     RequestId:
       name: Idempotency-Key
       in: header
@@ -524,10 +523,12 @@ components:
       content:
         application/json:
           schema: {$ref: "#/components/schemas/NodeStatus"}
-    Text:
-      description: Plain text.
+    Clock:
+      description: Where the catalog stands.
       content:
-        text/plain: {}
+        application/json:
+          schema: {$ref: "#/components/schemas/Clock"}
+          example: {version: 9, clock_ms: 7300, horizon: 0, retention_ms: 600000}
 
   schemas:
     # ---- Scalars

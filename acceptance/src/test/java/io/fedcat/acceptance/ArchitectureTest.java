@@ -1,0 +1,126 @@
+package io.fedcat.acceptance;
+
+import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
+import static com.tngtech.archunit.lang.conditions.ArchConditions.be;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static java.util.Objects.requireNonNull;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaCall;
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.properties.HasName;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The arrows between the modules, as ARCHITECTURE.md draws them. */
+class ArchitectureTest {
+    /** What each module may use besides itself. */
+    private static final Map<String, List<String>> ARROWS = new TreeMap<>(Map.of(
+            "model", List.of(),
+            "catalog", List.of("model"),
+            "server", List.of("model", "catalog"),
+            "client", List.of("model"),
+            "local", List.of("model", "client", "server"),
+            "stores", List.of("model"),
+            "workers", List.of("model", "client", "stores"),
+            "engines", List.of("model", "client", "stores"),
+            "harness", List.of("model", "client", "local", "workers", "engines", "stores"),
+            "cli",
+                    List.of(
+                            "model", "catalog", "server", "client", "local", "stores", "workers", "engines",
+                            "harness")));
+
+    private static final JavaClasses CLASSES = new ClassFileImporter()
+            .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            .importPackages("io.fedcat");
+
+    static Set<String> modules() {
+        return ARROWS.keySet();
+    }
+
+    @ParameterizedTest
+    @MethodSource("modules")
+    void aModuleUsesOnlyThoseThatItsArrowsPointTo(String module) {
+        Stream<String> allowed = Stream.concat(Stream.of(module), requireNonNull(ARROWS.get(module)).stream());
+        noClasses()
+                .that(inModules(Stream.of(module)))
+                .should()
+                .dependOnClassesThat(resideInAnyPackage("io.fedcat..").and(not(inModules(allowed))))
+                .allowEmptyShould(true)
+                .check(CLASSES);
+    }
+
+    @Test
+    void everyClassIsInAModuleThatHasArrows() {
+        classes().should(be(inModules(modules().stream()))).check(CLASSES);
+    }
+
+    /** Replicas that apply the same log must reach the same state, so the list says what is allowed. */
+    @Test
+    void theCatalogUsesNoFilesSocketsThreadsClockOrRandomness() {
+        DescribedPredicate<JavaClass> harmless = resideInAnyPackage(
+                        "io.fedcat..",
+                        "org.pcollections",
+                        "org.jspecify.annotations",
+                        "java.lang",
+                        "java.lang.invoke",
+                        "java.lang.runtime",
+                        "java.nio",
+                        "java.nio.charset",
+                        "java.util",
+                        "java.util.function",
+                        "java.util.regex",
+                        "java.util.stream")
+                // Snapshots go to and from streams that the server opens.
+                .or(belongToAnyOf(
+                        InputStream.class,
+                        OutputStream.class,
+                        DataInputStream.class,
+                        DataOutputStream.class,
+                        IOException.class,
+                        EOFException.class,
+                        CRC32C.class,
+                        Duration.class));
+        DescribedPredicate<HasName> exceptions = nameMatching(
+                "java\\.lang\\.(Thread.*|Process.*|Runtime)|java\\.util\\.(.*Random|UUID|Date|.*Calendar|Timer.*)");
+        DescribedPredicate<JavaCall<?>> impure = DescribedPredicate.describe(
+                "read a clock or the environment, draw at random or fork",
+                call -> call.getName()
+                        .matches(
+                                "nanoTime|currentTimeMillis|getenv|getProperty|identityHashCode|random|shuffle|parallel.*"));
+
+        noClasses()
+                .that(inModules(Stream.of("catalog")))
+                .should()
+                .dependOnClassesThat(not(harmless).or(exceptions))
+                .orShould()
+                .callCodeUnitWhere(impure)
+                .check(CLASSES);
+    }
+
+    private static DescribedPredicate<JavaClass> inModules(Stream<String> modules) {
+        return resideInAnyPackage(
+                modules.map(module -> "io.fedcat." + module + "..").toArray(String[]::new));
+    }
+}

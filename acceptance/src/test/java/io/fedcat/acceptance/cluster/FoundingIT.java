@@ -1,0 +1,104 @@
+package io.fedcat.acceptance.cluster;
+
+import static io.fedcat.acceptance.support.Checks.assertServesNothing;
+import static io.fedcat.acceptance.support.Checks.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fedcat.acceptance.support.Events;
+import io.fedcat.acceptance.support.Testbed;
+import io.fedcat.local.LocalCluster;
+import io.fedcat.local.LocalNode;
+import io.fedcat.model.cluster.NodeStatus;
+import io.fedcat.server.ConfigFile;
+import io.fedcat.server.disk.DataDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Promise 9.4: a cluster is founded once, and keeps strangers out. */
+class FoundingIT {
+    @RegisterExtension
+    final Testbed testbed = new Testbed();
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void emptyDirectoriesNeverFoundACluster(int voters) {
+        LocalCluster cluster = testbed.cluster(voters);
+        Events.create(testbed.client(cluster), Events.NAME, 1);
+
+        cluster.nodes().forEach(LocalNode::kill);
+        for (LocalNode node : cluster.nodes()) {
+            node.wipe();
+            node.forgetWitness();
+            node.start();
+        }
+
+        assertServesNothing(cluster.nodes().toArray(LocalNode[]::new));
+    }
+
+    @Test
+    void aSoleVoterNoticesAnOldDiskAndServesAgainWithTheRightOne() {
+        LocalCluster cluster = testbed.cluster(1);
+        LocalNode node = cluster.node(0);
+        Events events = Events.create(testbed.client(cluster), Events.NAME, 1);
+        node.kill();
+        Path yesterday = node.copyDisk();
+        cluster.start();
+        long version = events.save(events.addColumn("note"));
+        node.kill();
+        Path today = node.copyDisk();
+
+        node.restoreDisk(yesterday);
+        node.start();
+        assertServesNothing(node);
+        assertThat(node.status().map(NodeStatus::waitingFor)).isPresent();
+
+        node.kill();
+        node.restoreDisk(today);
+        node.start();
+        assertThat(events.now().schema().id()).isEqualTo(version);
+    }
+
+    @Test
+    void aStrangerAtAVotersAddressNeitherLearnsNorVotes() throws IOException {
+        LocalCluster cluster = testbed.cluster(3);
+        Events events = Events.create(testbed.client(cluster), Events.NAME, 1);
+        LocalNode stranger = cluster.node(2);
+        stranger.kill();
+        stranger.wipe();
+        giveAnotherClusterId(stranger);
+        DataDirectory.found(ConfigFile.read(stranger.configFile()));
+
+        stranger.start();
+        eventually("the stranger answers").until(() -> stranger.status().isPresent());
+        events.save(events.addColumn("note"));
+        cluster.node(1).kill();
+
+        assertServesNothing(cluster.node(0), stranger);
+        assertThat(stranger.status().map(NodeStatus::version)).contains(0L);
+    }
+
+    @Test
+    void aNodeRefusesToStartOnAnotherClustersDisk() throws IOException {
+        LocalNode node = testbed.cluster(1).node(0);
+        node.kill();
+        giveAnotherClusterId(node);
+
+        testbed.mayStop(node);
+        node.start();
+
+        eventually("it stops").until(() -> node.exitCode().isPresent());
+        assertThat(node.exitCode().orElseThrow()).isNotZero();
+        assertThat(Files.readString(node.logFile())).contains("of cluster strangers");
+    }
+
+    private static void giveAnotherClusterId(LocalNode node) throws IOException {
+        Files.writeString(
+                node.configFile(),
+                Files.readString(node.configFile()).replace(node.config().cluster(), "strangers"));
+    }
+}

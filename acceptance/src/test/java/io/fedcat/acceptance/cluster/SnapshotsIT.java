@@ -1,0 +1,128 @@
+package io.fedcat.acceptance.cluster;
+
+import static io.fedcat.acceptance.support.Checks.assertRefused;
+import static io.fedcat.acceptance.support.Checks.eventually;
+import static io.fedcat.acceptance.support.Events.LOG;
+import static io.fedcat.model.claim.ClaimKind.MOVE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fedcat.acceptance.support.Events;
+import io.fedcat.acceptance.support.Testbed;
+import io.fedcat.acceptance.support.Traffic;
+import io.fedcat.client.FedcatClient;
+import io.fedcat.client.PinnedCut;
+import io.fedcat.local.LocalCluster;
+import io.fedcat.local.LocalNode;
+import io.fedcat.model.cluster.NodeStatus;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.request.Commit;
+import io.fedcat.model.request.Outcome;
+import io.fedcat.model.request.Receipt;
+import io.fedcat.model.request.RenewClaims;
+import io.fedcat.model.request.RequestId;
+import io.fedcat.model.request.TakePin;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class SnapshotsIT {
+    @RegisterExtension
+    final Testbed testbed = new Testbed();
+
+    @Test
+    void aFollowerThatMissedTheTruncatedLogCatchesUpFromASnapshot() {
+        LocalCluster cluster = testbed.cluster(builder -> builder.nodes(3).snapshotEvery(100));
+        Traffic traffic = testbed.traffic(cluster);
+        LocalNode absent = cluster.followers().get(0);
+
+        absent.kill();
+        long beyondItsLog = cluster.leader().status().orElseThrow().lastLogIndex() + 1;
+        for (LocalNode node : cluster.nodes()) {
+            if (node.isRunning()) {
+                eventually(node + " truncates its log").until(() -> firstLogIndex(node) > beyondItsLog);
+            }
+        }
+        absent.start();
+
+        traffic.awaitProgress(cluster.nodes());
+        assertThat(firstLogIndex(absent)).isGreaterThan(beyondItsLog);
+        // Now it must count: no majority is left without it.
+        cluster.nodes().stream()
+                .filter(node -> !node.equals(absent))
+                .findFirst()
+                .orElseThrow()
+                .kill();
+        traffic.awaitProgress(absent);
+        traffic.finish();
+    }
+
+    @Test
+    void claimsPinsHistoryAndOutcomesSurviveARestartFromSnapshots() {
+        LocalCluster cluster = testbed.cluster(3);
+        FedcatClient client = testbed.client(cluster);
+        Events events = Events.create(client, 2);
+        events.fillLog(100);
+        long stale = events.claim(LOG, MOVE);
+        RequestId id = client.newRequestId().join();
+        Commit handOff = Commit.of("mover", events.handOff(stale, 0, 0, 60));
+        PinnedCut old = events.cut();
+        Outcome<Receipt.Committed> outcome = client.submit(id, handOff).join();
+        long mover = events.takeOver(LOG, MOVE);
+        client.submit(new TakePin("old", old.version(), "ana", 3_600_000))
+                .join()
+                .orThrow();
+        List<Object> before = everythingAbout(events);
+
+        for (LocalNode node : cluster.nodes()) {
+            node.awaitServing();
+            long last = cluster.leader().status().orElseThrow().lastLogIndex();
+            eventually(node + " keeps none of this in its log").until(() -> {
+                client.submit(new RenewClaims(List.of(stale))).join();
+                return client.cluster().snapshot(node.url()).join().firstLogIndex() > last;
+            });
+        }
+        cluster.nodes().forEach(LocalNode::kill);
+        cluster.start();
+
+        for (LocalNode node : cluster.nodes()) {
+            assertThat(everythingAbout(events.through(testbed.client(node)))).isEqualTo(before);
+        }
+        assertThat(client.cutAtPin("old", List.of(events.name())).join().table())
+                .isEqualTo(old.table());
+        assertThat(client.submit(id, handOff).join()).isEqualTo(outcome);
+        assertRefused(events.commit(events.handOff(stale, 0, 60, 80)), ErrorCode.CLAIM_ENDED);
+        assertThat(events.takeOver(LOG, MOVE)).isGreaterThan(mover);
+    }
+
+    @Test
+    void nodesThatAreKilledWhileTheyWriteAndInstallSnapshotsRecover() {
+        LocalCluster cluster = testbed.cluster(builder -> builder.nodes(3).snapshotEvery(20));
+        Traffic traffic = testbed.traffic(cluster);
+
+        for (LocalNode node : cluster.nodes()) {
+            node.kill();
+            traffic.awaitProgress();
+            node.start();
+            eventually(node + " follows a leader")
+                    .until(() -> node.status().map(NodeStatus::leader).isPresent());
+            node.kill();
+            node.start();
+            traffic.awaitProgress(cluster.nodes());
+        }
+        traffic.finish();
+    }
+
+    private static List<Object> everythingAbout(Events events) {
+        FedcatClient client = events.client();
+        return List.of(
+                events.cut().cut(),
+                client.claims(events.name()).join().claims(),
+                client.pins().join().pins(),
+                client.history(events.name(), null, 100).join(),
+                client.retention(events.name()).join());
+    }
+
+    private static long firstLogIndex(LocalNode node) {
+        return node.status().map(NodeStatus::firstLogIndex).orElse(0L);
+    }
+}

@@ -1,0 +1,137 @@
+package io.fedcat.acceptance.cluster;
+
+import static io.fedcat.acceptance.support.Checks.assertFails;
+import static io.fedcat.acceptance.support.Checks.assertServesNothing;
+import static io.fedcat.acceptance.support.Checks.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fedcat.acceptance.support.Events;
+import io.fedcat.acceptance.support.Http;
+import io.fedcat.acceptance.support.Testbed;
+import io.fedcat.acceptance.support.Traffic;
+import io.fedcat.client.ClusterAdmin;
+import io.fedcat.local.LocalCluster;
+import io.fedcat.local.LocalNode;
+import io.fedcat.model.cluster.NodeStatus;
+import io.fedcat.model.cluster.Voters;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.table.Cut;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Promise 9.6: voters change while the cluster serves. */
+class VotersIT {
+    @RegisterExtension
+    final Testbed testbed = new Testbed();
+
+    @Test
+    void oneVoterGrowsToThreeUnderLoadAndThenOutlivesTheFounder() {
+        LocalCluster cluster = testbed.cluster(builder -> builder.nodes(1).snapshotEvery(100));
+        Traffic traffic = testbed.traffic(cluster);
+        ClusterAdmin admin = testbed.client(cluster).cluster();
+        LocalNode founder = cluster.node(0);
+        assertFails(admin.removeVoter(founder.name()), ErrorCode.BAD_MEMBERSHIP);
+
+        LocalNode second = cluster.addNode();
+        LocalNode third = cluster.addNode();
+        traffic.readFrom(second);
+        traffic.readFrom(third);
+        awaitOutsider(second);
+        assertServesNothing(second);
+        admin.addVoter(second.member()).join();
+        assertVoters(admin.addVoter(third.member()).join(), cluster.nodes());
+        traffic.awaitProgress(cluster.nodes());
+        traffic.finish();
+
+        Cut before = traffic.events().cut().cut();
+        founder.kill();
+        assertThat(new Http(third).cut(Events.NAME)).isEqualTo(before);
+    }
+
+    @Test
+    void theLeaderAndThenAFollowerAreRemovedUnderLoad() {
+        LocalCluster cluster = testbed.cluster(5);
+        Traffic traffic = testbed.traffic(cluster);
+        ClusterAdmin admin = testbed.client(cluster).cluster();
+        List<LocalNode> voters = new ArrayList<>(cluster.nodes());
+
+        LocalNode leader = cluster.leader();
+        voters.remove(leader);
+        assertVoters(admin.removeVoter(leader.name()).join(), voters);
+        traffic.awaitProgress(voters);
+
+        LocalNode follower = cluster.followers().get(0);
+        voters.remove(follower);
+        assertVoters(admin.removeVoter(follower.name()).join(), voters);
+        assertVoters(admin.removeVoter(follower.name()).join(), voters);
+        awaitOutsider(leader);
+        awaitOutsider(follower);
+        assertServesNothing(leader, follower);
+
+        // Two of the original five are no majority, but two of these three are.
+        leader.kill();
+        follower.kill();
+        voters.remove(0).kill();
+        traffic.awaitProgress(voters);
+        traffic.finish();
+    }
+
+    @Test
+    void aLiveVoterIsReplacedUnderLoad() {
+        LocalCluster cluster = testbed.cluster(3);
+        Traffic traffic = testbed.traffic(cluster);
+        ClusterAdmin admin = testbed.client(cluster).cluster();
+        LocalNode fresh = cluster.addNode();
+        traffic.readFrom(fresh);
+
+        admin.addVoter(fresh.member()).join();
+        Voters voters = admin.removeVoter(cluster.node(0).name()).join();
+
+        assertVoters(voters, cluster.nodes().subList(1, 4));
+        // The new voter must find the cluster again by itself, and make up its majority.
+        fresh.kill();
+        cluster.node(0).kill();
+        cluster.node(1).kill();
+        fresh.start();
+        traffic.awaitProgress(cluster.node(2), fresh);
+        traffic.finish();
+    }
+
+    @Test
+    void aDeadVoterIsReplacedUnderLoadAndDoesNoHarmWhenItReturns() {
+        LocalCluster cluster = testbed.cluster(builder -> builder.nodes(3).snapshotEvery(100));
+        Traffic traffic = testbed.traffic(cluster);
+        ClusterAdmin admin = testbed.client(cluster).cluster();
+        List<LocalNode> voters = new ArrayList<>(cluster.nodes());
+        LocalNode dead = cluster.leader();
+        dead.kill();
+        voters.remove(dead);
+
+        admin.removeVoter(dead.name()).join();
+        LocalNode fresh = cluster.addNode();
+        traffic.readFrom(fresh);
+        voters.add(fresh);
+        assertVoters(admin.addVoter(fresh.member()).join(), voters);
+        traffic.awaitProgress(voters);
+
+        dead.start();
+        assertServesNothing(dead);
+        voters.remove(0).kill();
+        traffic.awaitProgress(voters);
+        traffic.finish();
+    }
+
+    private static void assertVoters(Voters voters, List<LocalNode> expected) {
+        assertThat(voters.voters())
+                .containsExactlyInAnyOrderElementsOf(
+                        expected.stream().map(LocalNode::member).toList());
+    }
+
+    private static void awaitOutsider(LocalNode node) {
+        eventually(node + " is an outsider")
+                .untilAsserted(
+                        () -> assertThat(node.status().map(NodeStatus::role)).contains(NodeStatus.Role.OUTSIDER));
+    }
+}
