@@ -3,6 +3,8 @@ package io.fedcat.server;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.cluster.NodeStatus;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.server.barrier.Barrier;
 import io.fedcat.server.disk.DiskState;
 import io.fedcat.server.gate.Gate;
 import io.fedcat.server.gate.Recovery;
@@ -17,8 +19,10 @@ public final class Operator {
     private final DiskState disk;
     private final Recovery recovery;
     private final Replica replica;
+    private final Barrier barrier;
 
-    Operator(NodeConfig config, Gate gate, DiskState disk, Recovery recovery, Replica replica) {
+    Operator(NodeConfig config, Gate gate, DiskState disk, Recovery recovery, Replica replica, Barrier barrier) {
+        this.barrier = barrier;
         this.config = config;
         this.gate = gate;
         this.disk = disk;
@@ -34,10 +38,18 @@ public final class Operator {
                 disk.term(),
                 replica.machine().leader(),
                 voters(),
-                recovery.waitingFor(),
+                isOutsider() ? "to be made a voter: fedcat voter add " + config.member() : recovery.waitingFor(),
                 replica.machine().catalog().version(),
                 disk.firstIndex(),
                 disk.position().index());
+    }
+
+    /** Turns a client's request away, unless this node is a voter that has caught up. */
+    public void requireServing() {
+        if (!gate.isCleared() || isOutsider()) {
+            throw ErrorCode.UNAVAILABLE.exception(
+                    "this node is recovering, or is not a voter; GET /v1/node says what it waits for");
+        }
     }
 
     public List<Member> voters() {
@@ -55,11 +67,16 @@ public final class Operator {
         return replica.snapshot().thenApply(unused -> status());
     }
 
+    private boolean isOutsider() {
+        return recovery.isOutsider()
+                || (barrier.isLeftOut() && replica.machine().leader() == null);
+    }
+
     private NodeStatus.Role role() {
         if (!gate.isOpen()) {
             return NodeStatus.Role.CLOSED;
         }
-        if (recovery.isOutsider()) {
+        if (isOutsider()) {
             return NodeStatus.Role.OUTSIDER;
         }
         return gate.isCleared() ? replica.role() : NodeStatus.Role.CATCHING_UP;

@@ -46,7 +46,7 @@ final class Server {
         Replica replica = Replica.start(config, directory, disk, gate, peers);
         Confirmer confirmer = new Confirmer(config.member(), peers, gate, disk, replica.machine());
         Recovery recovery = new Recovery(config, peers, gate, disk, confirmer);
-        Barrier barrier = new Barrier(peers.loop(), confirmer, replica);
+        Barrier barrier = new Barrier(config.member(), peers.loop(), confirmer, replica);
         Proposer proposer = new Proposer(config, replica);
         Forwarder forwarder =
                 new Forwarder(config.member(), peers, replica.machine(), proposer, new Membership(replica, proposer));
@@ -67,7 +67,7 @@ final class Server {
                         gate,
                         barrier,
                         forwarder,
-                        new Operator(config, gate, disk, recovery, replica),
+                        new Operator(config, gate, disk, recovery, replica, barrier),
                         new Usage(Path.of(config.dataDir()), peers)));
         LOG.info(
                 "{} of cluster {} is listening at {}, with term {} and its log at {}",

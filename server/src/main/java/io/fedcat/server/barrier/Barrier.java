@@ -2,6 +2,7 @@ package io.fedcat.server.barrier;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.fedcat.model.cluster.Member;
 import io.fedcat.server.raft.RaftInbox;
 import io.fedcat.server.raft.Replica;
 import io.fedcat.server.state.Machine;
@@ -29,6 +30,7 @@ public final class Barrier {
 
     private record Confirmed(long round, long index) {}
 
+    private final Member self;
     private final EventLoop loop;
     private final Confirmer confirmer;
     private final Machine machine;
@@ -38,6 +40,7 @@ public final class Barrier {
     private final AtomicBoolean wanted = new AtomicBoolean();
     private volatile long started;
     private volatile long passed;
+    private volatile boolean leftOut;
 
     /** Rounds that wait for this node to apply what they confirmed. Guarded by this. */
     private final Deque<Confirmed> unapplied = new ArrayDeque<>();
@@ -49,7 +52,8 @@ public final class Barrier {
     private @Nullable Confirmation last;
     private long lastWantedNanos;
 
-    public Barrier(EventLoop loop, Confirmer confirmer, Replica replica) {
+    public Barrier(Member self, EventLoop loop, Confirmer confirmer, Replica replica) {
+        this.self = self;
         this.loop = loop;
         this.confirmer = confirmer;
         this.machine = replica.machine();
@@ -69,6 +73,11 @@ public final class Barrier {
     /** Requests with tickets up to this may be answered. */
     public long passed() {
         return passed;
+    }
+
+    /** Whether the last round showed that this node is not a voter, which its own log may never tell it. */
+    public boolean isLeftOut() {
+        return leftOut;
     }
 
     void onPass(Runnable listener) {
@@ -121,6 +130,11 @@ public final class Barrier {
     }
 
     private void confirmed(long round, Confirmation confirmation) {
+        // No leader sends it entries any more, so it would never catch up.
+        leftOut = !confirmation.voters().contains(self.name());
+        if (leftOut) {
+            return;
+        }
         if (machine.appliedIndex() < confirmation.index() && machine.leadership() == null) {
             inbox.learnCommit(confirmation.leader(), confirmation.term(), confirmation.index());
         }

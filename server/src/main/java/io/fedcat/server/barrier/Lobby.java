@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.fedcat.catalog.Catalog;
 import io.fedcat.model.error.ErrorCode;
-import io.fedcat.server.gate.Gate;
 import io.fedcat.server.state.Machine;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -27,14 +26,14 @@ public final class Lobby {
 
     private final Barrier barrier;
     private final Machine machine;
-    private final Gate gate;
+
     private final Deque<Waiting> waiting = new ArrayDeque<>();
     private final AtomicBoolean needsWaking = new AtomicBoolean();
 
-    public Lobby(ScheduledExecutorService loop, Barrier barrier, Machine machine, Gate gate) {
+    public Lobby(ScheduledExecutorService loop, Barrier barrier, Machine machine) {
         this.barrier = barrier;
         this.machine = machine;
-        this.gate = gate;
+
         barrier.onPass(() -> {
             if (needsWaking.getAndSet(false)) {
                 loop.execute(this::admit);
@@ -44,10 +43,7 @@ public final class Lobby {
     }
 
     public void enter(Reader reader) {
-        if (!gate.isCleared()) {
-            reader.fail(ErrorCode.UNAVAILABLE.exception(
-                    "this node is still recovering; GET /v1/node says what it waits for"));
-        } else if (waiting.size() >= MOST_WAITING) {
+        if (waiting.size() >= MOST_WAITING) {
             reader.fail(ErrorCode.OVERLOADED.exception("%d reads are waiting already", waiting.size()));
         } else {
             // Before the ticket, so that its round cannot pass unnoticed.

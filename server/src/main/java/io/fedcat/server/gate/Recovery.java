@@ -80,11 +80,9 @@ public final class Recovery {
         return !voters.isEmpty() && !voters.contains(config.member());
     }
 
-    /** What keeps this node from answering clients, or null if nothing does. */
+    /** What keeps this voter from answering clients, or null if nothing does. */
     public @Nullable String waitingFor() {
-        if (isOutsider()) {
-            return "to be made a voter: fedcat voter add " + config.member();
-        }
+
         if (gate.isCleared()) {
             return null;
         }
@@ -135,7 +133,7 @@ public final class Recovery {
         } else if (!gate.isOpen() && isOutsider()) {
             openIfNotCountedOn(survey.voters());
         }
-        if (!gate.isCleared() && System.nanoTime() - warnAtNanos > 0) {
+        if (!gate.isCleared() && !isOutsider() && System.nanoTime() - warnAtNanos > 0) {
             warnAtNanos = System.nanoTime() + 10 * QUIET_NANOS;
             LOG.warn("Waiting for {}", waitingFor());
         }

@@ -40,9 +40,8 @@ final class ApiLoop extends VerticleBase {
 
     @Override
     public Future<?> start() {
-        Lobby lobby = new Lobby(
-                ((ContextInternal) context).nettyEventLoop(), services.barrier(), services.machine(), services.gate());
-        Reads reads = new Reads(context, lobby, services.machine());
+        Lobby lobby = new Lobby(((ContextInternal) context).nettyEventLoop(), services.barrier(), services.machine());
+        Reads reads = new Reads(context, lobby, services);
         Cuts cuts = new Cuts(reads, metrics);
         Router router = router(cuts, reads, new Writes(context, services, metrics));
         HttpServerOptions options = new HttpServerOptions()

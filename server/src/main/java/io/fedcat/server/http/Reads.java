@@ -9,6 +9,7 @@ import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
+import io.fedcat.server.Operator;
 import io.fedcat.server.barrier.Lobby;
 import io.fedcat.server.state.Machine;
 import io.vertx.core.Context;
@@ -31,15 +32,18 @@ final class Reads {
     private final Context loop;
     private final Lobby lobby;
     private final Machine machine;
+    private final Operator operator;
 
-    Reads(Context loop, Lobby lobby, Machine machine) {
+    Reads(Context loop, Lobby lobby, Services services) {
         this.loop = loop;
         this.lobby = lobby;
-        this.machine = machine;
+        this.machine = services.machine();
+        this.operator = services.operator();
     }
 
     /** Runs {@code reader} on the event loop, with a catalog that includes every commit saved before now. */
     void whenFresh(Exchange exchange, Consumer<Catalog> reader) {
+        operator.requireServing();
         lobby.enter(new Lobby.Reader() {
             @Override
             public void read(Catalog fresh) {
@@ -120,8 +124,8 @@ final class Reads {
                                 exchange.json(changes);
                             } else {
                                 nextChange(table, catalog.find(table), Math.min(leftMs, RECHECK_MS))
-                                        .onComplete(unused ->
-                                                awaitChanges(exchange, table, changes.through(), limit, deadlineNanos));
+                                        .onComplete(unused -> exchange.handleWith(same ->
+                                                awaitChanges(same, table, changes.through(), limit, deadlineNanos)));
                             }
                         }));
     }

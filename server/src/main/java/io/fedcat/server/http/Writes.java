@@ -11,6 +11,7 @@ import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.RequestId;
 import io.fedcat.model.request.RequestKind;
 import io.fedcat.server.state.Submission;
+import io.fedcat.server.write.Forwarder;
 import io.fedcat.server.write.Verdict;
 import io.fedcat.server.write.VoterChange;
 import io.vertx.core.Context;
@@ -52,23 +53,26 @@ final class Writes {
                 .compose(body -> body.length <= LARGEST_ON_LOOP
                         ? Future.succeededFuture(parse(id, kind, body))
                         : loop.executeBlocking(() -> parse(id, kind, body), false))
-                .compose(submission -> promptly(services.forwarder().submit(submission, onLoop)))
+                .compose(submission -> promptly(forwarder().submit(submission, onLoop)))
                 .onSuccess(verdict -> reply(exchange, kind, verdict))
                 .onFailure(exchange::fail);
     }
 
     void listVoters(Exchange exchange) {
-        promptly(services.forwarder().change(VoterChange.NONE))
-                .onSuccess(exchange::json)
-                .onFailure(exchange::fail);
+        promptly(forwarder().change(VoterChange.NONE)).onSuccess(exchange::json).onFailure(exchange::fail);
     }
 
     void changeVoters(Exchange exchange, VoterChange change) {
-        exchange.jsonLater(services.forwarder().change(change), loop);
+        exchange.jsonLater(forwarder().change(change), loop);
     }
 
     private static Submission parse(RequestId id, RequestKind kind, byte[] body) {
         return Submission.of(id, Json.read(body, kind.type()));
+    }
+
+    private Forwarder forwarder() {
+        services.operator().requireServing();
+        return services.forwarder();
     }
 
     private <T> Future<T> promptly(CompletableFuture<T> answer) {
