@@ -24,9 +24,9 @@
     <module>stores/contract</module>
     <module>stores/log</module>
     <module>stores/jdbc</module>
-    <module>engines/duckdb</module>
     <module>stores/iceberg</module>
     <module>engines/splits</module>
+    <module>engines/duckdb</module>
     <module>server</module>
     <module>local</module>
     <module>workers</module>
@@ -76,6 +76,11 @@
         <groupId>info.picocli</groupId>
         <artifactId>picocli</artifactId>
         <version>4.7.7</version>
+      </dependency>
+      <dependency>
+        <groupId>org.duckdb</groupId>
+        <artifactId>duckdb_jdbc</artifactId>
+        <version>2.0.0.1</version>
       </dependency>
       <dependency>
         <groupId>net.jqwik</groupId>

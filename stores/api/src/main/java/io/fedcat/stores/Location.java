@@ -28,7 +28,7 @@ public record Location(String text) {
 
     /** The path of a local location. */
     public Path path() {
-        Path path = Path.of(text.replaceFirst("^file:", ""));
+        Path path = asWritten();
         if (!path.isAbsolute()) {
             throw new StoreException("expected a location that is an absolute path; found '%s'".formatted(text));
         }
@@ -37,7 +37,15 @@ public record Location(String text) {
 
     /** Whether both name one store, however they are spelled. */
     public boolean isSameStore(Location other) {
-        return (isLocal() && other.isLocal()) ? canonical().equals(other.canonical()) : equals(other);
+        return (hasPath() && other.hasPath()) ? canonical().equals(other.canonical()) : equals(other);
+    }
+
+    private boolean hasPath() {
+        return isLocal() && asWritten().isAbsolute();
+    }
+
+    private Path asWritten() {
+        return Path.of(text.replaceFirst("^file:", ""));
     }
 
     private File canonical() {

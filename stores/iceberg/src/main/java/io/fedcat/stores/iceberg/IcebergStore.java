@@ -50,13 +50,13 @@ final class IcebergStore implements FileStore {
 
     Manifest writeManifest(long token, Projection columns, List<DataFile> files) {
         PartitionSpec spec = PartitionSpec.builderFor(Schemas.of(columns)).build();
-        OutputFile file = io.newOutputFile(layout.newMetadataFile(token, ".avro"));
+        long rows = files.stream().mapToLong(DataFile::recordCount).sum();
+        OutputFile file = io.newOutputFile(layout.newManifest(token, rows));
         try (ManifestWriter<DataFile> manifest = ManifestFiles.write(NextSnapshot.FORMAT_VERSION, spec, file, null)) {
             files.forEach(manifest::add);
         } catch (IOException | UncheckedIOException e) {
             throw new StoreException("could not write " + file.location(), e);
         }
-        long rows = files.stream().mapToLong(DataFile::recordCount).sum();
         return new Manifest(layout.relative(file.location()), rows, columns.schemaId());
     }
 

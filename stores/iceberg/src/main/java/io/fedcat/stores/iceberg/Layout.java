@@ -4,12 +4,15 @@ import io.fedcat.model.claim.FileToken;
 import io.fedcat.stores.Location;
 import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.disk.Disk;
+import io.fedcat.stores.error.StoreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Where a table's files go: {@code <location>/fedcat/<table id>-<source>/}. Table ids are never reused, so no other
@@ -17,6 +20,7 @@ import java.util.List;
  */
 final class Layout {
     private static final SecureRandom RANDOM = new SecureRandom();
+    private static final Pattern MANIFEST = Pattern.compile("-(\\d+)\\.avro$");
 
     private final Path location;
     private final Path home;
@@ -29,6 +33,14 @@ final class Layout {
 
     static String nameOf(String path) {
         return path.substring(path.lastIndexOf('/') + 1);
+    }
+
+    static long rowsOf(String manifest) {
+        Matcher name = MANIFEST.matcher(manifest);
+        if (!name.find()) {
+            throw new StoreException("expected a manifest that a mover wrote; found " + manifest);
+        }
+        return Long.parseLong(name.group(1));
     }
 
     String home() {
@@ -45,6 +57,11 @@ final class Layout {
 
     String newMetadataFile(long token, String suffix) {
         return newFile("metadata", token, suffix);
+    }
+
+    /** The name ends with the count of rows, since the collector has nothing else to check the manifest against. */
+    String newManifest(long token, long rows) {
+        return newMetadataFile(token, "-" + rows + ".avro");
     }
 
     boolean isOwn(String path) {

@@ -25,7 +25,6 @@ import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.io.FileIO;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One manifest, ready to be read. Avro takes a file that was cut short for a shorter list, so each list is checked
@@ -35,7 +34,7 @@ record Listing(FileIO io, ManifestFile manifest, Map<Integer, PartitionSpec> spe
     private static final List<String> WITHOUT_RANGES =
             List.of("file_path", "file_format", "partition", "record_count", "file_size_in_bytes");
 
-    static Listing loose(FileIO io, String path, @Nullable Long rows) {
+    static Listing loose(FileIO io, String path, long rows) {
         ManifestFile manifest = new LooseManifest(path, io.newInputFile(path).getLength(), rows);
         return new Listing(io, manifest, Map.of(0, PartitionSpec.unpartitioned()));
     }
@@ -104,7 +103,7 @@ record Listing(FileIO io, ManifestFile manifest, Map<Integer, PartitionSpec> spe
         return kept;
     }
 
-    /** A retention has no counts, and nor have the oldest Iceberg tables. */
+    /** The oldest Iceberg tables kept no counts. */
     private boolean isCounted() {
         return manifest.addedRowsCount() != null && manifest.existingRowsCount() != null;
     }

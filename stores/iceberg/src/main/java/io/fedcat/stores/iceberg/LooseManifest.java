@@ -6,7 +6,7 @@ import org.apache.iceberg.ManifestFile;
 import org.jspecify.annotations.Nullable;
 
 /** A hand-off's manifest, which the catalog lists and no snapshot does, described as Iceberg needs in order to read it. */
-record LooseManifest(String path, long length, @Nullable Long addedRowsCount) implements ManifestFile {
+record LooseManifest(String path, long length, Long addedRowsCount) implements ManifestFile {
     @Override
     public int partitionSpecId() {
         return 0;

@@ -42,7 +42,7 @@ final class Orphans {
         }
         for (Retention.Store store : retained) {
             store.snapshots().forEach(this::spare);
-            store.manifests().forEach(path -> spare(Listing.loose(io, layout.resolve(path), null)));
+            store.manifests().forEach(path -> spare(Listing.loose(io, layout.resolve(path), Layout.rowsOf(path))));
         }
         suspects.values().forEach(orphan -> io.deleteFile(orphan.location()));
         return suspects.values().stream().mapToLong(FileInfo::size).sum();

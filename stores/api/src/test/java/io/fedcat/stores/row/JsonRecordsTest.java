@@ -1,0 +1,108 @@
+package io.fedcat.stores.row;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.Field;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.stores.error.MisfitException;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class JsonRecordsTest {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            boolean      | "true"                             | true
+            long         | "9007199254740993"                 | 9007199254740993
+            float        | 1.00000017881393432617187499       | 1.0000001
+            double       | 7                                  | 7.0
+            double       | -0.0                               | -0.0
+            decimal(4,2) | 1.5000                             | 1.50
+            decimal(2,2) | 0e99                               | 0.00
+            time         | "16:30:00.123456789"               | 16:30:00.123456
+            timestamp    | "2027-01-04 16:30:00"              | 2027-01-04T16:30
+            timestamptz  | "2027-01-04T16:30:00+01:00"        | 2027-01-04T15:30:00Z
+            timestamptz  | "2028-02-29T23:59:59.9999999Z"     | 2028-02-29T23:59:59.999999Z
+            """)
+    void reads(String type, String json, String expected) {
+        Row row = decode(oneColumn(type, false), "{\"v\":" + json + "}");
+
+        assertThat(Values.text(Objects.requireNonNull(row.get(0)))).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            boolean      | 1
+            boolean      | "yes"
+            int          | 2147483648
+            int          | 1.5
+            long         | 9223372036854775808
+            float        | 1e39
+            double       | 1e309
+            double       | true
+            decimal(4,2) | 1.005
+            decimal(4,2) | 100
+            decimal(4,2) | 1e999999999
+            decimal(4,2) | 1e-999999999
+            date         | "+10000-01-01"
+            date         | "2027-02-29"
+            timestamp    | "2027-01-04T16:30:00Z"
+            timestamptz  | "2027-01-04T16:30:00"
+            timestamptz  | "2027-01-04T24:00:00Z"
+            timestamptz  | "0000-01-04T16:30:00Z"
+            timestamptz  | 1799080200
+            string       | 7
+            string       | {"nested":1}
+            string       | "half \\ud83d of a pair"
+            uuid         | "1-1-1-1-1"
+            binary       | "not base64"
+            """)
+    void refusesRatherThanChanges(String type, String json) {
+        assertThatExceptionOfType(MisfitException.class)
+                .isThrownBy(() -> decode(oneColumn(type, false), "{\"v\":" + json + "}"))
+                .withMessageContainingAll("position 9 of lane 2 of 'log'", "column 'value'", "expected " + type);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "7", "[{\"v\":1}]", "{\"v\":1", "{\"v\":1}{\"v\":2}", "{}", "{\"v\":null}"})
+    void refusesWhatIsNotOneObjectWithAKey(String record) {
+        assertThatExceptionOfType(MisfitException.class).isThrownBy(() -> decode(oneColumn("int", true), record));
+    }
+
+    @Test
+    void twoColumnsMayReadOneKeyAndEachStartsWhereItsFieldSays() {
+        Projection columns = new Projection(
+                1,
+                "log",
+                SourceKind.LOG,
+                List.of(column("long", false), column("double", false), column("string", false)),
+                List.of(field(LaneVector.of(99, 99)), field(LaneVector.of(0, 0, 9)), field(LaneVector.of(0, 0, 10))));
+
+        assertThat(decode(columns, "{\"v\":5}").values()).containsExactly(5L, 5.0, null);
+    }
+
+    private static Row decode(Projection columns, String record) {
+        byte[] bytes = record.getBytes(UTF_8);
+        return new JsonRecords(columns).decode(2, 9, bytes, 0, bytes.length);
+    }
+
+    private static Projection oneColumn(String type, boolean key) {
+        return new Projection(1, "log", SourceKind.LOG, List.of(column(type, key)), List.of(field(LaneVector.EMPTY)));
+    }
+
+    private static Column column(String type, boolean key) {
+        return new Column(1, "value", ColumnType.parse(type), key);
+    }
+
+    private static Field field(LaneVector from) {
+        return new Field(1, "v", 1, false, from);
+    }
+}

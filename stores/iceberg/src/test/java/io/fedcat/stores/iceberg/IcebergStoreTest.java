@@ -1,0 +1,136 @@
+package io.fedcat.stores.iceberg;
+
+import static io.fedcat.stores.contract.FileStoreContract.bounds;
+import static io.fedcat.stores.contract.FileStoreContract.rows;
+import static io.fedcat.stores.contract.FileStoreContract.scan;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import io.fedcat.model.table.FileBounds;
+import io.fedcat.model.table.Manifest;
+import io.fedcat.model.table.Snapshot;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.stores.FileStore;
+import io.fedcat.stores.Tenancy;
+import io.fedcat.stores.contract.Fixture;
+import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.row.Row;
+import io.fedcat.stores.row.RowReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.StaticTableOperations;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.io.CloseableIterable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class IcebergStoreTest {
+    @TempDir
+    Path directory;
+
+    private Fixture events;
+    private FileStore store;
+
+    @BeforeEach
+    void openStore() {
+        events = Fixture.of(SourceKind.FILES, directory.toString());
+        store = new IcebergStore(Tenancy.of(events.table(), events.source()), new LocalFileIO());
+    }
+
+    @Test
+    void plainIcebergPlansAFoldedSnapshotUnderTheNewestNames() throws IOException {
+        Snapshot first = store.fold(2, events.all(), bounds(null, write(rows(0, 3))));
+        events = events.change("note", "remark", "string");
+        Snapshot second = store.fold(2, events.all(), bounds(first, write(rows(10, 15))));
+
+        String metadata = directory.resolve(second.metadata()).toString();
+        Table table = new BaseTable(new StaticTableOperations(metadata, new LocalFileIO()), "plain");
+        assertThat(table.snapshots())
+                .extracting(snapshot -> snapshot.snapshotId())
+                .containsExactly(second.id());
+        assertThat(table.schema().findField("remark").fieldId()).isEqualTo(2);
+        try (CloseableIterable<FileScanTask> tasks =
+                table.newScan().filter(Expressions.greaterThan("id", 5)).planFiles()) {
+            assertThat(tasks).extracting(task -> task.file().recordCount()).containsExactly(5L);
+        }
+    }
+
+    @Test
+    void moreRowsThanFitInMemoryBecomeSeveralFiles() {
+        String note = "x".repeat(1 << 20);
+        List<Row> rows = rows(0, 100).stream()
+                .map(row -> Row.of(row.origin(), row.position(), row.position(), note))
+                .toList();
+        FileBounds bounds = bounds(null, write(rows));
+
+        assertThat(store.list(bounds, events.all())).hasSize(2);
+        assertThat(scan(store, bounds, events.only("id")))
+                .extracting(Row::origin)
+                .isEqualTo(rows.stream().map(Row::origin).toList());
+    }
+
+    @Test
+    void anyFileThatIsLostOrCutShortFailsTheScan() throws IOException {
+        Snapshot snapshot = store.fold(2, events.all(), bounds(null, write(rows(0, 3))));
+        FileBounds bounds = bounds(snapshot, write(rows(3, 5)));
+        store.collect(events.retaining(9, List.of(), bounds));
+
+        assertThat(files()).hasSize(6);
+        for (Path file : files()) {
+            byte[] whole = Files.readAllBytes(file);
+            Files.delete(file);
+            assertMissing(bounds);
+            for (int length : List.of(0, whole.length / 2, endOfAvroHeader(whole), whole.length - 1)) {
+                Files.write(file, Arrays.copyOf(whole, length));
+                assertMissing(bounds);
+            }
+            Files.write(file, whole);
+        }
+        assertThat(scan(store, bounds, events.all())).hasSize(5);
+    }
+
+    @Test
+    void theCollectorDeletesNothingWhileARetainedManifestIsCutShort() throws IOException {
+        Manifest manifest = write(rows(0, 3));
+        Path file = directory.resolve(manifest.path());
+        byte[] whole = Files.readAllBytes(file);
+        Files.write(file, Arrays.copyOf(whole, endOfAvroHeader(whole)));
+        List<Path> before = files();
+
+        assertThatExceptionOfType(StoreException.class)
+                .isThrownBy(() -> store.collect(events.retaining(9, List.of(), bounds(null, manifest))));
+        assertThat(files()).isEqualTo(before);
+    }
+
+    /** Cut there, an Avro file is valid and empty. The header ends with the 16 bytes that also end the file. */
+    private static int endOfAvroHeader(byte[] file) {
+        int end = 16;
+        while (!Arrays.equals(file, end - 16, end, file, file.length - 16, file.length)) {
+            end++;
+        }
+        return Math.min(end, file.length - 1);
+    }
+
+    private Manifest write(List<Row> rows) {
+        return store.write(1, events.all(), RowReader.of(rows)).orElseThrow();
+    }
+
+    private List<Path> files() throws IOException {
+        try (Stream<Path> all = Files.walk(directory)) {
+            return all.filter(Files::isRegularFile).sorted().toList();
+        }
+    }
+
+    private void assertMissing(FileBounds bounds) {
+        assertThatExceptionOfType(MissingDataException.class).isThrownBy(() -> scan(store, bounds, events.all()));
+    }
+}
