@@ -32,6 +32,7 @@
     <module>workers</module>
     <module>cli</module>
     <module>acceptance</module>
+    <module>harness/bench</module>
   </modules>
 
   <properties>

@@ -16,6 +16,8 @@ import io.fedcat.cli.writer.ClaimCommand;
 import io.fedcat.cli.writer.ClockCommand;
 import io.fedcat.cli.writer.CommitCommand;
 import io.fedcat.cli.writer.PinCommand;
+import io.fedcat.harness.bench.BenchCommand;
+import io.fedcat.harness.bench.GeneratorCommand;
 import java.io.PrintWriter;
 import java.util.List;
 import picocli.CommandLine;
@@ -51,7 +53,9 @@ public final class Fedcat {
             ServerCommand.class,
             ClusterCommand.class,
             VoterCommand.class,
-            NodeCommand.class);
+            NodeCommand.class,
+            BenchCommand.class,
+            GeneratorCommand.class);
 
     @Mixin(name = Connection.MIXIN)
     final Connection connection = new Connection();

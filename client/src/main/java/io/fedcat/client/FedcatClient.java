@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -157,6 +158,11 @@ public final class FedcatClient implements AutoCloseable {
     /** What the collector must keep of a table. */
     public CompletableFuture<Retention> retention(TableName table) {
         return caller.json(Call.read(Query.of(table, "retention")).taking(Duration.ofSeconds(5)), Retention.class);
+    }
+
+    /** Runs tasks on the thread that this client's futures complete on. They must not block. */
+    public Executor eventLoop() {
+        return loop::execute;
     }
 
     /** The operator's calls. */

@@ -1,0 +1,229 @@
+package io.fedcat.harness.bench;
+
+import static java.util.Objects.requireNonNull;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.fedcat.harness.bench.report.Report;
+import io.fedcat.harness.bench.report.ReportFiles;
+import io.fedcat.harness.bench.report.Summary;
+import io.fedcat.harness.bench.run.Coordinator;
+import io.fedcat.harness.bench.run.Cores;
+import io.fedcat.harness.bench.run.Mode;
+import io.fedcat.harness.bench.run.Stage;
+import io.fedcat.harness.bench.subject.Cluster;
+import io.fedcat.harness.bench.subject.ClusterPlan;
+import io.fedcat.harness.bench.subject.Subject;
+import io.fedcat.harness.bench.workload.Fault;
+import io.fedcat.harness.bench.workload.Workload;
+import io.fedcat.harness.bench.workload.WorkloadFile;
+import io.fedcat.local.Directories;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.lang.management.ManagementFactory;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.Spec;
+
+/** {@code fedcat bench}. */
+@Command(
+        name = "bench",
+        description = "Runs a workload, checks every answer, and reports the waits. See workloads/FORMAT.md.",
+        sortOptions = false)
+public final class BenchCommand implements Callable<Integer> {
+    /** A client may connect to every node while one fails, and a process needs some files for itself. */
+    private static final int SPARE_FILES = 4000;
+
+    @Spec
+    @Nullable
+    CommandSpec spec;
+
+    @Parameters(paramLabel = "WORKLOAD.json", description = "The workload.")
+    Path file = Path.of("");
+
+    @Option(
+            names = "--report",
+            paramLabel = "FILE",
+            description = "Write the JSON report here, and a page of plots beside it. Default: ${DEFAULT-VALUE}.")
+    Path reportFile = Path.of("bench-report.json");
+
+    @Option(
+            names = "--mode",
+            description = {
+                "load: the workload as written. The default.",
+                "capacity: the highest cut rate with p99 at most 10 ms, searched from the workload's; each rate is timed for its duration.",
+                "commits: the highest rate of hand-offs; its log movers commit without pause."
+            })
+    Mode mode = Mode.LOAD;
+
+    @Option(
+            names = "--system",
+            description = "fedcat, the default; ceiling, which has no consensus; etcd; or zookeeper.")
+    String system = "fedcat";
+
+    @Option(names = "--warmup", paramLabel = "SECONDS", description = "In place of the workload's warmup_s.")
+    @Nullable
+    Double warmupS;
+
+    @Option(names = "--duration", paramLabel = "SECONDS", description = "In place of the workload's duration_s.")
+    @Nullable
+    Double durationS;
+
+    @Option(
+            names = "--nodes",
+            paramLabel = "N",
+            description =
+                    "How many nodes to start, unless --catalog names running ones. FEDCAT_URL is ignored. Default: 3.")
+    int nodes = 3;
+
+    @Option(
+            names = "--node-cores",
+            paramLabel = "N",
+            description = "Each node's own cores, or 0 to share all. Default: 4, if there are enough.")
+    @Nullable
+    Integer nodeCores;
+
+    @Option(
+            names = "--node-jvm-option",
+            paramLabel = "OPTION",
+            description =
+                    "One more option for each node's JVM, as in --node-jvm-option=-Xmx2g. The heap is otherwise at most 5 GiB.")
+    List<String> nodeJvmOptions = new ArrayList<>();
+
+    @Option(
+            names = "--dir",
+            paramLabel = "DIR",
+            description =
+                    "Keep the nodes' disks and logs in this new directory. Default: a temporary one, kept only if the run fails.")
+    @Nullable
+    Path dir;
+
+    @Option(
+            names = "--generators",
+            paramLabel = "N",
+            description = "How many processes make the load. Default: as few as the limit on open files allows.")
+    @Nullable
+    Integer generators;
+
+    @Option(
+            names = "--listen",
+            paramLabel = "HOST:PORT",
+            description =
+                    "Launch no generator, but wait here for those of 'fedcat bench-generator'. Use a trusted network.")
+    @Nullable
+    String listen;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        Workload written = WorkloadFile.parse(Files.readAllBytes(file));
+        Workload workload = written.withWindow(
+                Objects.requireNonNullElse(warmupS, written.warmupS()),
+                Objects.requireNonNullElse(durationS, written.durationS()));
+        List<URI> running = runningNodes();
+        require(
+                workload.faults().isEmpty() || running.isEmpty(),
+                "faults can be dealt only to nodes that the run starts: leave out --catalog");
+        require(
+                workload.faults().isEmpty() || mode != Mode.CAPACITY,
+                "a search for capacity needs a workload without faults");
+        require(
+                listen == null || (generators != null && !running.isEmpty()),
+                "--listen needs --generators and --catalog");
+        require(nodes > 0 && (generators == null || generators > 0), "expected at least one node and one generator");
+        Report report = running.isEmpty() ? onOwnNodes(workload) : run(workload, running, null, Cores.divide(0, 0));
+        Path page = ReportFiles.write(report, reportFile);
+        PrintWriter out = command().getOut();
+        out.println("report     " + reportFile + " and " + page);
+        Summary.of(report).forEach(out::println);
+        return report.failed() ? 1 : 0;
+    }
+
+    private Report onOwnNodes(Workload workload) throws IOException, InterruptedException {
+        Subject subject = Subject.named(system);
+        Cores cores = Cores.divide(nodes, nodeCores);
+        Path home = dir == null ? Files.createTempDirectory("fedcat-bench-") : Files.createDirectories(dir);
+        progress("starting %d nodes of %s in %s, %s"
+                .formatted(
+                        nodes,
+                        system,
+                        home,
+                        cores.pinned() ? "on " + cores.nodes().get(0).size() + " cores each" : "sharing all cores"));
+        ClusterPlan plan = new ClusterPlan(
+                home.toAbsolutePath(),
+                cores.nodes().stream().map(cores::prefix).toList(),
+                Stream.concat(Stream.of("-Xmx5g"), nodeJvmOptions.stream()).toList(),
+                workload.faults().stream().anyMatch(fault -> fault.action() == Fault.Action.ISOLATE));
+        Report report;
+        try (Cluster cluster = subject.start(plan)) {
+            report = run(workload, cluster.urls(), cluster, cores);
+        }
+        if (dir == null && !report.failed()) {
+            Directories.delete(home);
+        }
+        return report;
+    }
+
+    private Report run(Workload workload, List<URI> urls, @Nullable Cluster cluster, Cores cores)
+            throws IOException, InterruptedException {
+        Stage stage = new Stage(
+                Subject.named(system),
+                urls,
+                cluster,
+                cores,
+                generators == null ? generatorsFor(workload, urls.size()) : generators,
+                listen == null ? null : GeneratorCommand.addressOf(listen));
+        return new Coordinator(workload, mode, stage, this::progress).run();
+    }
+
+    private static int generatorsFor(Workload workload, int nodeCount) {
+        long files = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+                ? unix.getMaxFileDescriptorCount()
+                : Long.MAX_VALUE;
+        double sockets = (double) workload.readers().clients() * Math.min(3, nodeCount)
+                + workload.readers().slow().clients();
+        return (int) Math.ceil(sockets / Math.max(files / 2, files - SPARE_FILES));
+    }
+
+    /** Only the option counts. A variable that was left set must not aim this much load at a catalog in use. */
+    private List<URI> runningNodes() {
+        for (ParseResult parsed = requireNonNull(spec).root().commandLine().getParseResult();
+                parsed != null;
+                parsed = parsed.subcommand()) {
+            if (parsed.hasMatchedOption("--catalog")) {
+                return Arrays.stream(parsed.matchedOptionValue("--catalog", "").split(","))
+                        .map(String::strip)
+                        .map(URI::create)
+                        .toList();
+            }
+        }
+        return List.of();
+    }
+
+    private void progress(String line) {
+        command().getErr().println(line);
+    }
+
+    private void require(boolean holds, String otherwise) {
+        if (!holds) {
+            throw new ParameterException(command(), otherwise);
+        }
+    }
+
+    private CommandLine command() {
+        return requireNonNull(spec).commandLine();
+    }
+}

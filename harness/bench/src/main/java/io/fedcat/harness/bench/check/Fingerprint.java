@@ -1,0 +1,160 @@
+package io.fedcat.harness.bench.check;
+
+import io.fedcat.model.Limits;
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.Field;
+import io.fedcat.model.table.FileBounds;
+import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.Manifest;
+import io.fedcat.model.table.Snapshot;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.Table;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * 64 bits that depend on all of a table: its ids, schema, mappings and bounds.
+ *
+ * <p>A client's next cut shares with its last whatever did not change, and both are immutable. So the next fingerprint
+ * is made from the last, at a cost that follows the change. It is the same value as one made afresh.
+ */
+@SuppressWarnings("ReferenceEquality") // Being the same object is the cheap proof of being unchanged.
+public final class Fingerprint {
+    private static final long[] LANE_FACTORS = factors(Limits.LANES_PER_SOURCE);
+    private static final long[] VECTOR_FACTORS = factors(3 * Limits.SOURCES_PER_TABLE);
+
+    private final Table table;
+    private final long layout;
+    private final long lanes;
+    private final long value;
+
+    private Fingerprint(Table table, long layout, long lanes) {
+        this.table = table;
+        this.layout = layout;
+        this.lanes = lanes;
+        long hash = join(
+                join(join(join(layout, lanes), table.id()), table.changedAt()),
+                table.schema().id());
+        for (Source source : table.sources()) {
+            hash = source.bounds() instanceof FileBounds files ? join(hash, files) : join(hash, source.lanes());
+        }
+        this.value = hash;
+    }
+
+    public static Fingerprint of(Table table) {
+        return new Fingerprint(table, layoutOf(table), laneChange(null, table));
+    }
+
+    /** The fingerprint of another version of the same table. */
+    public Fingerprint next(Table other) {
+        if (other == table) {
+            return this;
+        }
+        return sharesLayout(other) ? new Fingerprint(other, layout, lanes + laneChange(table, other)) : of(other);
+    }
+
+    public Table table() {
+        return table;
+    }
+
+    public long value() {
+        return value;
+    }
+
+    private boolean sharesLayout(Table other) {
+        boolean same = other.schema().columns() == table.schema().columns()
+                && other.name().equals(table.name())
+                && other.sources().size() == table.sources().size();
+        for (int i = 0; same && i < other.sources().size(); i++) {
+            Source was = table.sources().get(i);
+            Source is = other.sources().get(i);
+            same = is.mapping() == was.mapping()
+                    && is.name().equals(was.name())
+                    && is.kind() == was.kind()
+                    && is.location().equals(was.location())
+                    && is.fieldOffset() == was.fieldOffset();
+        }
+        return same;
+    }
+
+    /** They are odd, so that an error in any one lane changes the sum. */
+    private static long[] factors(int count) {
+        return new SplittableRandom(count)
+                .longs(count)
+                .map(factor -> factor | 1)
+                .toArray();
+    }
+
+    private static long layoutOf(Table table) {
+        long hash = join(join(0, table.name().namespace()), table.name().name());
+        for (Column column : table.schema().columns()) {
+            ColumnType type = column.type();
+            hash = join(join(join(hash, column.id()), column.name()), column.key() ? 1 : 0);
+            hash = join(join(join(hash, type.kind().name()), type.precision()), type.scale());
+        }
+        for (Source source : table.sources()) {
+            hash = join(
+                    join(join(join(hash, source.name()), source.kind().name()), source.location()),
+                    source.fieldOffset());
+            for (Field field : source.mapping()) {
+                hash = join(
+                        join(join(join(hash, field.column()), field.name()), field.since()), field.exposed() ? 1 : 0);
+                hash = join(hash, field.from().size() + change(LaneVector.EMPTY, field.from()));
+            }
+        }
+        return hash;
+    }
+
+    /** How much the weighted sum of all bounds grows from one table, or none, to another with the same sources. */
+    private static long laneChange(@Nullable Table from, Table to) {
+        long sum = 0;
+        for (int i = 0; i < to.sources().size(); i++) {
+            if (to.sources().get(i).bounds() instanceof LaneBounds is) {
+                LaneBounds was =
+                        from == null ? LaneBounds.NONE : from.sources().get(i).lanes();
+                sum += VECTOR_FACTORS[3 * i] * change(was.start(), is.start())
+                        + VECTOR_FACTORS[3 * i + 1] * change(was.end(), is.end())
+                        + VECTOR_FACTORS[3 * i + 2] * change(was.revision(), is.revision());
+            }
+        }
+        return sum;
+    }
+
+    private static long change(LaneVector from, LaneVector to) {
+        long sum = 0;
+        for (int lane = to.nextDifference(from, 0); lane < to.size(); lane = to.nextDifference(from, lane + 1)) {
+            sum += LANE_FACTORS[lane] * (to.get(lane) - (lane < from.size() ? from.get(lane) : 0));
+        }
+        for (int lane = to.size(); lane < from.size(); lane++) {
+            sum -= LANE_FACTORS[lane] * from.get(lane);
+        }
+        return sum;
+    }
+
+    private static long join(long hash, LaneBounds lanes) {
+        return join(
+                join(join(hash, lanes.start().size()), lanes.end().size()),
+                lanes.revision().size());
+    }
+
+    private static long join(long start, FileBounds files) {
+        Snapshot snapshot = files.snapshot();
+        long hash = snapshot == null
+                ? start
+                : join(join(join(start, snapshot.id()), snapshot.metadata()), snapshot.schemaId());
+        for (Manifest manifest : files.manifests()) {
+            hash = join(join(join(hash, manifest.path()), manifest.rows()), manifest.schemaId());
+        }
+        return hash;
+    }
+
+    private static long join(long hash, String text) {
+        return join(hash, text.hashCode());
+    }
+
+    private static long join(long hash, long more) {
+        return Long.rotateLeft(hash + more + 1, 29) * 0x9E3779B97F4A7C15L;
+    }
+}

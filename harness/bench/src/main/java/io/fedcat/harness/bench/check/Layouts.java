@@ -1,0 +1,105 @@
+package io.fedcat.harness.bench.check;
+
+import io.fedcat.model.change.CreateTable;
+import io.fedcat.model.change.SchemaEdit;
+import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.Field;
+import io.fedcat.model.schema.Schema;
+import io.fedcat.model.table.Bounds;
+import io.fedcat.model.table.FileBounds;
+import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** What a definition or a schema change must make of a table's schema and mappings. */
+final class Layouts {
+    private Layouts() {}
+
+    static Table created(CreateTable definition, long id, long version) {
+        List<Column> columns = new ArrayList<>();
+        definition
+                .columns()
+                .forEach(spec -> columns.add(new Column(columns.size() + 1, spec.name(), spec.type(), spec.key())));
+        List<Source> sources = new ArrayList<>();
+        for (SourceSpec spec : definition.sources()) {
+            List<Field> mapping = columns.stream()
+                    .map(column -> new Field(
+                            column.id(), Source.freshField(spec.kind(), 0, column), version, false, LaneVector.EMPTY))
+                    .toList();
+            sources.add(new Source(spec.name(), spec.kind(), spec.location(), 0, mapping, emptyBounds(spec)));
+        }
+        return new Table(definition.table(), id, version, new Schema(version, columns), sources);
+    }
+
+    /** @param freeId the lowest id that no column of the table has ever had */
+    static Table altered(Table table, SchemaEdit edit, int freeId, long version) {
+        List<Column> columns = new ArrayList<>(table.schema().columns());
+        List<Source> sources = new ArrayList<>(table.sources());
+        sources.replaceAll(Layouts::withoutPassedEntries);
+        if (edit instanceof SchemaEdit.Add add) {
+            Column added = new Column(freeId, add.column(), add.type(), false);
+            columns.add(added);
+            sources.replaceAll(source -> remapped(source, fields -> fields.add(fieldOf(added, source, version))));
+        } else if (edit instanceof SchemaEdit.Rename rename) {
+            Column old = table.schema().column(edit.column());
+            columns.set(columns.indexOf(old), new Column(old.id(), rename.to(), old.type(), old.key()));
+        } else if (edit instanceof SchemaEdit.Drop) {
+            Column old = table.schema().column(edit.column());
+            columns.remove(old);
+            sources.replaceAll(source ->
+                    remapped(source, fields -> fields.removeIf(field -> field.column() == old.id())));
+        } else {
+            throw new IllegalArgumentException("No workload makes " + edit);
+        }
+        return new Table(table.name(), table.id(), table.changedAt(), new Schema(version, columns), sources);
+    }
+
+    private static Bounds emptyBounds(SourceSpec spec) {
+        LaneVector zeros = LaneVector.zeros(spec.lanes());
+        return switch (spec.kind()) {
+            case LOG -> new LaneBounds(spec.start(), spec.start(), LaneVector.EMPTY);
+            case ROWS -> new LaneBounds(zeros, zeros, zeros);
+            case FILES -> FileBounds.NONE;
+        };
+    }
+
+    private static Field fieldOf(Column column, Source source, long version) {
+        String fresh = Source.freshField(source.kind(), 0, column);
+        boolean taken = source.mapping().stream().anyMatch(field -> field.name().equals(fresh));
+        LaneVector from = switch (source.kind()) {
+            case LOG -> source.lanes().end();
+            case ROWS -> source.lanes().revision();
+            case FILES -> LaneVector.EMPTY;
+        };
+        return new Field(column.id(), taken ? fresh + "_" + column.id() : fresh, version, false, from);
+    }
+
+    private static Source withoutPassedEntries(Source source) {
+        if (source.kind() != SourceKind.LOG) {
+            return source;
+        }
+        LaneVector start = source.lanes().start();
+        return remapped(
+                source,
+                fields -> fields.replaceAll(field -> IntStream.range(
+                                        0, field.from().size())
+                                .allMatch(
+                                        lane -> start.get(lane) >= field.from().get(lane))
+                        ? new Field(field.column(), field.name(), field.since(), field.exposed(), LaneVector.EMPTY)
+                        : field));
+    }
+
+    private static Source remapped(Source source, Consumer<List<Field>> edit) {
+        List<Field> fields = new ArrayList<>(source.mapping());
+        edit.accept(fields);
+        return new Source(
+                source.name(), source.kind(), source.location(), source.fieldOffset(), fields, source.bounds());
+    }
+}

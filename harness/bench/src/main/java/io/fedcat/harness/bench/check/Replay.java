@@ -1,0 +1,159 @@
+package io.fedcat.harness.bench.check;
+
+import io.fedcat.model.change.Alter;
+import io.fedcat.model.change.Change;
+import io.fedcat.model.change.Correct;
+import io.fedcat.model.change.CreateTable;
+import io.fedcat.model.change.Destination;
+import io.fedcat.model.change.Fold;
+import io.fedcat.model.change.HandOff;
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.change.Publish;
+import io.fedcat.model.change.SchemaEdit;
+import io.fedcat.model.change.Seal;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.table.FileBounds;
+import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.Manifest;
+import io.fedcat.model.table.Snapshot;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * One table, as the benchmark's own commits must leave it. It shares no code with the catalog's state machine, and knows
+ * only the changes that workloads make. Claims are not its concern.
+ */
+public final class Replay {
+    /** The last revision that corrected each row that is still in the row store. */
+    private final NavigableMap<Long, Long> corrected = new TreeMap<>();
+
+    private Table table;
+    private int freeColumnId;
+
+    public Replay(CreateTable definition, long id, long version) {
+        table = Layouts.created(definition, id, version);
+        freeColumnId = definition.columns().size() + 1;
+    }
+
+    public Table table() {
+        return table;
+    }
+
+    /**
+     * The table after a change, which is not applied yet.
+     *
+     * @throws CatalogException if it would lose, double or revert a row
+     */
+    public Table decide(Change change, long version) {
+        Table next;
+        if (change instanceof Publish publish) {
+            next = table.with(published(table.source(publish.source()), publish.ranges()));
+        } else if (change instanceof Correct correct) {
+            next = table.with(corrected(table.source(correct.source()), correct));
+        } else if (change instanceof HandOff handOff) {
+            next = handedOff(handOff);
+        } else if (change instanceof Fold fold) {
+            next = table.with(folded(table.source(fold.source()), fold));
+        } else if (change instanceof Alter alter) {
+            require(alter.schemaId() == table.schema().id(), ErrorCode.SCHEMA_CHANGED, change);
+            next = Layouts.altered(table, alter.edits().get(0), freeColumnId, version);
+        } else if (change instanceof Seal) {
+            next = table;
+        } else {
+            throw new IllegalArgumentException("No workload makes " + change);
+        }
+        return new Table(next.name(), next.id(), version, next.schema(), next.sources());
+    }
+
+    /** Applies a change, given what {@link #decide} made of it. */
+    public void apply(Change change, Table next) {
+        table = next;
+        if (change instanceof Correct correct) {
+            correct.positions().forEach(row -> corrected.put(row, correct.revision() + 1));
+        } else if (change instanceof HandOff handOff
+                && table.source(handOff.source()).kind() == SourceKind.ROWS) {
+            corrected.headMap(handOff.ranges().get(0).to()).clear();
+        } else if (change instanceof Alter alter && alter.edits().get(0) instanceof SchemaEdit.Add) {
+            freeColumnId++;
+        }
+    }
+
+    private static Source published(Source source, List<LaneRange> ranges) {
+        LaneBounds lanes = source.lanes();
+        LaneVector.Editor end = lanes.end().edit(lanes.count());
+        LaneVector revision = lanes.revision();
+        for (LaneRange range : ranges) {
+            require(range.from() == end.get(range.lane()), ErrorCode.BOUND_BEHIND, range);
+            end.set(range.lane(), range.to());
+            if (source.kind() == SourceKind.ROWS) {
+                revision = raised(revision, range.lane(), range.revision(), range);
+            }
+        }
+        return source.with(new LaneBounds(lanes.start(), end.build(), revision));
+    }
+
+    private static Source corrected(Source source, Correct correct) {
+        LaneBounds lanes = source.lanes();
+        long start = lanes.start().get(correct.lane());
+        require(correct.positions().stream().allMatch(row -> row >= start), ErrorCode.ROW_LEFT, correct);
+        return source.with(new LaneBounds(
+                lanes.start(), lanes.end(), raised(lanes.revision(), correct.lane(), correct.revision(), correct)));
+    }
+
+    private Table handedOff(HandOff handOff) {
+        Source source = table.source(handOff.source());
+        LaneBounds lanes = source.lanes();
+        LaneRange range = handOff.ranges().get(0);
+        require(range.from() == lanes.start().get(range.lane()), ErrorCode.BOUND_BEHIND, range);
+        require(range.to() <= lanes.end().get(range.lane()), ErrorCode.BOUND_AHEAD, range);
+        if (source.kind() == SourceKind.ROWS) {
+            Collection<Long> revisions = corrected.headMap(range.to()).values();
+            require(
+                    revisions.stream().allMatch(revision -> revision <= range.revision()),
+                    ErrorCode.RANGE_CORRECTED,
+                    range);
+        }
+        Destination.ToFiles into = (Destination.ToFiles) handOff.into();
+        Source files = table.source(into.source());
+        List<Manifest> manifests = new ArrayList<>(files.files().manifests());
+        manifests.add(new Manifest(into.manifest(), into.rows(), handOff.schemaId()));
+        return table.with(source.with(
+                        new LaneBounds(lanes.start().with(range.lane(), range.to()), lanes.end(), lanes.revision())))
+                .with(files.with(new FileBounds(files.files().snapshot(), manifests)));
+    }
+
+    private static Source folded(Source source, Fold fold) {
+        FileBounds files = source.files();
+        Set<String> taken = Set.copyOf(fold.manifests());
+        List<Manifest> left = files.manifests().stream()
+                .filter(manifest -> !taken.contains(manifest.path()))
+                .toList();
+        Snapshot base = files.snapshot();
+        require(
+                Objects.equals(fold.base(), base == null ? null : base.id())
+                        && left.size() + taken.size() == files.manifests().size(),
+                ErrorCode.SNAPSHOT_MOVED,
+                fold.metadata());
+        return source.with(new FileBounds(new Snapshot(fold.snapshotId(), fold.metadata(), fold.schemaId()), left));
+    }
+
+    private static LaneVector raised(LaneVector revision, int lane, long expected, Object change) {
+        require(revision.get(lane) == expected, ErrorCode.BOUND_BEHIND, change);
+        return revision.with(lane, expected + 1);
+    }
+
+    private static void require(boolean holds, ErrorCode code, Object change) {
+        if (!holds) {
+            throw code.exception("%s does not fit the table", change);
+        }
+    }
+}

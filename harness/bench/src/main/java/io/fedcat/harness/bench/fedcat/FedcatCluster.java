@@ -1,0 +1,116 @@
+package io.fedcat.harness.bench.fedcat;
+
+import io.fedcat.harness.bench.subject.Cluster;
+import io.fedcat.harness.bench.subject.ClusterPlan;
+import io.fedcat.local.ClusterBuilder;
+import io.fedcat.local.LocalCluster;
+import io.fedcat.model.cluster.NodeStatus;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** A {@link LocalCluster}, with the server's default settings. */
+final class FedcatCluster implements Cluster {
+    private final LocalCluster cluster;
+
+    private FedcatCluster(LocalCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    static FedcatCluster start(ClusterPlan plan) {
+        ClusterBuilder builder = LocalCluster.in(plan.dir())
+                .nodes(plan.nodes())
+                .jvmFlags(plan.jvmOptions().toArray(String[]::new));
+        LocalCluster cluster = (plan.cuttableLinks() ? builder.proxied().spareNodes(0) : builder).found();
+        try {
+            IntStream.range(0, plan.nodes())
+                    .forEach(node -> cluster.node(node).runUnder(plan.prefixes().get(node), Map.of()));
+            cluster.start();
+            return new FedcatCluster(cluster);
+        } catch (RuntimeException e) {
+            cluster.close();
+            throw e;
+        }
+    }
+
+    @Override
+    public List<URI> urls() {
+        return cluster.urls();
+    }
+
+    @Override
+    public Optional<Integer> leader(Set<Integer> candidates) {
+        return candidates.stream()
+                .flatMap(node -> cluster.node(node).status().stream()
+                        .filter(status -> status.role() == NodeStatus.Role.LEADER)
+                        .map(status -> Map.entry(node, status.term())))
+                .max(Map.Entry.comparingByValue())
+                .map(Map.Entry::getKey);
+    }
+
+    @Override
+    public OptionalLong pid(int node) {
+        return cluster.node(node).process().stream()
+                .mapToLong(ProcessHandle::pid)
+                .findFirst();
+    }
+
+    @Override
+    public Path dataDir(int node) {
+        return cluster.node(node).dataDir();
+    }
+
+    @Override
+    public boolean reportsUsage() {
+        return true;
+    }
+
+    @Override
+    public void kill(int node) {
+        cluster.node(node).kill();
+    }
+
+    @Override
+    public void restart(int node) {
+        cluster.node(node).start();
+    }
+
+    @Override
+    public void erase(int node) {
+        cluster.node(node).wipe();
+    }
+
+    @Override
+    public void pause(int node) {
+        cluster.node(node).freeze();
+    }
+
+    @Override
+    public void resume(int node) {
+        cluster.node(node).thaw();
+    }
+
+    @Override
+    public void isolate(Set<Integer> nodes) {
+        int count = cluster.nodes().size();
+        for (int from = 0; from < count; from++) {
+            for (int to = 0; to < count; to++) {
+                if (from != to && (nodes.contains(from) || nodes.contains(to))) {
+                    cluster.network().drop(cluster.node(from), cluster.node(to));
+                } else if (from != to) {
+                    cluster.network().heal(cluster.node(from), cluster.node(to));
+                }
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        cluster.close();
+    }
+}

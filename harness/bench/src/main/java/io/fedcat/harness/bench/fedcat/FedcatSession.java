@@ -1,0 +1,63 @@
+package io.fedcat.harness.bench.fedcat;
+
+import io.fedcat.client.FedcatClient;
+import io.fedcat.harness.bench.subject.Answer;
+import io.fedcat.harness.bench.subject.Session;
+import io.fedcat.model.claim.Claim;
+import io.fedcat.model.request.Outcome;
+import io.fedcat.model.request.Receipt;
+import io.fedcat.model.request.Request;
+import io.fedcat.model.request.RequestId;
+import io.fedcat.model.retention.Retention;
+import io.fedcat.model.table.TableName;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** One shipped client. */
+record FedcatSession(FedcatClient client) implements Session {
+    @Override
+    public Executor thread() {
+        return client.eventLoop();
+    }
+
+    @Override
+    public CompletableFuture<Answer> cut(TableName table) {
+        return client.cut(table)
+                .thenApply(cut -> new Answer(cut.version(), cut.cut().pinnedForMs(), cut.table()));
+    }
+
+    @Override
+    public void forget(TableName table) {
+        client.forget(table);
+    }
+
+    @Override
+    public <R extends Receipt> CompletableFuture<Outcome<R>> submit(Request<R> request) {
+        return client.newRequestId()
+                .handle((id, noMajority) -> id == null ? submit(request) : submit(id, request))
+                .thenCompose(outcome -> outcome);
+    }
+
+    @Override
+    public Runnable keepRenewed(Claim claim) {
+        return client.keepRenewed(claim)::stopRenewing;
+    }
+
+    @Override
+    public CompletableFuture<Optional<Retention>> retention(TableName table) {
+        return client.retention(table).thenApply(Optional::of);
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+
+    private <R extends Receipt> CompletableFuture<Outcome<R>> submit(RequestId id, Request<R> request) {
+        return client.submit(id, request)
+                .thenCompose(outcome -> outcome instanceof Outcome.Unknown<R> unknown && !unknown.forgotten()
+                        ? submit(id, request)
+                        : CompletableFuture.completedFuture(outcome));
+    }
+}

@@ -1,0 +1,61 @@
+package io.fedcat.harness.bench.fedcat;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fedcat.harness.bench.measure.Usage;
+import io.fedcat.harness.bench.subject.Cluster;
+import io.fedcat.harness.bench.subject.ClusterPlan;
+import io.fedcat.harness.bench.subject.Subject;
+import io.fedcat.harness.bench.subject.Target;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.URLConnection;
+import java.util.List;
+import java.util.Optional;
+
+/** fedcat. */
+public final class FedcatSubject implements Subject {
+    private static final int SCRAPE_TIMEOUT_MS = 500;
+
+    @Override
+    public String name() {
+        return "fedcat";
+    }
+
+    @Override
+    public Cluster start(ClusterPlan plan) {
+        return FedcatCluster.start(plan);
+    }
+
+    @Override
+    public Target connect(List<URI> nodes, int threads) {
+        return new FedcatTarget(nodes, threads);
+    }
+
+    @Override
+    public Optional<Usage> usage(URI node) {
+        try {
+            URLConnection connection = node.resolve("/metrics").toURL().openConnection(java.net.Proxy.NO_PROXY);
+            connection.setConnectTimeout(SCRAPE_TIMEOUT_MS);
+            connection.setReadTimeout(SCRAPE_TIMEOUT_MS);
+            try (InputStream body = connection.getInputStream()) {
+                String metrics = new String(body.readAllBytes(), UTF_8);
+                return Optional.of(new Usage(
+                        sum(metrics, "fedcat_process_cpu_seconds_total"),
+                        (long) sum(metrics, "fedcat_process_resident_bytes"),
+                        (long) sum(metrics, "fedcat_disk_bytes"),
+                        (long) sum(metrics, "fedcat_sent_bytes_total")));
+            }
+        } catch (IOException downOrFrozen) {
+            return Optional.empty();
+        }
+    }
+
+    private static double sum(String metrics, String name) {
+        return metrics.lines()
+                .filter(line -> line.startsWith(name + " ") || line.startsWith(name + "{"))
+                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+                .sum();
+    }
+}

@@ -1,0 +1,191 @@
+package io.fedcat.harness.bench.generator;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.fedcat.harness.bench.check.Checker;
+import io.fedcat.harness.bench.check.Findings;
+import io.fedcat.harness.bench.measure.Meter;
+import io.fedcat.harness.bench.measure.Usage;
+import io.fedcat.harness.bench.measure.Watch;
+import io.fedcat.harness.bench.read.Crowd;
+import io.fedcat.harness.bench.read.ReadingRoom;
+import io.fedcat.harness.bench.schedule.Draws;
+import io.fedcat.harness.bench.schedule.Popularity;
+import io.fedcat.harness.bench.schedule.TablePlan;
+import io.fedcat.harness.bench.schedule.Timeline;
+import io.fedcat.harness.bench.subject.Session;
+import io.fedcat.harness.bench.subject.Subject;
+import io.fedcat.harness.bench.subject.Target;
+import io.fedcat.harness.bench.workload.Readers;
+import io.fedcat.harness.bench.workload.Workload;
+import io.fedcat.harness.bench.write.Workshop;
+import io.fedcat.harness.bench.write.Writers;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One generator's readers, writers and books, and what each of the coordinator's orders does with them. */
+final class Generator {
+    private static final long BOOKKEEPING_MS = 20;
+
+    /** How often the others are told the highest version known here. A staler cut than that, plus the trip, is caught. */
+    private static final long ANNOUNCE_EVERY_NANOS = 200_000;
+
+    /** A client has at most 256 writes under way at a node, which is too few to find a commit rate. */
+    private static final int WRITING_CLIENTS_PER_THREAD = 4;
+
+    private final Message.Prepare plan;
+    private final Link link;
+    private final Consumer<Throwable> alarm;
+    private final List<TablePlan> tables;
+    private final Popularity popularity;
+    private final Map<Integer, Watch> watches;
+    private final Meter meter = new Meter();
+    private final Courier courier;
+    private final Checker checker;
+    private final Writers writers;
+    private final Crowd crowd;
+    private final ScheduledExecutorService books = Threads.single("books");
+    private final int pacers;
+    private @Nullable Timeline timeline;
+
+    Generator(Message.Prepare plan, int cores, Link link, Consumer<Throwable> alarm) {
+        Workload workload = plan.workload();
+        this.plan = plan;
+        this.link = link;
+        this.alarm = alarm;
+        tables = TablePlan.of(workload, plan.runId());
+        popularity = new Popularity(workload);
+        watches = Watch.of(workload, popularity);
+        courier = new Courier(plan.share(), tables, link);
+
+        // Writers have threads of their own, so that a flood of cuts cannot delay them inside the generator.
+        pacers = Math.max(1, cores / 6);
+        int writerThreads = Math.max(1, plan.tireless() ? cores / 2 : cores / 6);
+        int readerThreads = Math.max(1, cores - pacers - writerThreads - 1);
+        Subject subject = Subject.named(plan.system());
+        Target forWriters = subject.connect(plan.nodes(), writerThreads);
+        Target forReaders = subject.connect(plan.nodes(), readerThreads);
+
+        Readers readers = workload.readers();
+        Duration hold = Duration.ofNanos(
+                readers.hold().fraction() > 0 ? Timeline.seconds(readers.hold().forS()) : 0);
+        Duration leastPin = Collections.max(List.of(hold, Session.PATIENCE));
+        checker = new Checker(forReaders.order(), tables.size(), leastPin, new Findings(), courier::post);
+        Draws draws = new Draws(workload.seed());
+        writers = new Writers(
+                new Workshop(draws, meter, checker, watches, Threads.single("writers' timer"), alarm),
+                Stream.generate(forWriters::open)
+                        .limit((long) writerThreads * WRITING_CLIENTS_PER_THREAD)
+                        .toList());
+        crowd = new Crowd(
+                new ReadingRoom(
+                        readers,
+                        tables,
+                        popularity,
+                        draws,
+                        meter,
+                        checker,
+                        watches,
+                        Threads.single("readers' timer"),
+                        courier::post),
+                forReaders,
+                plan.share());
+    }
+
+    void hear(Message.Known known) {
+        checker.heardOf(known.version());
+    }
+
+    void hear(Message.Evidence evidence) {
+        courier.receive(evidence);
+    }
+
+    void obey(Message order) throws InterruptedException {
+        if (order instanceof Message.Prepare) {
+            writers.createTables(
+                    plan.share().of(tables.size()).mapToObj(tables::get).toList());
+        } else if (order instanceof Message.Connect) {
+            books.scheduleWithFixedDelay(alarmed(this::keepBooks), 0, BOOKKEEPING_MS, MILLISECONDS);
+            crowd.connect();
+        } else if (order instanceof Message.Start start) {
+            start(new Timeline(start.lead(), start.start(), start.end()));
+        } else if (order instanceof Message.Send send) {
+            crowd.offer(send.offer(), requireNonNull(timeline), pacers);
+            tally();
+        } else if (order instanceof Message.Stop) {
+            requireNonNull(timeline).endNow();
+            crowd.endHolds();
+            writers.stop();
+            keepBooks();
+        } else if (order instanceof Message.Finish) {
+            finish();
+        } else {
+            throw new IllegalArgumentException("Expected an order; found " + order);
+        }
+    }
+
+    private void start(Timeline run) {
+        timeline = run;
+        books.scheduleAtFixedRate(
+                alarmed(this::tally), Math.floorMod(-run.now(), Timeline.SECOND), Timeline.SECOND, NANOSECONDS);
+        if (plan.share().count() > 1) {
+            Threads.start("announcer", this::announce);
+        }
+        writers.start(run, plan.workload(), popularity, plan.tireless());
+        crowd.startSlowClients(run);
+    }
+
+    private void announce() {
+        for (long announced = 0; !books.isShutdown(); LockSupport.parkNanos(ANNOUNCE_EVERY_NANOS)) {
+            if (checker.highestKnown() > announced) {
+                announced = checker.highestKnown();
+                link.send(new Message.Known(announced));
+            }
+        }
+    }
+
+    private void keepBooks() {
+        meter.sort();
+        courier.deliver(writers);
+    }
+
+    private synchronized void tally() {
+        int second = (int) Math.ceil((double) requireNonNull(timeline).now() / Timeline.SECOND - 0.5);
+        Usage usage = Usage.of(ProcessHandle.current().pid(), 0, 0).orElse(Usage.NONE);
+        link.send(new Message.Tally(meter.take(), checker.findings().take(), second, usage));
+    }
+
+    private void finish() {
+        books.shutdown();
+        keepBooks();
+        tally();
+        Map<Integer, byte[]> cuts = new HashMap<>();
+        Map<Integer, byte[]> commits = new HashMap<>();
+        watches.forEach((table, watch) -> {
+            cuts.put(table, watch.cuts().toBytes());
+            commits.put(table, watch.commits().toBytes());
+        });
+        link.send(new Message.Closing(checker.checked(), writers.unsettled(), cuts, commits));
+    }
+
+    /** A timer would swallow the exception, and stop the books in silence. */
+    private Runnable alarmed(Runnable task) {
+        return () -> {
+            try {
+                task.run();
+            } catch (RuntimeException e) {
+                alarm.accept(e);
+            }
+        };
+    }
+}

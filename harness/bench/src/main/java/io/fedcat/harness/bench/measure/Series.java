@@ -1,0 +1,44 @@
+package io.fedcat.harness.bench.measure;
+
+/**
+ * Times of one sort.
+ *
+ * @param kind of a cut: warm, cold or one-shot. Of a commit: what it changes.
+ * @param part of a cut: its table's group. Of a commit: its outcome.
+ */
+public record Series(Measure measure, String kind, String part) {
+    public static final Series LATE = of(Measure.LATE);
+    public static final Series PUBLISH_LAG = of(Measure.PUBLISH_LAG);
+    public static final Series HANDOFF_LAG = of(Measure.HANDOFF_LAG);
+
+    public static final String SAVED = "saved";
+
+    public enum Measure {
+        /** From a cut's intended time until the client had it. */
+        CUT,
+        /** The same again, for the cuts of a table that faults are judged by. The kind is its number. */
+        WATCHED_CUT,
+        /** From a cut's intended time until its client was asked. Each cut that is offered has one. */
+        LATE,
+        /** From a workload commit's first attempt to its outcome. */
+        COMMIT,
+        /** The same for folds, seals, top-ups and claims. */
+        BACKGROUND,
+        PUBLISH_LAG,
+        HANDOFF_LAG,
+        /** Something that is only counted. */
+        EVENT
+    }
+
+    public static Series event(String kind) {
+        return new Series(Measure.EVENT, kind, "");
+    }
+
+    public static Series watched(int table) {
+        return new Series(Measure.WATCHED_CUT, Integer.toString(table), "");
+    }
+
+    private static Series of(Measure measure) {
+        return new Series(measure, "", "");
+    }
+}

@@ -1,0 +1,35 @@
+package io.fedcat.harness.bench.measure;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * What a process has used. CPU and bytes sent count from its start.
+ *
+ * @param sentBytes 0 if the system does not say
+ */
+public record Usage(double cpuSeconds, long residentBytes, long diskBytes, long sentBytes) {
+    public static final Usage NONE = new Usage(0, 0, 0, 0);
+
+    private static final Pattern RESIDENT = Pattern.compile("VmRSS:\\s*(\\d+) kB");
+
+    /** What the operating system says of a process on this machine, if it is alive. */
+    public static Optional<Usage> of(long pid, long diskBytes, long sentBytes) {
+        return ProcessHandle.of(pid)
+                .flatMap(process -> process.info().totalCpuDuration())
+                .map(cpu -> new Usage(cpu.toMillis() / 1000.0, residentBytes(pid), diskBytes, sentBytes));
+    }
+
+    private static long residentBytes(long pid) {
+        try {
+            Matcher line = RESIDENT.matcher(Files.readString(Path.of("/proc", Long.toString(pid), "status")));
+            return line.find() ? Long.parseLong(line.group(1)) << 10 : 0;
+        } catch (IOException goneOrNotLinux) {
+            return 0;
+        }
+    }
+}

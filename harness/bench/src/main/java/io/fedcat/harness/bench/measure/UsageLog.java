@@ -1,0 +1,33 @@
+package io.fedcat.harness.bench.measure;
+
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** One process's usage, read at the start of each second. */
+public final class UsageLog {
+    private final NavigableMap<Integer, Usage> readings = new TreeMap<>();
+
+    public synchronized void add(int second, Usage usage) {
+        readings.put(second, usage);
+    }
+
+    /** The CPU used and bytes sent within a window, and the most memory and disk. */
+    public synchronized Usage within(Window window) {
+        Usage sum = Usage.NONE;
+        Map.Entry<Integer, Usage> before = readings.floorEntry(window.first());
+        Usage last = before == null ? Usage.NONE : before.getValue();
+        for (Usage now : readings.subMap(window.first(), false, window.secondAfter(), true)
+                .values()) {
+            // A process that was restarted counts from 0 again.
+            Usage base = now.cpuSeconds() < last.cpuSeconds() ? Usage.NONE : last;
+            sum = new Usage(
+                    sum.cpuSeconds() + now.cpuSeconds() - base.cpuSeconds(),
+                    Math.max(sum.residentBytes(), now.residentBytes()),
+                    Math.max(sum.diskBytes(), now.diskBytes()),
+                    sum.sentBytes() + Math.max(0, now.sentBytes() - base.sentBytes()));
+            last = now;
+        }
+        return sum;
+    }
+}

@@ -1,0 +1,166 @@
+package io.fedcat.harness.bench.read;
+
+import io.fedcat.harness.bench.check.CheckedClient;
+import io.fedcat.harness.bench.measure.Series;
+import io.fedcat.harness.bench.measure.Watch;
+import io.fedcat.harness.bench.schedule.Share;
+import io.fedcat.harness.bench.schedule.TablePlan;
+import io.fedcat.harness.bench.schedule.Timeline;
+import io.fedcat.harness.bench.subject.InTurn;
+import io.fedcat.harness.bench.subject.Session;
+import io.fedcat.harness.bench.subject.Target;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** One generator's reading clients. Cuts go out at their intended times, whatever has become of earlier ones. */
+public final class Crowd {
+    private static final int CONNECT_AT_ONCE = 128;
+    private static final long PATIENCE = Session.PATIENCE.toNanos();
+
+    private record Reader(Session session, CheckedClient client) {}
+
+    /** A group's series. */
+    private record Waits(Series warm, Series cold, Series oneShot) {
+        static Waits of(int group) {
+            Function<String, Series> series = kind -> new Series(Series.Measure.CUT, kind, Integer.toString(group));
+            return new Waits(series.apply("warm"), series.apply("cold"), series.apply("one_shot"));
+        }
+    }
+
+    private final ReadingRoom room;
+    private final Target target;
+    private final Share share;
+    private final Reader[] readers;
+    private final List<Waits> waits;
+    private final Holds holds;
+    private final LongAdder underWay = new LongAdder();
+
+    public Crowd(ReadingRoom room, Target target, Share share) {
+        this.room = room;
+        this.target = target;
+        this.share = share;
+        this.readers = new Reader[room.settings().clients()];
+        int lastGroup = room.tables().get(room.tables().size() - 1).groupNumber();
+        this.waits = IntStream.rangeClosed(0, lastGroup).mapToObj(Waits::of).toList();
+        this.holds = new Holds(room);
+    }
+
+    /** Has each client get one cut, which opens its connection. */
+    public void connect() {
+        int streams = CutStream.countFor(room.settings());
+        int[] own = IntStream.range(0, readers.length)
+                .filter(client -> share.owns(client % streams))
+                .toArray();
+        TablePlan table = room.tables().get(0);
+        InTurn.all(own.length, CONNECT_AT_ONCE, i -> {
+            Reader reader = newReader();
+            readers[own[i]] = reader;
+            long floor = room.checker().floor(table.number());
+            return InTurn.retrying(() -> InTurn.on(
+                    reader.session.thread(),
+                    () -> reader.session
+                            .cut(table.name())
+                            .thenAccept(answer -> reader.client.check(table, floor, answer))));
+        });
+    }
+
+    public void startSlowClients(Timeline timeline) {
+        share.of(room.settings().slow().clients())
+                .forEach(number -> new SlowReader(room, timeline, target.openSlow(), number).start());
+    }
+
+    /** Sends this generator's share of an offer, and returns once every cut is answered or has failed. */
+    public void offer(Offer offer, Timeline timeline, int threads) throws InterruptedException {
+        int[] streams = share.of(CutStream.countFor(room.settings())).toArray();
+        List<Thread> pacers = new ArrayList<>();
+        for (int i = 0; i < Math.min(threads, streams.length); i++) {
+            Queue<CutStream> own = new PriorityQueue<>(Comparator.comparingLong(CutStream::nextAt));
+            new Share(i, threads)
+                    .of(streams.length)
+                    .forEach(stream -> own.add(new CutStream(room, streams[stream], offer)));
+            pacers.add(new Thread(() -> pace(own, timeline), "pacer-" + i));
+        }
+        pacers.forEach(Thread::start);
+        for (Thread pacer : pacers) {
+            pacer.join();
+        }
+        timeline.sleepUntil(offer.end());
+        long giveUpAt = timeline.now() + 2 * PATIENCE;
+        while (underWay.sum() > 0 && timeline.now() < giveUpAt) {
+            Thread.sleep(10);
+        }
+    }
+
+    public void endHolds() {
+        holds.endAll();
+    }
+
+    private void pace(Queue<CutStream> streams, Timeline timeline) {
+        while (streams.element().nextAt() != Timeline.NEVER) {
+            CutStream stream = streams.remove();
+            Ask ask = stream.take();
+            streams.add(stream);
+            timeline.sleepUntil(ask.intendedAt());
+            Reader reader = ask.oneShot() ? newReader() : readers[ask.client()];
+            underWay.increment();
+            reader.session.thread().execute(() -> send(ask, reader, timeline));
+        }
+    }
+
+    /** Lateness is taken here, on the client's own thread, so that it includes the time spent waiting for that. */
+    private void send(Ask ask, Reader reader, Timeline timeline) {
+        TablePlan table = ask.table();
+        Waits ofGroup = waits.get(table.groupNumber());
+        Series series = ask.oneShot()
+                ? ofGroup.oneShot
+                : ask.cold() || !reader.client.holds(table) ? ofGroup.cold : ofGroup.warm;
+        long late = timeline.now() - ask.intendedAt();
+        room.meter().record(Series.LATE, ask.intendedAt(), late);
+        if (late > PATIENCE) {
+            ended(ask, reader, series, Timeline.NEVER);
+            return;
+        }
+        if (ask.cold()) {
+            reader.session.forget(table.name());
+        }
+        long floor = room.checker().floor(table.number());
+        reader.session.cut(table.name()).whenComplete((answer, failure) -> {
+            long wait = timeline.now() - ask.intendedAt();
+            if (failure == null) {
+                reader.client.check(table, floor, answer);
+                if (ask.held()) {
+                    holds.hold(table, answer.table());
+                }
+            } else {
+                room.checker().failed(table, failure);
+            }
+            ended(ask, reader, series, failure == null ? wait : Timeline.NEVER);
+        });
+    }
+
+    private void ended(Ask ask, Reader reader, Series series, long wait) {
+        long counted = wait > PATIENCE ? Timeline.NEVER : wait;
+        room.meter().record(series, ask.intendedAt(), counted);
+        Watch watch = room.watches().get(ask.table().number());
+        if (watch != null) {
+            room.meter().record(watch.waits(), ask.intendedAt(), counted);
+            if (wait <= PATIENCE) {
+                watch.cuts().beat(ask.intendedAt() + wait);
+            }
+        }
+        if (ask.oneShot()) {
+            reader.session.close();
+        }
+        underWay.decrement();
+    }
+
+    private Reader newReader() {
+        return new Reader(target.open(), new CheckedClient(room.checker()));
+    }
+}

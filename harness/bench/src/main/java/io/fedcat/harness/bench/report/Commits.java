@@ -1,0 +1,51 @@
+package io.fedcat.harness.bench.report;
+
+import io.fedcat.harness.bench.measure.Measurements;
+import io.fedcat.harness.bench.measure.Series;
+import io.fedcat.harness.bench.measure.Times;
+import io.fedcat.harness.bench.measure.Window;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Some commits, by when each was first sent.
+ *
+ * @param perS of those that were saved
+ * @param p99Ms from the first attempt to the outcome, be it saved or refused
+ */
+public record Commits(long saved, long refused, double perS, double p99Ms, List<Kind> byKind) {
+    /** @param outcome {@code saved}, or the code of a refusal */
+    public record Kind(String kind, String outcome, long count, double perS, double p99Ms) {}
+
+    static Commits of(Measurements measurements, Series.Measure measure, Window window) {
+        List<Series> all = measurements.series(measure);
+        List<Kind> kinds = new ArrayList<>();
+        for (Series series : all) {
+            Times times = measurements.sum(series, window);
+            if (times.count() > 0) {
+                kinds.add(new Kind(
+                        series.kind(),
+                        series.part(),
+                        times.count(),
+                        window.perSecond(times.count()),
+                        times.percentile(99)));
+            }
+        }
+        kinds.sort(Comparator.comparing(Kind::kind).thenComparing(Kind::outcome));
+        Times times = measurements.sum(all, window);
+        long saved = kinds.stream()
+                .filter(kind -> kind.outcome.equals(Series.SAVED))
+                .mapToLong(Kind::count)
+                .sum();
+        return new Commits(saved, times.count() - saved, window.perSecond(saved), times.percentile(99), kinds);
+    }
+
+    /** The hand-offs that were saved, if any were. */
+    Optional<Kind> handOffs() {
+        return byKind.stream()
+                .filter(kind -> kind.kind.equals("hand_off") && kind.outcome.equals(Series.SAVED))
+                .findFirst();
+    }
+}

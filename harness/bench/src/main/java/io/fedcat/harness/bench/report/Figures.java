@@ -1,0 +1,89 @@
+package io.fedcat.harness.bench.report;
+
+import io.fedcat.harness.bench.measure.Measurements;
+import io.fedcat.harness.bench.measure.Series;
+import io.fedcat.harness.bench.measure.Usage;
+import io.fedcat.harness.bench.measure.UsageLog;
+import io.fedcat.harness.bench.measure.Window;
+import io.fedcat.harness.bench.run.Results;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * All that is measured, for one stretch of a run.
+ *
+ * @param background the folder's commits, seals, top-ups of row stores, and requests for claims
+ * @param events counts of such things as movers' crashes and corrections that came too late
+ */
+public record Figures(
+        int fromS,
+        double toS,
+        Waits cuts,
+        Map<String, Waits> cutsByKind,
+        List<Waits> cutsByGroup,
+        Commits commits,
+        Commits background,
+        double publishLagP99Ms,
+        double handoffLagP99Ms,
+        double generatorLateP99Ms,
+        Map<String, Long> events,
+        List<Load> nodes,
+        List<Load> generators) {
+    private static final double MOST_LATE_MS = 1;
+    private static final List<String> KINDS = List.of("warm", "cold", "one_shot");
+
+    /** A process's mean use of cores, its greatest memory and disk, and what it sent if it says. */
+    public record Load(double cores, long residentBytes, long diskBytes, long sentBytes) {
+        static Load of(UsageLog log, Window window) {
+            Usage usage = log.within(window);
+            double cores = usage.cpuSeconds() / Math.max(1, window.secondAfter() - window.first());
+            return new Load(
+                    Math.round(100 * cores) / 100.0, usage.residentBytes(), usage.diskBytes(), usage.sentBytes());
+        }
+    }
+
+    public static Figures of(Results results, Window window) {
+        Measurements all = results.measurements();
+        List<Series> cuts = all.series(Series.Measure.CUT);
+        Function<Predicate<Series>, Waits> waits =
+                which -> Waits.of(all.sum(cuts.stream().filter(which).toList(), window), window);
+        Map<String, Waits> byKind = new LinkedHashMap<>();
+        KINDS.forEach(
+                kind -> byKind.put(kind, waits.apply(series -> series.kind().equals(kind))));
+        Map<String, Long> events = new TreeMap<>();
+        all.series(Series.Measure.EVENT)
+                .forEach(series ->
+                        events.put(series.kind(), all.sum(series, window).count()));
+        return new Figures(
+                window.first(),
+                window.end(),
+                Waits.of(all.cuts(window), window),
+                byKind,
+                IntStream.range(0, results.workload().tables().size())
+                        .mapToObj(Integer::toString)
+                        .map(group -> waits.apply(series -> series.part().equals(group)))
+                        .toList(),
+                Commits.of(all, Series.Measure.COMMIT, window),
+                Commits.of(all, Series.Measure.BACKGROUND, window),
+                all.sum(Series.PUBLISH_LAG, window).percentile(99),
+                all.sum(Series.HANDOFF_LAG, window).percentile(99),
+                all.sum(Series.LATE, window).percentile(99),
+                events,
+                results.nodes().stream().map(log -> Load.of(log, window)).toList(),
+                results.generators().stream().map(log -> Load.of(log, window)).toList());
+    }
+
+    /** Whether the generator was too late for the figures to be those of the intended load. */
+    boolean sentLate() {
+        return generatorLateP99Ms > MOST_LATE_MS;
+    }
+
+    static double cores(List<Load> processes) {
+        return processes.stream().mapToDouble(Load::cores).sum();
+    }
+}

@@ -1,0 +1,113 @@
+package io.fedcat.harness.bench.run;
+
+import io.fedcat.harness.bench.generator.GeneratorProcess;
+import io.fedcat.harness.bench.generator.Message;
+import io.fedcat.harness.bench.measure.Usage;
+import io.fedcat.harness.bench.read.Offer;
+import io.fedcat.harness.bench.report.Capacity;
+import io.fedcat.harness.bench.report.Report;
+import io.fedcat.harness.bench.schedule.Timeline;
+import io.fedcat.harness.bench.subject.Cluster;
+import io.fedcat.harness.bench.workload.Group;
+import io.fedcat.harness.bench.workload.Workload;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Takes one run from the creation of its tables to its report. */
+public final class Coordinator {
+    /** Time for every generator to hear of the start, and to set its writers' timers. */
+    private static final long LEAD = Timeline.seconds(1);
+
+    private static final long LEAD_PER_TABLE = Timeline.millis(0.02);
+
+    /** The search for capacity goes far above the workload's own rate, and its garbage must fit too. */
+    private static final long CAPACITY_HEAP_BYTES = 12L << 30;
+
+    private final Workload workload;
+    private final Mode mode;
+    private final Stage stage;
+    private final Consumer<String> progress;
+    private final Results results;
+
+    public Coordinator(Workload workload, Mode mode, Stage stage, Consumer<String> progress) {
+        this.workload = workload;
+        this.mode = mode;
+        this.stage = stage;
+        this.progress = progress;
+        this.results = new Results(workload);
+    }
+
+    public Report run() throws IOException, InterruptedException {
+        try (Generators generators = new Generators(results)) {
+            prepare(generators);
+            long lead = LEAD + LEAD_PER_TABLE * tableCount();
+            long end = mode == Mode.CAPACITY ? Timeline.NEVER : Timeline.seconds(workload.durationS());
+            Timeline timeline = new Timeline(lead, -Timeline.seconds(workload.warmupS()), end);
+            generators.order(new Message.Start(lead, timeline.start(), end));
+            List<Capacity.Step> steps = play(generators, timeline);
+            progress.accept("checking the last answers");
+            generators.order(new Message.Stop());
+            generators.order(new Message.Finish());
+            return Report.of(results, mode, stage, steps);
+        }
+    }
+
+    private void prepare(Generators generators) throws IOException, InterruptedException {
+        InetSocketAddress listen = stage.listen();
+        if (listen == null) {
+            long heap = GeneratorProcess.heapFor(workload) + (mode == Mode.LOAD ? 0 : CAPACITY_HEAP_BYTES);
+            generators.launch(stage.generators(), stage.cores(), heap);
+        } else {
+            progress.accept("waiting for %d generators: run 'fedcat bench-generator THIS_HOST:%d' on each machine"
+                    .formatted(stage.generators(), listen.getPort()));
+            generators.await(stage.generators(), listen);
+        }
+        if (stage.cluster() != null) {
+            stage.cores().confineSelf();
+        }
+        String runId = UUID.randomUUID().toString().substring(0, 6);
+        progress.accept("creating " + tableCount() + (tableCount() == 1 ? " table" : " tables"));
+        generators.orderEach(share -> new Message.Prepare(
+                share, stage.subject().name(), stage.urls(), workload, runId, mode == Mode.COMMITS));
+        progress.accept("connecting " + workload.readers().clients() + " clients");
+        generators.order(new Message.Connect());
+    }
+
+    private List<Capacity.Step> play(Generators generators, Timeline timeline)
+            throws IOException, InterruptedException {
+        Cluster cluster = stage.cluster();
+        Optional<FaultDealer> faults =
+                Optional.ofNullable(cluster).map(nodes -> new FaultDealer(nodes, timeline, results, progress));
+        try (Monitor monitor = new Monitor(timeline)) {
+            for (int i = 0; i < stage.urls().size(); i++) {
+                int node = i;
+                Supplier<Optional<Usage>> ownAccount =
+                        () -> stage.subject().usage(stage.urls().get(node));
+                results.nodes()
+                        .add(monitor.follow(
+                                cluster == null ? ownAccount : () -> Monitor.usageOf(cluster, node, ownAccount.get())));
+            }
+            if (mode == Mode.CAPACITY) {
+                return new CapacitySearch(generators, timeline, results, progress).run();
+            }
+            monitor.showProgress(results, progress);
+            faults.ifPresent(FaultDealer::start);
+            generators.order(
+                    new Message.Send(new Offer(workload.readers().cutsPerS(), timeline.start(), timeline.end())));
+            // The last second's usage is read at its end.
+            timeline.sleepUntil(Timeline.seconds(Math.ceil(workload.durationS()) + 0.3));
+            return List.of();
+        } finally {
+            faults.ifPresent(FaultDealer::stop);
+        }
+    }
+
+    private int tableCount() {
+        return workload.tables().stream().mapToInt(Group::count).sum();
+    }
+}

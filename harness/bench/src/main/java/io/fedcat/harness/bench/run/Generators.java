@@ -1,0 +1,122 @@
+package io.fedcat.harness.bench.run;
+
+import io.fedcat.harness.bench.generator.GeneratorProcess;
+import io.fedcat.harness.bench.generator.Link;
+import io.fedcat.harness.bench.generator.Message;
+import io.fedcat.harness.bench.generator.Threads;
+import io.fedcat.harness.bench.measure.UsageLog;
+import io.fedcat.harness.bench.schedule.Share;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+
+/** The coordinator's side of the generators: it gives orders to all, passes on what they tell each other, and listens. */
+final class Generators implements AutoCloseable {
+    private final Results results;
+    private final List<Process> processes = new ArrayList<>();
+    private final List<Link> links = new CopyOnWriteArrayList<>();
+    private final BlockingQueue<Message> replies = new LinkedBlockingQueue<>();
+    private final AtomicLong highestKnown = new AtomicLong();
+
+    Generators(Results results) {
+        this.results = results;
+    }
+
+    /** Launches generators on this machine, and waits for them. */
+    void launch(int count, Cores cores, long heapBytes) throws IOException {
+        try (ServerSocket listener = new ServerSocket(0, count, InetAddress.getLoopbackAddress())) {
+            for (int i = 0; i < count; i++) {
+                processes.add(GeneratorProcess.launch(
+                        cores.prefix(cores.generators()),
+                        Math.max(1, cores.generators().size() / count),
+                        heapBytes / count,
+                        GeneratorProcess.mostBytes() / count,
+                        (InetSocketAddress) listener.getLocalSocketAddress()));
+            }
+            listener.setSoTimeout(500);
+            while (links.size() < count) {
+                try {
+                    add(listener.accept());
+                } catch (SocketTimeoutException notYet) {
+                    if (!processes.stream().allMatch(Process::isAlive)) {
+                        throw new IOException("A generator ended before it had started", notYet);
+                    }
+                }
+            }
+        }
+    }
+
+    /** Waits for generators on other machines. */
+    void await(int count, InetSocketAddress address) throws IOException {
+        try (ServerSocket listener = new ServerSocket(address.getPort(), count, address.getAddress())) {
+            while (links.size() < count) {
+                add(listener.accept());
+            }
+        }
+    }
+
+    void order(Message order) throws IOException, InterruptedException {
+        orderEach(unused -> order);
+    }
+
+    /** Gives each generator an order, and returns once all have carried theirs out. */
+    void orderEach(Function<Share, Message> orders) throws IOException, InterruptedException {
+        for (int i = 0; i < links.size(); i++) {
+            links.get(i).send(orders.apply(new Share(i, links.size())));
+        }
+        for (int i = 0; i < links.size(); i++) {
+            if (replies.take() instanceof Message.Failed failed) {
+                throw new IOException("A generator failed: " + failed.why());
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        links.forEach(Link::close);
+        processes.forEach(process -> process.destroyForcibly().onExit().join());
+    }
+
+    private void add(Socket socket) throws IOException {
+        Link link = new Link(socket);
+        UsageLog usage = results.addGenerator();
+        links.add(link);
+        Threads.start("generator-" + links.size(), () -> {
+            try {
+                while (true) {
+                    hear(link, link.receive(), usage);
+                }
+            } catch (IOException | RuntimeException e) {
+                replies.add(new Message.Failed("its link ended with " + e));
+            }
+        });
+    }
+
+    private void hear(Link from, Message message, UsageLog usage) {
+        if (message instanceof Message.Known known) {
+            if (highestKnown.getAndAccumulate(known.version(), Math::max) < known.version()) {
+                links.stream().filter(link -> !link.equals(from)).forEach(link -> link.send(known));
+            }
+        } else if (message instanceof Message.Evidence evidence) {
+            links.get(evidence.owner()).send(evidence);
+        } else if (message instanceof Message.Tally tally) {
+            tally.cells().forEach(results.measurements()::add);
+            results.findings().add(tally.findings());
+            usage.add(tally.second(), tally.usage());
+        } else if (message instanceof Message.Closing closing) {
+            results.add(closing);
+        } else {
+            replies.add(message);
+        }
+    }
+}

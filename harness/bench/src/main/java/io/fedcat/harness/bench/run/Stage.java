@@ -1,0 +1,22 @@
+package io.fedcat.harness.bench.run;
+
+import io.fedcat.harness.bench.subject.Cluster;
+import io.fedcat.harness.bench.subject.Subject;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a run takes place.
+ *
+ * @param cluster the nodes, if the run started them itself
+ * @param listen where to wait for generators on other machines, if they are not to be launched here
+ */
+public record Stage(
+        Subject subject,
+        List<URI> urls,
+        @Nullable Cluster cluster,
+        Cores cores,
+        int generators,
+        @Nullable InetSocketAddress listen) {}

@@ -1,0 +1,2 @@
+/** The workload file, which {@code workloads/FORMAT.md} specifies. */
+package io.fedcat.harness.bench.workload;

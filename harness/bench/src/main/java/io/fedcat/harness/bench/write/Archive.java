@@ -1,0 +1,104 @@
+package io.fedcat.harness.bench.write;
+
+import io.fedcat.harness.bench.measure.Series;
+import io.fedcat.harness.bench.schedule.TablePlan;
+import io.fedcat.harness.bench.schedule.Timeline;
+import io.fedcat.model.change.Destination;
+import io.fedcat.model.change.Fold;
+import io.fedcat.model.change.HandOff;
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.claim.FileToken;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.table.FileBounds;
+import io.fedcat.model.table.Manifest;
+import io.fedcat.model.table.Snapshot;
+import io.fedcat.model.table.Table;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+
+/** One table's files: names them, folds their manifests and runs the collector, as the workers do in real use. */
+final class Archive {
+    private static final int FOLD_AT_MANIFESTS = 16;
+    private static final long FOLDING_TAKES = Timeline.millis(100);
+    private static final long COLLECT_EVERY = Timeline.seconds(60);
+
+    private final Desk desk;
+    private final KeptClaim claim;
+    private final SplittableRandom random;
+    private int unfolded;
+    private boolean folding;
+
+    Archive(Desk desk) {
+        this.desk = desk;
+        this.claim = KeptClaim.toWrite(desk, TablePlan.FILES);
+        this.random = desk.random("archive");
+    }
+
+    void startCollecting() {
+        desk.after(random.nextLong(COLLECT_EVERY), this::collect);
+    }
+
+    /** Copies a range, and returns the change that would hand it off. */
+    HandOff copy(String source, LaneRange range, long token, long schemaId) {
+        String manifest = fileName(token, ".avro");
+        desk.stores.writeManifest(manifest, source, range);
+        Destination into = new Destination.ToFiles(TablePlan.FILES, manifest, range.to() - range.from());
+        return new HandOff(desk.plan.name(), source, token, schemaId, List.of(range), into);
+    }
+
+    void manifestAdded() {
+        unfolded++;
+        foldIfDue();
+    }
+
+    private void foldIfDue() {
+        if (!folding && unfolded >= FOLD_AT_MANIFESTS) {
+            folding = true;
+            claim.withToken(token -> desk.read(table -> fold(token, table)));
+        }
+    }
+
+    private void fold(long token, Table table) {
+        FileBounds files = table.source(TablePlan.FILES).files();
+        Snapshot base = files.snapshot();
+        Fold fold = new Fold(
+                table.name(),
+                TablePlan.FILES,
+                token,
+                table.schema().id(),
+                base == null ? null : base.id(),
+                files.manifests().stream().map(Manifest::path).toList(),
+                random.nextLong(Long.MAX_VALUE),
+                fileName(token, ".metadata.json"));
+        try {
+            desk.stores.writeSnapshot(fold.metadata(), files);
+        } catch (CatalogException e) {
+            desk.wrong("its files cannot be folded: " + e.problem().message());
+            return;
+        }
+        desk.after(
+                FOLDING_TAKES,
+                () -> desk.commit(Series.Measure.BACKGROUND, "fold", fold, refusal -> {
+                    refusal.ifPresentOrElse(
+                            claim::dropIfEnded,
+                            () -> unfolded -= fold.manifests().size());
+                    folding = false;
+                    foldIfDue();
+                }));
+    }
+
+    private void collect() {
+        desk.session
+                .retention(desk.plan.name())
+                .thenAccept(retention -> desk.execute(() -> retention.ifPresent(needed -> {
+                    desk.stores.collect(needed);
+                    desk.count("collections");
+                })));
+        desk.after(COLLECT_EVERY, this::collect);
+    }
+
+    private String fileName(long token, String suffix) {
+        return "metadata/" + FileToken.prefix(token) + new UUID(random.nextLong(), random.nextLong()) + suffix;
+    }
+}

@@ -1,0 +1,118 @@
+package io.fedcat.harness.bench.write;
+
+import io.fedcat.harness.bench.measure.Series;
+import io.fedcat.harness.bench.schedule.TablePlan;
+import io.fedcat.harness.bench.schedule.Timeline;
+import io.fedcat.model.change.Correct;
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.change.Publish;
+import io.fedcat.model.error.ErrorCode;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Corrects one table's row store and tops it up. Each commit names the revision before it, so they go one at a time. */
+final class RowWriter {
+    private static final long ROWS = 10_000;
+
+    /** A sealed row leaves once it is copied, so asking again at once would be in vain. */
+    private static final long SEALED_PAUSE = Timeline.millis(50);
+
+    private final Desk desk;
+    private final KeptClaim claim;
+    private final Deque<Long> toCorrect = new ArrayDeque<>(1);
+    private final CompletableFuture<Void> filled = new CompletableFuture<>();
+    private @Nullable LaneRange beingCopied;
+    private boolean busy;
+    private long start;
+    private long end;
+    private long revision;
+
+    RowWriter(Desk desk) {
+        this.desk = desk;
+        this.claim = KeptClaim.toWrite(desk, TablePlan.ROWS);
+    }
+
+    /** Publishes the first rows. */
+    CompletableFuture<Void> fill() {
+        advance();
+        return filled;
+    }
+
+    /** @param place where in its range the row lies, from 0 up to 1 */
+    void correct(boolean overlapMove, double place) {
+        long from = overlapMove ? start : end - (end - start) / 4;
+        long to = overlapMove ? start + (end - start) / 2 : end;
+        if (overlapMove && beingCopied != null) {
+            from = beingCopied.from();
+            to = beingCopied.to();
+        }
+        desk.count("corrections_offered");
+        enqueue(Math.min(end - 1, from + (long) (place * (to - from))));
+    }
+
+    void copying(LaneRange range) {
+        beingCopied = range;
+    }
+
+    void handedOff(LaneRange range) {
+        beingCopied = null;
+        start = Math.max(start, range.to());
+        advance();
+    }
+
+    private void enqueue(long row) {
+        toCorrect.add(row);
+        advance();
+    }
+
+    private void advance() {
+        if (!busy && !desk.timeline().isOver() && (end - start < ROWS || !toCorrect.isEmpty())) {
+            busy = true;
+            claim.withToken(token -> {
+                long schemaId = desk.record.table().schema().id();
+                if (end - start < ROWS) {
+                    topUp(token, schemaId);
+                } else {
+                    correct(toCorrect.remove(), token, schemaId);
+                }
+            });
+        }
+    }
+
+    private void topUp(long token, long schemaId) {
+        LaneRange range = new LaneRange(0, end, start + ROWS, revision);
+        Publish publish = new Publish(desk.plan.name(), TablePlan.ROWS, token, schemaId, List.of(range));
+        desk.commit(Series.Measure.BACKGROUND, "top_up", publish, refusal -> {
+            if (refusal.isEmpty()) {
+                end = range.to();
+                filled.complete(null);
+            }
+            ended(refusal);
+        });
+    }
+
+    private void correct(long row, long token, long schemaId) {
+        Correct correct =
+                new Correct(desk.plan.name(), TablePlan.ROWS, token, schemaId, 0, end, revision, List.of(row));
+        desk.commit(Series.Measure.COMMIT, "correct", correct, refusal -> {
+            refusal.ifPresent(code -> {
+                switch (code) {
+                    case ROW_LEFT -> desk.count("corrections_too_late");
+                    case ROW_SEALED -> desk.after(SEALED_PAUSE, () -> enqueue(row));
+                    default -> toCorrect.addFirst(row);
+                }
+            });
+            ended(refusal);
+        });
+    }
+
+    private void ended(Optional<ErrorCode> refusal) {
+        refusal.ifPresentOrElse(claim::dropIfEnded, () -> revision++);
+        busy = false;
+        advance();
+    }
+}

@@ -1,0 +1,78 @@
+package io.fedcat.harness.bench.write;
+
+import io.fedcat.harness.bench.measure.Series;
+import io.fedcat.harness.bench.schedule.TablePlan;
+import io.fedcat.harness.bench.workload.Workload;
+import io.fedcat.model.change.Alter;
+import io.fedcat.model.change.SchemaEdit;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.Schema;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/** Changes one table's schema, one change at a time, each against the newest schema. */
+final class SchemaEditor {
+    private final Desk desk;
+    private final SplittableRandom random;
+    private final Queue<Workload.SchemaChanges.Op> waiting = new ArrayDeque<>(1);
+    private @Nullable String lastFreed;
+
+    SchemaEditor(Desk desk) {
+        this.desk = desk;
+        this.random = desk.random("schema");
+    }
+
+    void change(Workload.SchemaChanges.Op op) {
+        waiting.add(op);
+        if (waiting.size() == 1) {
+            attempt();
+        }
+    }
+
+    private void attempt() {
+        desk.read(table -> {
+            SchemaEdit edit = editOf(waiting.element(), table.schema());
+            desk.commit(
+                    Series.Measure.COMMIT,
+                    "alter",
+                    new Alter(table.name(), table.schema().id(), List.of(edit)),
+                    refusal -> {
+                        if (refusal.isEmpty() && !(edit instanceof SchemaEdit.Add)) {
+                            lastFreed = edit.column();
+                        }
+                        // A table with as many columns as the catalog allows would refuse another for ever.
+                        if (refusal.isEmpty() || refusal.get() == ErrorCode.TOO_LARGE) {
+                            waiting.remove();
+                        }
+                        if (!waiting.isEmpty()) {
+                            desk.after(0, this::attempt);
+                        }
+                    });
+        });
+    }
+
+    private SchemaEdit editOf(Workload.SchemaChanges.Op op, Schema schema) {
+        List<Column> columns = schema.columns();
+        if (columns.size() > 1 && (op == Workload.SchemaChanges.Op.RENAME || op == Workload.SchemaChanges.Op.DROP)) {
+            String column = columns.get(random.nextInt(1, columns.size())).name();
+            return op == Workload.SchemaChanges.Op.DROP
+                    ? new SchemaEdit.Drop(column)
+                    : new SchemaEdit.Rename(column, unusedName(schema));
+        }
+        String name = op == Workload.SchemaChanges.Op.READD
+                        && lastFreed != null
+                        && schema.find(lastFreed).isEmpty()
+                ? lastFreed
+                : unusedName(schema);
+        return new SchemaEdit.Add(name, TablePlan.columnType(random));
+    }
+
+    private String unusedName(Schema schema) {
+        String name = TablePlan.columnName(random);
+        return schema.find(name).isEmpty() ? name : unusedName(schema);
+    }
+}

@@ -1,0 +1,22 @@
+package io.fedcat.harness.bench.write;
+
+import io.fedcat.harness.bench.check.Checker;
+import io.fedcat.harness.bench.measure.Meter;
+import io.fedcat.harness.bench.measure.Watch;
+import io.fedcat.harness.bench.schedule.Draws;
+import java.util.Map;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
+
+/**
+ * What all of one generator's writers share.
+ *
+ * @param alarm told of a bug in the generator, which ends the run
+ */
+public record Workshop(
+        Draws draws,
+        Meter meter,
+        Checker checker,
+        Map<Integer, Watch> watches,
+        ScheduledExecutorService timer,
+        Consumer<Throwable> alarm) {}
