@@ -10,8 +10,8 @@ import io.fedcat.model.table.LaneVector;
  * @param name the store's own name for it: a key in a log's records, a row store's SQL column, or a file store's
  *     Iceberg field id in decimal
  * @param since the id of the schema that last set this field
- * @param exposed whether setting it may have changed what rows already in the source read as. A remap does; adding a
- *     column does not.
+ * @param exposed whether setting it may have changed what rows already in the source read as. A remap does, and so
+ *     does attaching the source; adding a column does not.
  * @param from set for a column that was added later, with one entry a lane. In a log it holds each lane's {@code end}
  *     at that moment, and <b>positions below it read as null</b> whatever their records hold. In a row store it holds
  *     each lane's revision at that moment, which readers can ignore because the field was new. A lane with no entry is

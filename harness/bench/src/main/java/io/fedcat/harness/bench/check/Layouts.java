@@ -31,7 +31,7 @@ final class Layouts {
         for (SourceSpec spec : definition.sources()) {
             List<Field> mapping = columns.stream()
                     .map(column -> new Field(
-                            column.id(), Source.freshField(spec.kind(), 0, column), version, false, LaneVector.EMPTY))
+                            column.id(), Source.freshField(spec.kind(), 0, column), version, true, LaneVector.EMPTY))
                     .toList();
             sources.add(new Source(spec.name(), spec.kind(), spec.location(), 0, mapping, emptyBounds(spec)));
         }

@@ -1,10 +1,10 @@
 package io.fedcat.harness.bench.generator;
 
 import com.sun.management.OperatingSystemMXBean;
-import io.fedcat.harness.bench.subject.Java;
 import io.fedcat.harness.bench.subject.Session;
 import io.fedcat.harness.bench.workload.Group;
 import io.fedcat.harness.bench.workload.Workload;
+import io.fedcat.local.Jvm;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
@@ -25,8 +25,12 @@ public final class GeneratorProcess {
             List<String> prefix, int cores, long heapBytes, long mostBytes, InetSocketAddress coordinator)
             throws IOException {
         List<String> command = new ArrayList<>(prefix);
-        command.addAll(Java.command(
+        command.addAll(Jvm.command(
                 List.of(
+                        "-XX:+ExitOnOutOfMemoryError",
+                        "-XX:+PerfDisableSharedMem",
+                        "--enable-native-access=ALL-UNNAMED",
+                        "-Dsun.misc.unsafe.memory.access=allow",
                         "-XX:+UseZGC",
                         "-Xms" + Math.min(heapBytes, mostBytes),
                         "-Xmx" + mostBytes,
@@ -35,9 +39,10 @@ public final class GeneratorProcess {
                         "-XX:ActiveProcessorCount=" + cores,
                         // It warns that the limit on mappings might be too low for a full heap, which it never is here.
                         "-Xlog:gc=error"),
-                GeneratorMain.class.getName()));
-        command.addAll(
-                List.of(coordinator.getHostString(), Integer.toString(coordinator.getPort()), Integer.toString(cores)));
+                GeneratorMain.class,
+                coordinator.getHostString(),
+                Integer.toString(coordinator.getPort()),
+                Integer.toString(cores)));
         return new ProcessBuilder(command).inheritIO().start();
     }
 

@@ -27,7 +27,7 @@ final class Monitor implements AutoCloseable {
     private static final int PROGRESS_EVERY_S = 5;
 
     /** By then a second's cuts have been tallied, unless they are slow. */
-    private static final int PROGRESS_LAG_S = 2;
+    private static final int PROGRESS_LAG_S = 3;
 
     private final Timeline timeline;
     private final List<ScheduledExecutorService> threads = new ArrayList<>();
