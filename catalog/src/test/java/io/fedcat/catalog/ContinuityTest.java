@@ -57,6 +57,7 @@ class ContinuityTest {
         f.refuse(BOUND_BEHIND, publish.apply(new LaneRange(0, 10, 12, 0)), "revision");
         f.refuse(BOUND_AHEAD, publish.apply(new LaneRange(0, 10, 12, 2)), "revision");
         f.refuse(BOUND_BEHIND, new Correct(EVENTS, "rows", token, f.schemaId(), 0, 9, 1, List.of(3L)), "end");
+        f.refuse(BOUND_BEHIND, new Correct(EVENTS, "rows", token, f.schemaId(), 0, 10, 0, List.of(3L)), "revision");
         f.save(publish.apply(new LaneRange(0, 10, 12, 1)));
 
         assertThat(f.lanes("rows").revision().get(0)).isEqualTo(2);

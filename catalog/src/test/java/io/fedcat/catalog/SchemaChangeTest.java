@@ -109,6 +109,18 @@ class SchemaChangeTest {
     }
 
     @Test
+    void aRemapRefusesWorkThatEntersItsSourceToo() {
+        List<Change> inFlight = List.of(
+                f.publication("rows", 1, 5),
+                f.copy("log", 0, 10),
+                f.fold(f.claim("files", WRITE), f.schemaId(), List.of()));
+
+        f.save(f.alter(new SchemaEdit.Remap("weight", "rows", "kg"), new SchemaEdit.Remap("weight", "files", "3")));
+
+        inFlight.forEach(change -> f.refuse(SCHEMA_CHANGED, change));
+    }
+
+    @Test
     void aFloatThatBecomesADoubleRefusesCopiesMadeAsFloats() {
         List<Change> inFlight = List.of(f.copy("log", 0, 10), f.copy("rows", 0, 10));
 

@@ -32,9 +32,10 @@ record StoredRow(String origin, int lane, long position, Map<String, Double> fie
         return new StoredRow(origin, lane, position, fields);
     }
 
-    static StoredRow written(Row row, Source target, int lane, long position) {
+    /** @param salt makes the unmapped fields differ in each copy, since no writer carries them over */
+    static StoredRow written(Row row, Source target, int lane, long position, long salt) {
         Map<String, Double> fields = new HashMap<>();
-        foreignFields(target.kind()).forEach(field -> fields.put(field, arbitrary(row.origin() + field)));
+        foreignFields(target.kind()).forEach(field -> fields.put(field, arbitrary(row.origin() + field + salt)));
         target.mapping()
                 .forEach(field ->
                         fields.compute(field.name(), (name, old) -> row.values().get(field.column())));

@@ -99,13 +99,17 @@ final class Stores {
         revisions
                 .computeIfAbsent(new Lane(source.location(), lane), unused -> new ArrayList<>())
                 .add(new Revision(
-                        revision, position, row == null ? null : StoredRow.written(row, source, lane, position)));
+                        revision,
+                        position,
+                        row == null ? null : StoredRow.written(row, source, lane, position, revision)));
     }
 
     void write(Source source, String path, List<Row> rows) {
         files.put(
                 new File(source.location(), path),
-                rows.stream().map(row -> StoredRow.written(row, source, 0, 0)).toList());
+                rows.stream()
+                        .map(row -> StoredRow.written(row, source, 0, 0, path.hashCode()))
+                        .toList());
     }
 
     /** Deletes all that the catalog says may go. */
