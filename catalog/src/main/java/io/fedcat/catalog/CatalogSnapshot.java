@@ -74,7 +74,9 @@ public final class CatalogSnapshot {
         state.tables()
                 .list(null, null)
                 .forEach(table -> BrokenInvariant.unless(
-                        table.changedAt() <= state.version(), "no future version", table.name()));
+                        table.schema().id() <= table.changedAt() && table.changedAt() <= state.version(),
+                        "no future version",
+                        table.name()));
         for (Pin pin : state.pins().all()) {
             BrokenInvariant.unless(
                     horizon <= pin.version() && pin.version() <= state.version() && pin.expiresAtMs() > state.clockMs(),

@@ -28,6 +28,7 @@ import io.fedcat.model.Limits;
 import io.fedcat.model.change.AddLanes;
 import io.fedcat.model.change.Alter;
 import io.fedcat.model.change.AttachSource;
+import io.fedcat.model.change.Change;
 import io.fedcat.model.change.CreateTable;
 import io.fedcat.model.change.Destination;
 import io.fedcat.model.change.DetachSource;
@@ -38,6 +39,7 @@ import io.fedcat.model.change.Publish;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.change.Seal;
 import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.request.Commit;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.TableName;
@@ -151,6 +153,18 @@ class BadInputTest {
         SchemaEdit[] manyColumns =
                 IntStream.range(0, 256).mapToObj(i -> add("c" + i)).toArray(SchemaEdit[]::new);
         f.refuse(TOO_LARGE, f.alter(manyColumns), "mappings");
+    }
+
+    @Test
+    void aSmallRequestForGigabytesOfLanes() {
+        List<SourceSpec> sources = IntStream.range(0, Limits.SOURCES_PER_TABLE)
+                .mapToObj(i -> SourceSpec.rows("rows" + i, "/rows" + i, Limits.LANES_PER_SOURCE))
+                .toList();
+        List<Change> creates = IntStream.range(0, Limits.CHANGES_PER_COMMIT)
+                .<Change>mapToObj(i -> new CreateTable(new TableName("huge", "t" + i), Fixture.COLUMNS, sources))
+                .toList();
+
+        assertRefused(f.submit(new Commit("tester", creates)), TOO_LARGE, "changes[2]");
     }
 
     private Publish publish(String source, LaneRange... ranges) {

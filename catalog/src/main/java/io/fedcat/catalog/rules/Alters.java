@@ -17,8 +17,6 @@ import java.util.Map;
 
 /** Changes a table's columns and the mapping of every source in one step. */
 final class Alters {
-    private static final int EDITS_DESCRIBED = 4;
-
     private final ColumnEditor columns;
     private final Map<String, MappingEditor> mappings = new LinkedHashMap<>();
     private final Table table;
@@ -40,12 +38,8 @@ final class Alters {
         List<Source> sources =
                 editing.mappings.values().stream().map(MappingEditor::build).toList();
         Table altered = Definitions.redefined(table, draft.version(), editing.columns.build(), sources);
-        draft.put(new TableState(altered, editing.columns.lastId(), state.rowLanes()));
-        String summary = done.size() <= EDITS_DESCRIBED
-                ? String.join(", ", done)
-                : String.join(", ", done.subList(0, EDITS_DESCRIBED)) + " and " + (done.size() - EDITS_DESCRIBED)
-                        + " more";
-        return new History.Note("alter", 0, summary);
+        draft.define(new TableState(altered, editing.columns.lastId(), state.rowLanes()));
+        return new History.Note("alter", 0, Summaries.firstFew(done));
     }
 
     /** Makes one edit, and says what it was. */

@@ -51,7 +51,8 @@ final class Corrections {
         return new History.Note(
                 "correct",
                 correct.token(),
-                source.name() + " lane " + lane + ", " + correct.positions().size() + " rows from " + lowest + " on");
+                source.name() + " lane " + lane + ", "
+                        + Summaries.count(correct.positions().size(), "row") + " from " + lowest + " on");
     }
 
     static History.Note seal(Draft draft, Seal seal) {

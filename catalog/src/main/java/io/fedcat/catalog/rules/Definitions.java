@@ -21,12 +21,6 @@ import java.util.List;
 
 /** Creates and drops tables, and changes which sources and lanes they have. */
 final class Definitions {
-    /**
-     * Each added column keeps a number for every lane of every source. Without this limit on those numbers and the
-     * characters of field names, a few small requests could make a table too large to encode.
-     */
-    private static final long MOST_MAPPING_SIZE = 16 << 20;
-
     private Definitions() {}
 
     static History.Note create(Draft draft, CreateTable create) {
@@ -40,11 +34,12 @@ final class Definitions {
         for (SourceSpec spec : create.sources()) {
             table = attached(table, spec, draft.version());
         }
-        draft.put(TableState.of(table, editor.lastId()));
+        draft.define(TableState.of(table, editor.lastId()));
         return new History.Note(
                 "create_table",
                 0,
-                create.columns().size() + " columns, " + create.sources().size() + " sources");
+                Summaries.count(create.columns().size(), "column") + ", "
+                        + Summaries.count(create.sources().size(), "source"));
     }
 
     static History.Note drop(Draft draft, DropTable drop) {
@@ -58,7 +53,7 @@ final class Definitions {
     static History.Note attach(Draft draft, AttachSource attach) {
         TableState state = draft.get(attach.table());
         SchemaFit.requireReplaceable(state.table(), attach.schemaId(), draft.version());
-        draft.put(state.with(attached(state.table(), attach.source(), draft.version())));
+        draft.define(state.with(attached(state.table(), attach.source(), draft.version())));
         return new History.Note(
                 "attach_source",
                 0,
@@ -80,7 +75,7 @@ final class Definitions {
         List<Source> others = table.sources().stream()
                 .filter(other -> !other.name().equals(source.name()))
                 .toList();
-        draft.put(state.with(redefined(table, draft.version(), table.schema().columns(), others))
+        draft.define(state.with(redefined(table, draft.version(), table.schema().columns(), others))
                 .withoutRowLanes(source.name()));
         draft.endClaims(table.name(), claim -> claim.source().equals(source.name()));
         return new History.Note("detach_source", 0, source.name());
@@ -99,7 +94,9 @@ final class Definitions {
         }
         draft.put(state.with(Sources.withLanes(source, add.start())));
         return new History.Note(
-                "add_lanes", 0, source.name() + ", " + add.start().size() + " lanes from " + count + " on");
+                "add_lanes",
+                0,
+                source.name() + ", " + Summaries.count(add.start().size(), "lane") + " from " + count + " on");
     }
 
     private static Table attached(Table table, SourceSpec spec, long version) {
@@ -120,11 +117,6 @@ final class Definitions {
     /** The table under a new schema. */
     static Table redefined(Table table, long version, List<Column> columns, List<Source> sources) {
         Limits.atMost("sources", sources.size(), Limits.SOURCES_PER_TABLE);
-        long mappingSize = sources.stream()
-                .flatMap(source -> source.mapping().stream())
-                .mapToLong(field -> field.name().length() + field.from().size())
-                .sum();
-        Limits.atMost("characters and lane entries in the mappings of a table", mappingSize, MOST_MAPPING_SIZE);
         return new Table(table.name(), table.id(), table.changedAt(), new Schema(version, columns), sources);
     }
 }

@@ -4,6 +4,7 @@ import io.fedcat.catalog.claims.Claims;
 import io.fedcat.catalog.history.VersionEntry;
 import io.fedcat.catalog.tables.TableState;
 import io.fedcat.catalog.tables.Tables;
+import io.fedcat.model.Limits;
 import io.fedcat.model.claim.Claim;
 import io.fedcat.model.report.History;
 import io.fedcat.model.table.Table;
@@ -22,6 +23,7 @@ final class Draft {
     private final Map<TableName, Touched> touched = new LinkedHashMap<>();
     private Claims claims;
     private long lastTableId;
+    private long definedBytes;
 
     private static final class Touched {
         private final @Nullable TableState before;
@@ -64,6 +66,20 @@ final class Draft {
 
     void put(TableState state) {
         touch(state.table().name()).after = state;
+    }
+
+    /**
+     * Puts a table that has a new schema. A few bytes of a request can ask for a million lanes, or for a number in each
+     * of them, so without a limit on the result one commit could exhaust the memory of every replica.
+     */
+    void define(TableState state) {
+        definedBytes += state.estimatedBytes();
+        Limits.atMost(
+                "bytes of mappings and lanes in the tables that a commit defines",
+                definedBytes,
+                Limits.DEFINED_BYTES_PER_COMMIT);
+        state.verify();
+        put(state);
     }
 
     void remove(TableName name) {
@@ -109,11 +125,6 @@ final class Draft {
 
     private TableState stamped(TableState state) {
         Table table = state.table();
-        TableState stamped = state.with(new Table(table.name(), table.id(), version, table.schema(), table.sources()));
-        // Verifying reads the whole table, which only a change of schema has paid for already.
-        if (table.schema().id() == version) {
-            stamped.verify();
-        }
-        return stamped;
+        return state.with(new Table(table.name(), table.id(), version, table.schema(), table.sources()));
     }
 }

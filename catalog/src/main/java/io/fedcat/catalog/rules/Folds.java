@@ -47,7 +47,8 @@ final class Folds {
         return new History.Note(
                 "fold",
                 fold.token(),
-                source.name() + ", " + fold.manifests().size() + " manifests into snapshot " + fold.snapshotId());
+                source.name() + ", " + Summaries.count(fold.manifests().size(), "manifest") + " into snapshot "
+                        + fold.snapshotId());
     }
 
     private static void requireNewSnapshot(Fold fold, @Nullable Snapshot current) {

@@ -31,17 +31,17 @@ final class HandOffs {
         String arrival = ", no rows";
         if (handOff.into() instanceof Destination.ToFiles files) {
             state = state.with(addManifest(table, handOff, files));
-            arrival = " to " + files.source() + ", " + files.rows() + " rows";
+            arrival = " to " + files.source() + ", " + Summaries.count(files.rows(), "row");
         } else if (handOff.into() instanceof Destination.ToRows rows) {
             Source target = table.source(rows.source());
             Continuity.requireKind(source, SourceKind.LOG);
             Continuity.requireKind(target, SourceKind.ROWS);
             state = state.with(
                     Publishes.extend(draft.claims(), table, target, rows.token(), handOff.schemaId(), rows.ranges()));
-            arrival = " to " + Publishes.describe(target, rows.ranges());
+            arrival = " to " + Summaries.ranges(target, rows.ranges());
         }
         draft.put(state);
-        return new History.Note("hand_off", handOff.token(), Publishes.describe(source, handOff.ranges()) + arrival);
+        return new History.Note("hand_off", handOff.token(), Summaries.ranges(source, handOff.ranges()) + arrival);
     }
 
     private static TableState leave(Claims claims, TableState before, Source source, HandOff handOff) {

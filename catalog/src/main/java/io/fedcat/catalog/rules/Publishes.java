@@ -23,7 +23,7 @@ final class Publishes {
         Source source = state.table().source(publish.source());
         draft.put(state.with(
                 extend(draft.claims(), state.table(), source, publish.token(), publish.schemaId(), publish.ranges())));
-        return new History.Note("publish", publish.token(), describe(source, publish.ranges()));
+        return new History.Note("publish", publish.token(), Summaries.ranges(source, publish.ranges()));
     }
 
     /** The source with the ends of some lanes raised. */
@@ -48,12 +48,5 @@ final class Publishes {
             SchemaFit.require(table, source, schemaId);
         }
         return source.with(new LaneBounds(bounds.start(), end.build(), revision.build()));
-    }
-
-    /** Short however many ranges there are, because history keeps one for every commit. */
-    static String describe(Source source, List<LaneRange> ranges) {
-        LaneRange first = ranges.get(0);
-        String described = source.name() + " lane " + first.lane() + " [" + first.from() + ", " + first.to() + ")";
-        return ranges.size() == 1 ? described : described + " and " + (ranges.size() - 1) + " more";
     }
 }

@@ -27,6 +27,8 @@ import org.pcollections.TreePMap;
  * @param rowLanes the row-store lanes that have been corrected or sealed
  */
 public record TableState(Table table, int lastColumnId, TreePMap<LaneId, RowLane> rowLanes) {
+    private static final long FIELD_BYTES = 100;
+    private static final long LANE_BYTES = 3L * Long.BYTES;
     private static final Comparator<LaneId> LANE_ORDER =
             Comparator.comparing(LaneId::source).thenComparingInt(LaneId::lane);
 
@@ -62,11 +64,24 @@ public record TableState(Table table, int lastColumnId, TreePMap<LaneId, RowLane
         return new TableState(table, lastColumnId, rowLanes.minusAll(lanes));
     }
 
+    /** Roughly the memory that its mappings and lanes take, when they share nothing. */
+    public long estimatedBytes() {
+        long bytes = 0;
+        for (Source source : table.sources()) {
+            for (Field field : source.mapping()) {
+                bytes += FIELD_BYTES
+                        + field.name().length()
+                        + (long) Long.BYTES * field.from().size();
+            }
+            bytes += source.bounds() instanceof LaneBounds lanes ? LANE_BYTES * lanes.count() : 0;
+        }
+        return bytes;
+    }
+
     /** Checks what every reader of a cut relies on. It looks at every column and lane. */
     public void verify() {
         List<Integer> ids = table.schema().columns().stream().map(Column::id).toList();
         expect(!ids.isEmpty() && Collections.max(ids) <= lastColumnId, "columns with ids that were issued");
-        expect(table.schema().id() <= table.changedAt(), "a schema no newer than the last change");
         for (Source source : table.sources()) {
             expect(source.mapping().stream().map(Field::column).toList().equals(ids), "a field for each column");
             if (source.bounds() instanceof LaneBounds lanes) {
