@@ -33,6 +33,7 @@
     <module>cli</module>
     <module>acceptance</module>
     <module>harness/bench</module>
+    <module>harness/peers</module>
   </modules>
 
   <properties>

@@ -1,8 +1,12 @@
 package io.fedcat.local;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,6 +24,13 @@ public final class Jvm {
         command.addAll(List.of("-cp", classPath(), main.getName()));
         command.addAll(List.of(arguments));
         return command;
+    }
+
+    /** The options that a node's JVM usually has, as text for a file that {@code java @file} reads. */
+    public static String nodeOptions() throws IOException {
+        try (InputStream usual = requireNonNull(Jvm.class.getResourceAsStream("node-jvm.options"))) {
+            return new String(usual.readAllBytes(), UTF_8);
+        }
     }
 
     /** Surefire starts its JVM on a temporary jar that only points at the class path, and names the real one apart. */

@@ -1,7 +1,6 @@
 package io.fedcat.local;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.dataformat.yaml.YAMLFactory;
@@ -10,7 +9,6 @@ import io.fedcat.model.codec.Json;
 import io.fedcat.server.ConfigFile;
 import io.fedcat.server.disk.DataDirectory;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -55,9 +53,9 @@ record NodeHome(Path root) {
 
     /** Creates it as one of the first voters. */
     void found(NodeConfig config, List<String> jvmFlags) {
-        try (InputStream usual = requireNonNull(NodeHome.class.getResourceAsStream("node-jvm.options"))) {
+        try {
             DataDirectory.found(config);
-            create(config, new String(usual.readAllBytes(), UTF_8) + "\n" + quoted(jvmFlags));
+            create(config, Jvm.nodeOptions() + "\n" + quoted(jvmFlags));
         } catch (IOException e) {
             throw new LocalClusterException("Could not found " + config.member().name(), e);
         }

@@ -15,7 +15,7 @@ import java.util.Set;
  * and a frozen node cannot watch its parent. So a shell does the watching: it reads the list of nodes from a pipe, which
  * the kernel closes when we die.
  */
-final class Reaper implements AutoCloseable {
+public final class Reaper implements AutoCloseable {
     private static final String SCRIPT = """
             trap '' HUP INT TERM
             while read -r line; do pids=$line; done
@@ -27,7 +27,7 @@ final class Reaper implements AutoCloseable {
     private final Set<ProcessHandle> watched = new HashSet<>();
 
     /** @param litter the start of the paths of files that should go with the nodes */
-    Reaper(Path litter) {
+    public Reaper(Path litter) {
         try {
             shell = new ProcessBuilder("sh", "-c", SCRIPT, "fedcat-reaper", litter.toString())
                     .redirectErrorStream(true)
@@ -38,7 +38,7 @@ final class Reaper implements AutoCloseable {
         }
     }
 
-    synchronized void watch(ProcessHandle process) {
+    public synchronized void watch(ProcessHandle process) {
         if (watched.add(process)) {
             send();
             // Its pid may be given to a stranger.

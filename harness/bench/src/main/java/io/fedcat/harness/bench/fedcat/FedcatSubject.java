@@ -9,6 +9,7 @@ import io.fedcat.harness.bench.subject.Subject;
 import io.fedcat.harness.bench.subject.Target;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.Proxy;
 import java.net.URI;
 import java.net.URLConnection;
 import java.util.List;
@@ -36,7 +37,7 @@ public final class FedcatSubject implements Subject {
     @Override
     public Optional<Usage> usage(URI node) {
         try {
-            URLConnection connection = node.resolve("/metrics").toURL().openConnection(java.net.Proxy.NO_PROXY);
+            URLConnection connection = node.resolve("/metrics").toURL().openConnection(Proxy.NO_PROXY);
             connection.setConnectTimeout(SCRAPE_TIMEOUT_MS);
             connection.setReadTimeout(SCRAPE_TIMEOUT_MS);
             try (InputStream body = connection.getInputStream()) {

@@ -1,0 +1,120 @@
+package io.fedcat.harness.peers.zookeeper;
+
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import io.fedcat.harness.bench.subject.Cluster;
+import io.fedcat.harness.bench.subject.ClusterPlan;
+import io.fedcat.harness.bench.subject.Session;
+import io.fedcat.harness.bench.subject.Subject;
+import io.fedcat.harness.bench.subject.Target;
+import io.fedcat.harness.peers.keyed.KeyedSession;
+import io.fedcat.harness.peers.keyed.Loop;
+import io.fedcat.harness.peers.keyed.MergingCuts;
+import io.fedcat.harness.peers.nodes.Layout;
+import io.fedcat.harness.peers.nodes.Probe;
+import io.fedcat.harness.peers.nodes.ProcessCluster;
+import io.fedcat.harness.peers.nodes.Recipe;
+import io.fedcat.local.net.Port;
+import io.vertx.core.Vertx;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.apache.zookeeper.server.quorum.QuorumPeerMain;
+import org.slf4j.LoggerFactory;
+
+/** ZooKeeper, with a {@code sync} before each read. */
+public final class ZooKeeperSubject implements Subject, Recipe {
+    private static final String LARGEST_VALUE = Integer.toString(32 << 20);
+
+    /** A follower leaves a silent leader after a second, where the usual settings take ten. */
+    private static final String SETTINGS = """
+            tickTime=200
+            syncLimit=5
+            initLimit=100
+            minSessionTimeout=1000
+            maxSessionTimeout=60000
+            maxClientCnxns=0
+            clientPortListenBacklog=16384
+            globalOutstandingLimit=50000
+            skipACL=yes
+            digest.enabled=false
+            fastleader.minNotificationInterval=50
+            admin.enableServer=false
+            4lw.commands.whitelist=srvr
+            """;
+
+    @Override
+    public String name() {
+        return "zookeeper";
+    }
+
+    @Override
+    public Cluster start(ClusterPlan plan) throws IOException, InterruptedException {
+        return ProcessCluster.start(this, plan);
+    }
+
+    @Override
+    public Target connect(List<URI> nodes, int threads) {
+        // Each of thousands of clients would log every connection that it loses.
+        ((Logger) LoggerFactory.getLogger("org.apache.zookeeper")).setLevel(Level.OFF);
+        System.setProperty("jute.maxbuffer", LARGEST_VALUE);
+        System.setProperty("zookeeper.sasl.client", "false");
+        Vertx loops = Loop.threads(threads);
+        String ensemble = nodes.stream().map(URI::getAuthority).collect(Collectors.joining(","));
+        return new Target() {
+            @Override
+            public Order order() {
+                return Order.TABLE;
+            }
+
+            @Override
+            public Session open() {
+                Loop loop = Loop.next(loops);
+                ZooKeeperClient client = new ZooKeeperClient(loop, ensemble);
+                return new KeyedSession(new MergingCuts(loop, client), client);
+            }
+        };
+    }
+
+    @Override
+    public int peerPorts() {
+        return 2;
+    }
+
+    /** Nodes tell each other their addresses. So they go by names, which each resolves to the host that it should dial. */
+    @Override
+    public List<String> prepare(Layout layout, int node) throws IOException {
+        StringBuilder config = new StringBuilder(SETTINGS)
+                .append("dataDir=%s\nclientPortAddress=%s\nclientPort=%d\n"
+                        .formatted(layout.data(node), Port.HOST, layout.port(node, 0)));
+        StringBuilder hosts = new StringBuilder(Port.HOST + " localhost\n");
+        for (int peer = 0; peer < layout.plan().nodes(); peer++) {
+            config.append(
+                    "server.%d=n%d:%d:%d\n".formatted(peer + 1, peer + 1, layout.port(peer, 1), layout.port(peer, 2)));
+            hosts.append("%s n%d\n".formatted(peer == node ? Port.HOST : layout.peerHost(), peer + 1));
+        }
+        Files.writeString(layout.data(node).resolve("myid"), Integer.toString(node + 1));
+        Path hostsFile = Files.writeString(layout.home(node).resolve("hosts"), hosts);
+        Path configFile = Files.writeString(layout.home(node).resolve("zoo.cfg"), config);
+        return layout.java(
+                node,
+                List.of(
+                        "-Djdk.net.hosts.file=" + hostsFile,
+                        "-Djute.maxbuffer=" + LARGEST_VALUE,
+                        "-Dlogback.configurationFile=io/fedcat/harness/peers/zookeeper/logback.xml"),
+                QuorumPeerMain.class,
+                configFile.toString());
+    }
+
+    @Override
+    public boolean leads(URI node) throws IOException {
+        String status = Probe.ask(node, "srvr");
+        if (!status.contains("Mode: ")) {
+            throw new IOException(node + " does not serve");
+        }
+        return !status.contains("Mode: follower");
+    }
+}
