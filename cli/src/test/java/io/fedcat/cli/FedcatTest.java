@@ -31,6 +31,7 @@ class FedcatTest {
             table list --catalog localhost:7400     | expected URLs such as
             table show shipment_events              | expected a table as namespace.name
             table create -f missing.yaml            | there is no file missing.yaml
+            table create -f .                       | found the directory
             schema add-column a.b c varchar         | found 'varchar'
             cut a.b --version 1 --pin nightly       | mutually exclusive
             pin take nightly --ttl soon             | expected a duration

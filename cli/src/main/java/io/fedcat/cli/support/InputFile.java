@@ -19,6 +19,9 @@ public final class InputFile {
 
     public <T> T read(Class<T> type) throws IOException {
         boolean piped = path.toString().equals("-");
+        if (Files.isDirectory(path)) {
+            throw ExitCode.USAGE.failure("expected a file; found the directory " + path);
+        }
         byte[] bytes = piped ? System.in.readAllBytes() : Files.readAllBytes(path);
         try {
             return Json.read(Json.mapper(new YAMLFactory()), bytes, type);

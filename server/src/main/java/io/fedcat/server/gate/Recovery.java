@@ -95,12 +95,14 @@ public final class Recovery {
         if (!gate.isOpen()) {
             return "answers from all the other voters, since it cannot tell whether its disk is up to date; " + silent
                     + " have not answered. Start them, or remove this voter and add it again while a majority serves."
-                    + " If they are gone for good and nothing saved is only on them: fedcat node vouch";
+                    + " If they are gone for good and nothing saved is only on them: fedcat node vouch "
+                    + config.member().name();
         }
         return "a leader to bring its log to " + gate.floor()
                 + (gate.knowsOfLoss() ? "; it has lost data, and casts no vote until then" : "")
                 + (survey.silent().isEmpty() ? "" : ". Start " + silent)
-                + ". If no disk holds that any more, accept the loss: fedcat node vouch";
+                + ". If no disk holds that any more, accept the loss: fedcat node vouch "
+                + config.member().name();
     }
 
     private Report report() {
