@@ -30,6 +30,7 @@
     <module>server</module>
     <module>local</module>
     <module>workers</module>
+    <module>harness/torture</module>
     <module>cli</module>
     <module>acceptance</module>
     <module>harness/bench</module>

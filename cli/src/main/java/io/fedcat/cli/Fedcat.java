@@ -18,6 +18,7 @@ import io.fedcat.cli.writer.CommitCommand;
 import io.fedcat.cli.writer.PinCommand;
 import io.fedcat.harness.bench.BenchCommand;
 import io.fedcat.harness.bench.GeneratorCommand;
+import io.fedcat.harness.torture.TortureCommand;
 import java.io.PrintWriter;
 import java.util.List;
 import picocli.CommandLine;
@@ -55,7 +56,8 @@ public final class Fedcat {
             VoterCommand.class,
             NodeCommand.class,
             BenchCommand.class,
-            GeneratorCommand.class);
+            GeneratorCommand.class,
+            TortureCommand.class);
 
     @Mixin(name = Connection.MIXIN)
     final Connection connection = new Connection();

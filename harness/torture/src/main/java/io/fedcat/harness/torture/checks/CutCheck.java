@@ -1,0 +1,158 @@
+package io.fedcat.harness.torture.checks;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fedcat.harness.torture.checks.model.TableState;
+import io.fedcat.harness.torture.history.Event.CutRead;
+import io.fedcat.harness.torture.history.Event.TableSeen;
+import io.fedcat.harness.torture.history.Event.TablesRead;
+import io.fedcat.harness.torture.history.Promise;
+import io.fedcat.model.report.TableList;
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.Field;
+import io.fedcat.model.table.Bounds;
+import io.fedcat.model.table.FileBounds;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.Snapshot;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Compares every cut with the replay of the saved commits. */
+final class CutCheck {
+    private record Compared(int number, long expectedChangedAt) {}
+
+    private final Evidence evidence;
+    private final Findings findings;
+    private final Map<Compared, Boolean> compared = new HashMap<>();
+    private final Map<List<?>, Table> firstSeen = new HashMap<>();
+    private final Map<Long, List<?>> ownerOfId = new HashMap<>();
+
+    CutCheck(Evidence evidence, Findings findings) {
+        this.evidence = evidence;
+        this.findings = findings;
+    }
+
+    void run() {
+        evidence.recording().all(TableSeen.class).map(TableSeen::table).forEach(this::checkAlone);
+        evidence.recording()
+                .all(CutRead.class)
+                .filter(cut -> evidence.replay().covers(cut.version()))
+                .forEach(cut -> cut.tables().forEach(number -> compare(cut, number)));
+        evidence.recording()
+                .all(TablesRead.class)
+                .filter(read -> evidence.replay().covers(read.list().version()))
+                .forEach(this::checkListing);
+    }
+
+    private void checkAlone(Table table) {
+        List<Integer> columns =
+                table.schema().columns().stream().map(Column::id).toList();
+        findings.expect(
+                Promise.ONE_SCHEMA,
+                table.sources().stream()
+                        .allMatch(source -> source.mapping().stream()
+                                .map(Field::column)
+                                .toList()
+                                .equals(columns)),
+                () -> "the mappings do not match the schema in " + table);
+        Table other = firstSeen.putIfAbsent(List.of(table.name(), table.changedAt()), table);
+        findings.expect(
+                Promise.ONE_VERSION, other == null, () -> "two cuts differ at one version: " + other + " and " + table);
+        if (evidence.replay().covers(table.changedAt())) {
+            evidence.replay().at(table.name(), table.changedAt()).ifPresent(state -> {
+                List<?> owner = List.of(table.name(), state.createdAt());
+                findings.expect(
+                        Promise.ONE_VERSION,
+                        ownerOfId.computeIfAbsent(table.id(), id -> owner).equals(owner),
+                        () -> "table id " + table.id() + " was reused by " + owner);
+            });
+        }
+    }
+
+    private void compare(CutRead cut, int number) {
+        Table seen = evidence.recording().table(number);
+        Table expected = evidence.replay()
+                .at(seen.name(), cut.version())
+                .map(TableState::table)
+                .orElse(null);
+        if (expected == null) {
+            findings.violated(Promise.ONE_VERSION, "no saved commit had created " + seen.name() + " by " + cut);
+            return;
+        }
+        boolean same = compared.computeIfAbsent(
+                new Compared(number, expected.changedAt()),
+                key -> promised(seen).equals(promised(expected)));
+        Submission last = requireNonNull(evidence.ledger().commits().get(expected.changedAt()));
+        Supplier<String> difference = () -> "%s: %s. The last commit to the table was %s"
+                .formatted(cut, difference(promised(expected), promised(seen)), last);
+        findings.expect(Promise.ONE_VERSION, same, difference);
+        if (last.commit().changes().size() > 1) {
+            findings.expect(Promise.ALL_OR_NOTHING, same, difference);
+        }
+    }
+
+    private void checkListing(TablesRead read) {
+        for (TableList.Entry entry : read.list().tables()) {
+            Optional<Long> expected = evidence.replay()
+                    .at(entry.name(), read.list().version())
+                    .map(state -> state.table().changedAt());
+            findings.expect(
+                    Promise.READS_ARE_FRESH,
+                    expected.equals(Optional.of(entry.changedAt())),
+                    () -> "expected %s to have changed at %s in %s".formatted(entry.name(), expected, read));
+        }
+    }
+
+    private static String difference(Table expected, Table seen) {
+        Function<Table, List<?>> parts = table -> Stream.of(
+                        Stream.of(table.schema()),
+                        table.sources().stream().map(source -> List.of(source.name(), source.bounds())),
+                        table.sources().stream()
+                                .map(source -> List.of(source.name(), source.location(), source.mapping())),
+                        Stream.of("changed_at " + table.changedAt()))
+                .flatMap(Function.identity())
+                .toList();
+        List<?> missing = new ArrayList<>(parts.apply(expected));
+        missing.removeAll(parts.apply(seen));
+        List<?> extra = new ArrayList<>(parts.apply(seen));
+        extra.removeAll(parts.apply(expected));
+        return "expected " + seen.name() + " to have " + missing + "; found " + extra;
+    }
+
+    /** All that a reader acts on. The rest is the catalog's own bookkeeping, which need only be equal in equal cuts. */
+    private static Table promised(Table table) {
+        List<Source> sources = table.sources().stream().map(CutCheck::promised).toList();
+        return new Table(table.name(), 0, table.changedAt(), table.schema(), sources);
+    }
+
+    private static Source promised(Source source) {
+        List<Field> mapping = source.mapping().stream()
+                .map(field -> new Field(field.column(), field.name(), 0, false, firstVisibleValues(source, field)))
+                .toList();
+        Bounds bounds = source.bounds();
+        if (bounds instanceof FileBounds files && files.snapshot() != null) {
+            bounds = new FileBounds(
+                    new Snapshot(files.snapshot().id(), files.snapshot().metadata(), 0), files.manifests());
+        }
+        return new Source(source.name(), source.kind(), source.location(), source.fieldOffset(), mapping, bounds);
+    }
+
+    private static LaneVector firstVisibleValues(Source source, Field field) {
+        if (source.kind() != SourceKind.LOG) {
+            return LaneVector.EMPTY;
+        }
+        return LaneVector.of(IntStream.range(0, source.lanes().count())
+                .mapToLong(lane -> Math.max(source.lanes().start().get(lane), field.firstPosition(lane)))
+                .toArray());
+    }
+}

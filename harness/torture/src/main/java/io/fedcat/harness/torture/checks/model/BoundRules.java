@@ -1,0 +1,148 @@
+package io.fedcat.harness.torture.checks.model;
+
+import io.fedcat.harness.torture.history.Promise;
+import io.fedcat.model.change.Correct;
+import io.fedcat.model.change.Destination;
+import io.fedcat.model.change.Fold;
+import io.fedcat.model.change.HandOff;
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.change.Seal;
+import io.fedcat.model.schema.Field;
+import io.fedcat.model.table.FileBounds;
+import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.Manifest;
+import io.fedcat.model.table.Snapshot;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/**
+ * What publishes, corrections, hand-offs and folds do to a table. A forbidden change is noted and applied anyway, so
+ * that one wrong decision is reported once, and not again by every later cut.
+ */
+final class BoundRules {
+    private final Consumer<Breach> breaches;
+
+    BoundRules(Consumer<Breach> breaches) {
+        this.breaches = breaches;
+    }
+
+    TableState publish(TableState state, String sourceName, List<LaneRange> ranges) {
+        Source source = state.table().source(sourceName);
+        LaneVector end = source.lanes().end();
+        LaneVector revision = source.lanes().revision();
+        for (LaneRange range : ranges) {
+            int lane = range.lane();
+            expectEqual(Promise.EVERY_ROW_ONCE, "end", lane, end.get(lane), range.from());
+            end = end.with(lane, range.to());
+            if (source.kind() == SourceKind.ROWS) {
+                expectEqual(Promise.MOVES_CHANGE_NO_ROW, "revision", lane, revision.get(lane), range.revision());
+                revision = revision.with(lane, revision.get(lane) + 1);
+            }
+        }
+        return state.with(sourceName, new LaneBounds(source.lanes().start(), end, revision));
+    }
+
+    TableState correct(TableState state, Correct correct) {
+        Source source = state.table().source(correct.source());
+        int lane = correct.lane();
+        expectSameReading(source, correct.schemaId(), lane, correct.revision());
+        List<TableState.Corrected> corrected = new ArrayList<>(state.corrected());
+        for (long position : correct.positions()) {
+            if (position < source.lanes().start().get(lane)) {
+                breaches.accept(
+                        new Breach(Promise.MOVES_CHANGE_NO_ROW, "position " + position + " had left the row store"));
+            }
+            corrected.add(new TableState.Corrected(
+                    lane, position, source.lanes().revision().get(lane) + 1));
+        }
+        LaneRange noNewRows = new LaneRange(lane, correct.end(), correct.end(), correct.revision());
+        return publish(state.with(corrected, state.seals()), source.name(), List.of(noNewRows));
+    }
+
+    TableState handOff(TableState before, HandOff handOff) {
+        TableState state = before;
+        for (LaneRange range : handOff.ranges()) {
+            state = leave(state, handOff, range);
+        }
+        if (handOff.into() instanceof Destination.ToRows rows) {
+            return publish(state, rows.source(), rows.ranges());
+        }
+        if (handOff.into() instanceof Destination.ToFiles into) {
+            FileBounds files = state.table().source(into.source()).files();
+            List<Manifest> manifests = new ArrayList<>(files.manifests());
+            manifests.add(new Manifest(into.manifest(), into.rows(), handOff.schemaId()));
+            return state.with(into.source(), new FileBounds(files.snapshot(), manifests));
+        }
+        return state;
+    }
+
+    TableState fold(TableState state, Fold fold) {
+        FileBounds files = state.table().source(fold.source()).files();
+        List<Manifest> left = new ArrayList<>(files.manifests());
+        left.removeIf(manifest -> fold.manifests().contains(manifest.path()));
+        Long current = files.snapshot() == null ? null : files.snapshot().id();
+        if (!Objects.equals(current, fold.base())
+                || left.size() + fold.manifests().size() != files.manifests().size()) {
+            breaches.accept(new Breach(Promise.EVERY_ROW_ONCE, "the file store had moved on to " + files));
+        }
+        Snapshot snapshot = new Snapshot(fold.snapshotId(), fold.metadata(), fold.schemaId());
+        return state.with(fold.source(), new FileBounds(snapshot, left));
+    }
+
+    private TableState leave(TableState state, HandOff handOff, LaneRange range) {
+        Source source = state.table().source(handOff.source());
+        LaneBounds bounds = source.lanes();
+        int lane = range.lane();
+        expectEqual(Promise.EVERY_ROW_ONCE, "start", lane, bounds.start().get(lane), range.from());
+        if (range.to() > bounds.end().get(lane)) {
+            breaches.accept(new Breach(
+                    Promise.EVERY_ROW_ONCE,
+                    "lane " + lane + " ended at " + bounds.end().get(lane)));
+        }
+        boolean log = source.kind() == SourceKind.LOG;
+        expectSameReading(source, handOff.schemaId(), lane, log ? range.to() : range.revision());
+        TableState moved = state.with(
+                source.name(), new LaneBounds(bounds.start().with(lane, range.to()), bounds.end(), bounds.revision()));
+        return log ? moved : takeCorrections(moved, range);
+    }
+
+    private TableState takeCorrections(TableState state, LaneRange range) {
+        List<TableState.Corrected> staying = new ArrayList<>();
+        for (TableState.Corrected row : state.corrected()) {
+            if (row.lane() != range.lane() || row.position() >= range.to()) {
+                staying.add(row);
+            } else if (row.revision() > range.revision()) {
+                breaches.accept(new Breach(Promise.MOVES_CHANGE_NO_ROW, "it drops a later correction: " + row));
+            }
+        }
+        List<Seal> seals = new ArrayList<>(state.seals());
+        seals.removeIf(seal -> seal.lane() == range.lane() && seal.to() <= range.to());
+        return state.with(staying, seals);
+    }
+
+    /**
+     * Work under an older schema lacks the values of every field that was set since.
+     *
+     * @param reach how far the work read: a position of a log, or a revision of a row store
+     */
+    private void expectSameReading(Source source, long schemaId, int lane, long reach) {
+        for (Field field : source.mapping()) {
+            if (field.since() > schemaId && (field.exposed() || reach > field.firstPosition(lane))) {
+                breaches.accept(new Breach(
+                        Promise.MOVES_CHANGE_NO_ROW, "under schema " + schemaId + " it missed the values of " + field));
+            }
+        }
+    }
+
+    private void expectEqual(Promise promise, String bound, int lane, long actual, long named) {
+        if (actual != named) {
+            breaches.accept(
+                    new Breach(promise, "the %s of lane %d was %d, not %d".formatted(bound, lane, actual, named)));
+        }
+    }
+}

@@ -1,0 +1,84 @@
+package io.fedcat.harness.torture.checks.model;
+
+import io.fedcat.model.change.SchemaEdit;
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.Field;
+import io.fedcat.model.schema.Schema;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.Table;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/** What an alter does to a table. The workload sends only edits that fit the schema which they name. */
+final class SchemaRules {
+    private final long version;
+    private final List<Column> columns;
+    private final List<Source> sources;
+    private int lastColumn;
+    private long remappedAt;
+
+    private SchemaRules(TableState state, long version) {
+        this.version = version;
+        this.columns = new ArrayList<>(state.table().schema().columns());
+        this.sources = new ArrayList<>(state.table().sources());
+        this.lastColumn = state.lastColumn();
+        this.remappedAt = state.remappedAt();
+    }
+
+    static TableState alter(TableState state, List<SchemaEdit> edits, long version) {
+        SchemaRules draft = new SchemaRules(state, version);
+        edits.forEach(draft::edit);
+        Table old = state.table();
+        Table table = new Table(old.name(), old.id(), version, new Schema(version, draft.columns), draft.sources);
+        return new TableState(table, draft.lastColumn, draft.remappedAt, state.corrected(), state.seals());
+    }
+
+    private void edit(SchemaEdit edit) {
+        if (edit instanceof SchemaEdit.Add add) {
+            lastColumn++;
+            Column column = new Column(lastColumn, add.column(), add.type(), false);
+            columns.add(column);
+            editMappings((source, mapping) -> mapping.add(addedField(source, column)));
+            return;
+        }
+        int index = columns.stream().map(Column::name).toList().indexOf(edit.column());
+        Column old = columns.get(index);
+        if (edit instanceof SchemaEdit.Rename rename) {
+            columns.set(index, new Column(old.id(), rename.to(), old.type(), old.key()));
+        } else if (edit instanceof SchemaEdit.Widen widen) {
+            columns.set(index, new Column(old.id(), old.name(), widen.type(), old.key()));
+        } else if (edit instanceof SchemaEdit.Remap remap) {
+            remappedAt = version;
+            editMappings((source, mapping) -> {
+                if (source.name().equals(remap.source())) {
+                    mapping.set(index, new Field(old.id(), remap.field(), version, true, LaneVector.EMPTY));
+                }
+            });
+        } else {
+            columns.remove(index);
+            editMappings((source, mapping) -> mapping.remove(index));
+        }
+    }
+
+    private Field addedField(Source source, Column column) {
+        String fresh = Source.freshField(source.kind(), source.fieldOffset(), column);
+        boolean taken = source.mapping().stream().anyMatch(field -> field.name().equals(fresh));
+        LaneVector from = switch (source.kind()) {
+            case LOG -> source.lanes().end();
+            case ROWS -> source.lanes().revision();
+            case FILES -> LaneVector.EMPTY;
+        };
+        return new Field(column.id(), taken ? fresh + "_" + column.id() : fresh, version, false, from);
+    }
+
+    private void editMappings(BiConsumer<Source, List<Field>> edit) {
+        sources.replaceAll(source -> {
+            List<Field> mapping = new ArrayList<>(source.mapping());
+            edit.accept(source, mapping);
+            return new Source(
+                    source.name(), source.kind(), source.location(), source.fieldOffset(), mapping, source.bounds());
+        });
+    }
+}

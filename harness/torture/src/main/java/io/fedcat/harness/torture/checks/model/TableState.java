@@ -1,0 +1,77 @@
+package io.fedcat.harness.torture.checks.model;
+
+import io.fedcat.model.change.ColumnSpec;
+import io.fedcat.model.change.CreateTable;
+import io.fedcat.model.change.Seal;
+import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.Field;
+import io.fedcat.model.schema.Schema;
+import io.fedcat.model.table.Bounds;
+import io.fedcat.model.table.FileBounds;
+import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.Table;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A table as the documents say that it must be, and what they imply that the catalog remembers about it.
+ *
+ * @param table its id is the version that created it. The catalog's own ids need only be unique.
+ * @param lastColumn the highest column id so far
+ * @param remappedAt the version of its last remap, or 0
+ * @param corrected the corrections to rows that are still in the row store
+ * @param seals those of its seals that still cover a row. Their claims may have ended.
+ */
+public record TableState(Table table, int lastColumn, long remappedAt, List<Corrected> corrected, List<Seal> seals) {
+    /** @param revision the first that shows the correction */
+    public record Corrected(int lane, long position, long revision) {}
+
+    static TableState created(CreateTable create, long version) {
+        List<Column> columns = new ArrayList<>();
+        for (ColumnSpec spec : create.columns()) {
+            columns.add(new Column(columns.size() + 1, spec.name(), spec.type(), spec.key()));
+        }
+        List<Source> sources = create.sources().stream()
+                .map(spec -> emptySource(spec, columns, version))
+                .toList();
+        Table table = new Table(create.table(), version, version, new Schema(version, columns), sources);
+        return new TableState(table, columns.size(), 0, List.of(), List.of());
+    }
+
+    public long createdAt() {
+        return table.id();
+    }
+
+    TableState with(Table changed) {
+        return new TableState(changed, lastColumn, remappedAt, corrected, seals);
+    }
+
+    TableState with(List<Corrected> newCorrected, List<Seal> newSeals) {
+        return new TableState(table, lastColumn, remappedAt, List.copyOf(newCorrected), List.copyOf(newSeals));
+    }
+
+    TableState with(String source, Bounds bounds) {
+        return with(table.with(table.source(source).with(bounds)));
+    }
+
+    TableState changedAt(long version) {
+        return with(new Table(table.name(), table.id(), version, table.schema(), table.sources()));
+    }
+
+    private static Source emptySource(SourceSpec spec, List<Column> columns, long version) {
+        List<Field> mapping = columns.stream()
+                .map(column -> new Field(
+                        column.id(), Source.freshField(spec.kind(), 0, column), version, false, LaneVector.EMPTY))
+                .toList();
+        LaneVector zeros = LaneVector.zeros(spec.lanes());
+        Bounds bounds = switch (spec.kind()) {
+            case LOG -> new LaneBounds(zeros, zeros, LaneVector.EMPTY);
+            case ROWS -> new LaneBounds(zeros, zeros, zeros);
+            case FILES -> FileBounds.NONE;
+        };
+        return new Source(spec.name(), spec.kind(), spec.location(), 0, mapping, bounds);
+    }
+}

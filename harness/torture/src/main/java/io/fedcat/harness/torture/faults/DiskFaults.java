@@ -1,0 +1,182 @@
+package io.fedcat.harness.torture.faults;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fedcat.client.FedcatClient;
+import io.fedcat.harness.torture.history.Pace;
+import io.fedcat.harness.torture.history.Promise;
+import io.fedcat.local.Directories;
+import io.fedcat.local.LocalNode;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Faults of nodes' disks and snapshots. */
+final class DiskFaults {
+    /** Enough for commits that the copy, or the voters that are cut off, will lack. */
+    private static final Duration FALLING_BEHIND = Duration.ofMillis(1500);
+
+    private static final Duration TIME_TO_ELECT = Duration.ofSeconds(2);
+    private static final Duration TIME_TO_START = Duration.ofSeconds(20);
+
+    private final Operator operator;
+    private final Victims victims;
+    private final Progress progress;
+    private final Map<LocalNode, Path> copies = new HashMap<>();
+
+    DiskFaults(Operator operator, Victims victims, Progress progress) {
+        this.operator = operator;
+        this.victims = victims;
+        this.progress = progress;
+    }
+
+    List<Fault> all() {
+        return List.of(
+                new Fault("empty-disk", Fault.Reach.MINORITY, this::empty),
+                new Fault("old-disk", Fault.Reach.MINORITY, this::old),
+                new Fault("corrupt-disk", Fault.Reach.MINORITY, this::corrupt),
+                new Fault("old-disk-decides", Fault.Reach.ALONE, episode -> forgetfulMajority(episode, false)),
+                new Fault("empty-disk-decides", Fault.Reach.ALONE, episode -> forgetfulMajority(episode, true)),
+                new Fault("crash-in-snapshot", Fault.Reach.MINORITY, this::crashInSnapshot),
+                new Fault("crash-in-snapshot-install", Fault.Reach.ALONE, this::crashInInstall));
+    }
+
+    Fault fullDisk() {
+        return new Fault(
+                "full-disk",
+                Fault.Reach.MINORITY,
+                episode -> victims.takeDisk(episode).flatMap(node -> {
+                    operator.suspect(node, () -> {});
+                    Disks.setFull(node, true);
+                    episode.onHealing(() -> Disks.setFull(node, false));
+                    return Episode.Blow.of(node);
+                }));
+    }
+
+    private Optional<Episode.Blow> empty(Episode episode) {
+        return victims.takeDisk(episode).flatMap(node -> {
+            node.kill();
+            node.wipe();
+            return Episode.Blow.of(restart(node, episode));
+        });
+    }
+
+    /** Half the copies are from an earlier episode, and so from before elections, snapshots and changes of voters. */
+    private Optional<Episode.Blow> old(Episode episode) {
+        return victims.takeDisk(episode).flatMap(node -> {
+            if (episode.random().nextBoolean() || !copies.containsKey(node)) {
+                copyDisk(node);
+                Pace.sleep(FALLING_BEHIND);
+            }
+            node.kill();
+            node.restoreDisk(requireNonNull(copies.get(node)));
+            return Episode.Blow.of(restart(node, episode));
+        });
+    }
+
+    /** Damage may lie unnoticed, so the disk is replaced even if the node has served again. */
+    private Optional<Episode.Blow> corrupt(Episode episode) {
+        return victims.takeDisk(episode).flatMap(node -> {
+            node.kill();
+            String damage = Disks.damage(node, episode.random());
+            operator.suspect(node, node::wipe);
+            return Episode.Blow.of(restart(node, episode) + ": " + damage);
+        });
+    }
+
+    /**
+     * The case in which plain Raft loses saved commits. A bare majority saves them. Then one of it forgets them, the
+     * rest of it dies, and the forgetful one can make a majority with the voters that never had them.
+     */
+    private Optional<Episode.Blow> forgetfulMajority(Episode episode, boolean empty) {
+        List<LocalNode> voters = victims.inOrder(episode);
+        List<LocalNode> behind = voters.subList(0, victims.minority());
+        List<LocalNode> savers = voters.subList(victims.minority(), voters.size());
+        LocalNode forgetful = savers.get(0);
+        Path copy = copyDisk(forgetful);
+        operator.cluster().network().isolate(behind);
+        progress.demandService(Promise.MAJORITY_SERVES, "without " + behind);
+        Pace.sleep(FALLING_BEHIND);
+
+        savers.forEach(LocalNode::kill);
+        savers.subList(1, savers.size()).forEach(node -> episode.onHealing(node::start));
+        if (empty) {
+            forgetful.wipe();
+        } else {
+            forgetful.restoreDisk(copy);
+        }
+        operator.cluster().network().heal();
+        String detail = restart(forgetful, episode) + " joins " + behind;
+        awaitAnswer(forgetful);
+        Pace.sleep(TIME_TO_ELECT);
+        return Episode.Blow.stranding(operator.cluster().nodes(), detail);
+    }
+
+    private Optional<Episode.Blow> crashInSnapshot(Episode episode) {
+        return victims.takeOne(episode).flatMap(node -> {
+            try (FedcatClient client = FedcatClient.connect(node.clientOptions())) {
+                // The first call opens the connection, so that the second arrives at once.
+                client.cluster()
+                        .status(node.url())
+                        .exceptionally(failure -> null)
+                        .join();
+                client.cluster().snapshot(node.url());
+                Pace.sleepUpTo(40, episode.random());
+                node.kill();
+            }
+            node.start();
+            return Episode.Blow.of(node);
+        });
+    }
+
+    /** The others truncate their logs while it is down. Slow links stretch the install that it then needs. */
+    private Optional<Episode.Blow> crashInInstall(Episode episode) {
+        List<LocalNode> voters = victims.inOrder(episode);
+        LocalNode node = voters.get(0);
+        node.kill();
+        progress.demandService(Promise.MAJORITY_SERVES, "without " + node);
+        try (FedcatClient client = operator.cluster().connect()) {
+            for (LocalNode other : voters.subList(1, voters.size())) {
+                for (int snapshots = 0; snapshots < 2; snapshots++) {
+                    Pace.sleep(Duration.ofMillis(100));
+                    client.cluster()
+                            .snapshot(other.url())
+                            .exceptionally(busy -> null)
+                            .join();
+                }
+                operator.cluster().network().delay(other, node, Duration.ofMillis(40));
+            }
+        }
+        episode.onHealing(operator.cluster().network()::heal);
+        node.start();
+        awaitAnswer(node);
+        Pace.sleepUpTo(800, episode.random());
+        node.kill();
+        node.start();
+        return Episode.Blow.of(node);
+    }
+
+    private Path copyDisk(LocalNode node) {
+        node.freeze();
+        Path copy = node.copyDisk();
+        node.thaw();
+        Optional.ofNullable(copies.put(node, copy)).ifPresent(Directories::delete);
+        return copy;
+    }
+
+    private static String restart(LocalNode node, Episode episode) {
+        boolean rebooted = episode.random().nextBoolean();
+        if (rebooted) {
+            node.forgetWitness();
+        }
+        node.start();
+        return node + (rebooted ? " without its witness" : " with its witness");
+    }
+
+    private static void awaitAnswer(LocalNode node) {
+        Pace.until(TIME_TO_START, () -> !node.isRunning() || node.status().isPresent());
+    }
+}

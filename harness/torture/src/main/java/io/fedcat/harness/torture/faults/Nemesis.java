@@ -1,0 +1,140 @@
+package io.fedcat.harness.torture.faults;
+
+import io.fedcat.harness.torture.history.Call;
+import io.fedcat.harness.torture.history.Event.FaultDealt;
+import io.fedcat.harness.torture.history.Event.FaultSkipped;
+import io.fedcat.harness.torture.history.Pace;
+import io.fedcat.harness.torture.history.Promise;
+import io.fedcat.harness.torture.history.Recorder;
+import io.fedcat.harness.torture.wire.Wire;
+import io.fedcat.harness.torture.workload.Tables;
+import io.fedcat.harness.torture.workload.rows.WorkerProcess;
+import io.fedcat.local.LocalCluster;
+import io.fedcat.local.LocalNode;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Deals episodes of up to three overlapping faults, and demands recovery after each. The seed fixes the order of the
+ * faults, their victims and their lengths. Who leads, and how long recovery takes, is up to the cluster.
+ */
+public final class Nemesis {
+    private static final int MOST_OVERLAPPING = 3;
+
+    /** Longer than a worker's claim, and than the time in which a node must admit that it has no majority. */
+    private static final Duration SHORTEST_EPISODE = Duration.ofMillis(2200);
+
+    private final Recorder recorder;
+    private final Progress progress;
+    private final List<Fault> faults;
+    private final List<Fault> deck = new ArrayList<>();
+    private final Random schedule;
+    private final List<WorkerProcess> workers;
+    private @Nullable Operator operator;
+
+    /** One that leaves the nodes alone. */
+    public Nemesis(Wire wire, Tables tables, List<WorkerProcess> workers, long seed) {
+        this.recorder = wire.recorder();
+        this.progress = new Progress(wire, tables);
+        this.faults = new ArrayList<>(new ClientFaults(wire, tables, workers).all());
+        // Random's first draws are much alike for small seeds.
+        this.schedule = new Random(new SplittableRandom(seed).nextLong());
+        this.workers = workers;
+    }
+
+    /** Adds the faults of a proxied cluster whose last node is an outsider. */
+    public void command(LocalCluster cluster) {
+        List<LocalNode> voters = cluster.nodes().subList(0, cluster.nodes().size() - 1);
+        operator = new Operator(cluster, voters, progress, recorder);
+        Victims victims = new Victims(operator, voters.size());
+        ProcessFaults processes = new ProcessFaults(operator, victims, progress);
+        DiskFaults disks = new DiskFaults(operator, victims, progress);
+        faults.addAll(processes.all());
+        faults.addAll(new LinkFaults(cluster, victims).all());
+        faults.addAll(disks.all());
+        addIf(WallClocks.library().isPresent(), processes.ofClocks(), "install libfaketime");
+        addIf(Disks.canFill(), List.of(disks.fullDisk()), "install prlimit, of util-linux");
+    }
+
+    /** Deals only these kinds of fault. */
+    public void keepTo(Set<String> kinds) {
+        List<String> known = faults.stream().map(Fault::kind).toList();
+        if (!known.containsAll(kinds)) {
+            throw new IllegalArgumentException("Expected faults among " + known + "; found " + kinds);
+        }
+        faults.removeIf(fault -> !kinds.contains(fault.kind()));
+    }
+
+    /** Says whether the cluster recovered from every episode. It stops at the first from which it did not. */
+    public boolean run(Duration length, PrintWriter log) {
+        long until = recorder.now() + length.toNanos() / 1000;
+        boolean recovered = true;
+        while (recovered && recorder.now() < until) {
+            // Each episode has dice of its own, so that what the cluster does in one cannot shift the next.
+            Episode episode = new Episode(new Random(schedule.nextLong()));
+            Pace.sleepUpTo(1000, schedule);
+            play(episode, draw(), log);
+            recovered = operator == null || operator.recover();
+            workers.stream()
+                    .filter(worker -> !worker.isRunning())
+                    .forEach(worker -> recorder.recordUnmet(Promise.PROGRESS, worker + " to run; see its log"));
+        }
+        return recovered;
+    }
+
+    private void play(Episode episode, List<Fault> hand, PrintWriter log) {
+        List<LongFunction<FaultDealt>> dealt = new ArrayList<>();
+        for (Fault fault : hand) {
+            fault.deal().apply(episode).ifPresent(blow -> {
+                long from = recorder.now();
+                List<String> stranded =
+                        blow.stranded().stream().map(LocalNode::name).toList();
+                dealt.add(to -> new FaultDealt(fault.kind(), blow.detail(), from, to, stranded));
+                log.printf("%14s  %s: %s%n", Call.at(from), fault.kind(), blow.detail());
+            });
+            Pace.sleepUpTo(600, episode.random());
+        }
+        Pace.sleep(SHORTEST_EPISODE);
+        Pace.sleepUpTo(1000, episode.random());
+        if (operator != null && hand.size() == 1 && hand.get(0).reach() == Fault.Reach.MINORITY) {
+            progress.demandService(
+                    Promise.MAJORITY_SERVES, "during " + hand.get(0).kind());
+        }
+        long to = recorder.now();
+        dealt.forEach(fault -> recorder.record(fault.apply(to)));
+        episode.heal();
+    }
+
+    /** From a shuffled deck, so that every kind comes up once before any comes up again. */
+    private List<Fault> draw() {
+        if (deck.isEmpty()) {
+            deck.addAll(faults);
+            Collections.shuffle(deck, schedule);
+        }
+        int wanted = 1 + schedule.nextInt(MOST_OVERLAPPING);
+        List<Fault> hand = deck.get(0).reach() == Fault.Reach.ALONE
+                ? List.of(deck.get(0))
+                : deck.stream()
+                        .filter(fault -> fault.reach() != Fault.Reach.ALONE)
+                        .limit(wanted)
+                        .toList();
+        deck.removeAll(hand);
+        return hand;
+    }
+
+    private void addIf(boolean possible, List<Fault> more, String remedy) {
+        if (possible) {
+            faults.addAll(more);
+        } else {
+            more.forEach(fault -> recorder.record(new FaultSkipped(fault.kind(), remedy)));
+        }
+    }
+}

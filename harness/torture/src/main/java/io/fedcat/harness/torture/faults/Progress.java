@@ -1,0 +1,65 @@
+package io.fedcat.harness.torture.faults;
+
+import io.fedcat.harness.torture.history.Promise;
+import io.fedcat.harness.torture.wire.Node;
+import io.fedcat.harness.torture.wire.Wire;
+import io.fedcat.harness.torture.wire.Writes;
+import io.fedcat.harness.torture.workload.Tables;
+import io.fedcat.model.request.Commit;
+import io.fedcat.model.request.Outcome;
+import io.fedcat.model.table.TableName;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/** Finds out whether nodes serve, by using them. */
+public final class Progress {
+    /** Far more than recovery should take, since no time is promised and the machine may be busy. */
+    public static final Duration PATIENCE = Duration.ofSeconds(90);
+
+    private static final String NAME = "inspector";
+
+    private final Wire wire;
+    private final Tables tables;
+
+    public Progress(Wire wire, Tables tables) {
+        this.wire = wire;
+        this.tables = tables;
+    }
+
+    /** Demands that some node gives a cut and saves a commit. */
+    public boolean demandService(Promise promise, String when) {
+        return wire.recorder().demand(promise, () -> "some node to serve " + when, PATIENCE, () -> {
+            CompletableFuture<Boolean> any = new CompletableFuture<>();
+            CompletableFuture.allOf(wire.nodes().stream()
+                            .map(node -> serves(node).thenApply(serves -> serves && any.complete(true)))
+                            .toArray(CompletableFuture[]::new))
+                    .thenRun(() -> any.complete(false));
+            return any.join();
+        });
+    }
+
+    boolean allServe(Set<String> names) {
+        return wire.nodes().stream()
+                .filter(node -> names.contains(node.name()))
+                .allMatch(node -> serves(node).join());
+    }
+
+    private CompletableFuture<Boolean> serves(Node node) {
+        return wire.reads().cut(NAME, node, List.of(tables.real())).thenCompose(cut -> {
+            if (cut.isEmpty()) {
+                return CompletableFuture.completedFuture(false);
+            }
+            // A new table conflicts with nothing, so only a catalog that is stuck can fail to save it.
+            TableName table = new TableName(
+                    tables.namespace() + "_probes",
+                    "t" + UUID.randomUUID().toString().replace("-", ""));
+            Commit probe = Commit.of(NAME, tables.creation(table));
+            return wire.writes()
+                    .send(NAME, node, Writes.Letter.of(wire.writes().newId(), probe))
+                    .thenApply(write -> write.outcome() instanceof Outcome.Saved<?>);
+        });
+    }
+}

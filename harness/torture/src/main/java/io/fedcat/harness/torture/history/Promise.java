@@ -1,0 +1,52 @@
+package io.fedcat.harness.torture.history;
+
+/** What can be broken, under its number in docs/promises.md. */
+public enum Promise {
+    SAVED_IS_KEPT("1.1", "a saved request is never lost"),
+    CUT_INCLUDES_SAVED("1.2", "a fresh cut includes every commit saved before it"),
+    ALL_OR_NOTHING("1.3", "a commit applies fully or not at all"),
+    READS_ARE_FRESH("1.4", "the other reads are as fresh as cuts"),
+    ONE_VERSION("2.1", "a cut is exactly what the commits up to its version left"),
+    ONE_SCHEMA("2.2", "every source has one field for each column"),
+    EVERY_ROW_ONCE("2.3", "every published row is in exactly one source"),
+    MOVES_CHANGE_NO_ROW("2.4", "a hand-off, fold or schema change alters no row"),
+    NO_NEEDLESS_REFUSAL("2.5", "work is refused only for a conflict with what it touched"),
+    ONE_VERSION_EACH("3.1", "each saved commit, and nothing else, raises the version by one"),
+    COMMITS_IN_ORDER("3.2", "a later commit gets a higher version"),
+    CUTS_IN_ORDER("3.3", "a later cut is not older"),
+    CLIENT_IN_ORDER("3.4", "one client delivers its cuts in version order"),
+    TOKENS_RISE("4.1", "a later claim gets a higher token"),
+    ONE_HOLDER("4.2", "a lane has at most one live claim of each kind"),
+    ENDED_FOR_GOOD("4.3", "an ended claim never lives again"),
+    FENCED("4.4", "a commit takes effect only under live claims that cover it"),
+    CLAIM_LASTS("4.5", "a claim lasts for its lifetime"),
+    NEEDS_MAJORITY("5.1", "without a majority nothing is served or decided"),
+    REFUSES_IN_TIME("5.2", "a node without a majority says so within 2 seconds"),
+    CUT_IS_PINNED("5.3", "the horizon stays at or below a served cut while it is pinned"),
+    HORIZON("5.4", "the horizon never goes back, nor passes the newest version or a named pin"),
+    NAMED_PINS("5.5", "any version from the horizon on can be pinned and read"),
+    DATA_IS_KEPT("5.6", "what a version from the horizon on uses is not collected"),
+    SAME_OUTCOME("6.2", "a request takes effect once, and a retry gets its first outcome"),
+    REMEMBERED("6.3", "an id is remembered for 15 minutes"),
+    ID_REUSED("6.4", "another request under a used id is turned away"),
+    NO_MISSED_CHANGE("7.2", "history lists every commit once, in order"),
+    TRUE_ERRORS("8.1", "only bad input gets an error"),
+    NODES_STAY_UP("8.3", "no node stops without cause"),
+    MAJORITY_SERVES("9.2", "a sound majority serves"),
+    VOTERS_CHANGE("9.6", "voters can be added and removed"),
+    PROGRESS("progress", "after healing, every voter serves and all work gets done"),
+    SCENARIO("scenario", "the run did what it set out to do");
+
+    private final String number;
+    private final String text;
+
+    Promise(String number, String text) {
+        this.number = number;
+        this.text = text;
+    }
+
+    @Override
+    public String toString() {
+        return number + ": " + text;
+    }
+}

@@ -1,0 +1,49 @@
+package io.fedcat.harness.torture.scenario;
+
+import io.fedcat.harness.torture.faults.Nemesis;
+import io.fedcat.harness.torture.faults.Progress;
+import io.fedcat.harness.torture.history.Event.FaultSkipped;
+import io.fedcat.harness.torture.history.Promise;
+import io.fedcat.harness.torture.wire.Wire;
+import io.fedcat.harness.torture.workload.Tables;
+import io.fedcat.harness.torture.workload.Workload;
+import io.fedcat.harness.torture.workload.rows.WorkerProcess;
+import io.fedcat.model.table.FileBounds;
+import java.io.PrintWriter;
+import java.util.List;
+
+/** The whole workload under one fault after another; then healing, and a demand that all work gets done. */
+final class FaultRun {
+    private FaultRun() {}
+
+    static void play(Stage stage, PrintWriter log) {
+        Plan plan = stage.plan();
+        Wire wire = stage.wire();
+        Tables tables = stage.tables();
+        long firstVersion = stage.createTables();
+        try (WorkerProcess one = new WorkerProcess("worker-1", wire, tables.real(), plan.scratch());
+                WorkerProcess other = new WorkerProcess("worker-2", wire, tables.real(), plan.scratch());
+                Workload workload = new Workload(wire, tables, plan.seed(), firstVersion)) {
+            Nemesis nemesis = new Nemesis(wire, tables, List.of(one, other), plan.seed());
+            stage.cluster()
+                    .ifPresentOrElse(
+                            nemesis::command,
+                            () -> stage.recorder()
+                                    .record(new FaultSkipped(
+                                            "of nodes", "the cluster is not this run's; deal them from outside")));
+            if (!plan.faults().isEmpty()) {
+                nemesis.keepTo(plan.faults());
+            }
+            stage.awaitTable(
+                    "the workers to begin",
+                    table -> !table.source(Tables.FILES).bounds().equals(FileBounds.NONE));
+            log.println("The load is running.");
+            if (!nemesis.run(plan.length(), log)
+                    || !new Progress(wire, tables).demandService(Promise.PROGRESS, "at the end")) {
+                return;
+            }
+            workload.finish(Progress.PATIENCE);
+        }
+        stage.settle();
+    }
+}

@@ -1,0 +1,33 @@
+package io.fedcat.harness.torture.scenario;
+
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * What the user has asked of a run.
+ *
+ * @param catalog the URLs of a running cluster; none to start one
+ * @param retention of the cluster that is started; zero for the scenario's own
+ * @param faults the kinds to deal; none for all
+ */
+public record Plan(
+        Scenario scenario,
+        long seed,
+        Duration length,
+        int voters,
+        Duration retention,
+        Set<String> faults,
+        List<URI> catalog,
+        Path dir) {
+    public Path history() {
+        return dir.resolve("history.jsonl.gz");
+    }
+
+    /** Where nodes, stores and workers keep their files and logs. */
+    public Path scratch() {
+        return dir.resolve("scratch");
+    }
+}

@@ -1,0 +1,51 @@
+package io.fedcat.harness.torture.scenario;
+
+import io.fedcat.harness.torture.checks.StormCheck;
+import io.fedcat.harness.torture.history.Event.Setup;
+import io.fedcat.harness.torture.history.Promise;
+import io.fedcat.harness.torture.history.Recorder;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+
+/** What a run does. */
+public enum Scenario {
+    FAULTS("faults"),
+    SCHEMA_STORM(StormCheck.SCENARIO),
+    PIN("pin"),
+    PIN_WITHOUT_MAJORITY("pin-without-majority");
+
+    private final String label;
+
+    Scenario(String label) {
+        this.label = label;
+    }
+
+    /** Plays it, and leaves its history in the plan's directory. A run that breaks off says so there. */
+    public void play(Plan plan, PrintWriter log) throws IOException {
+        Files.createDirectories(plan.scratch());
+        try (Recorder recorder = new Recorder(plan.history())) {
+            boolean ownCluster = plan.catalog().isEmpty();
+            recorder.record(new Setup(
+                    label,
+                    plan.seed(),
+                    ownCluster ? plan.voters() : plan.catalog().size(),
+                    ownCluster));
+            try (Stage stage = Stage.set(plan, recorder)) {
+                switch (this) {
+                    case FAULTS -> FaultRun.play(stage, log);
+                    case SCHEMA_STORM -> new SchemaStorm(stage).play(log);
+                    case PIN, PIN_WITHOUT_MAJORITY -> PinRun.play(stage, this == PIN, log);
+                }
+            } catch (RuntimeException e) {
+                e.printStackTrace(log);
+                recorder.recordUnmet(Promise.SCENARIO, "the run to reach its end; found " + e);
+            }
+        }
+    }
+
+    @Override
+    public String toString() {
+        return label;
+    }
+}

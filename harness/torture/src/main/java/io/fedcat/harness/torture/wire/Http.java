@@ -1,0 +1,84 @@
+package io.fedcat.harness.torture.wire;
+
+import io.fedcat.harness.torture.history.Call;
+import io.fedcat.harness.torture.history.Recorder;
+import io.fedcat.model.codec.Json;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.error.Problem;
+import io.vertx.core.MultiMap;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.http.HttpClientAgent;
+import io.vertx.core.http.PoolOptions;
+import io.vertx.core.http.RequestOptions;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Plain HTTP to one node at a time, with no retry, cache or ordering that could hide what the node said. */
+public final class Http implements AutoCloseable {
+    /** Longer than any freeze, so that what a thawed node says to old requests is heard. */
+    private static final long TIMEOUT_MS = 10_000;
+
+    private static final int CONNECTIONS_PER_NODE = 1024;
+
+    record Reply(Call call, MultiMap headers, Buffer body) {
+        <T> T as(Class<T> type) {
+            return Json.readReply(body.getBytes(), type);
+        }
+
+        @Nullable
+        ErrorCode problem() {
+            return call.status() == Call.NO_REPLY ? null : as(Problem.class).code();
+        }
+    }
+
+    private final Vertx vertx = Vertx.vertx(new VertxOptions()
+            .setEventLoopPoolSize(4)
+            .setUseDaemonThread(true)
+            .setMaxEventLoopExecuteTime(TimeUnit.HOURS.toNanos(1))
+            .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+    private final HttpClientAgent client = vertx.httpClientBuilder()
+            .with(new PoolOptions().setHttp1MaxSize(CONNECTIONS_PER_NODE))
+            // The history says which requests a broken connection took with it.
+            .withConnectHandler(connection -> connection.exceptionHandler(broken -> {}))
+            .build();
+    private final Recorder recorder;
+
+    public Http(Recorder recorder) {
+        this.recorder = recorder;
+    }
+
+    Vertx vertx() {
+        return vertx;
+    }
+
+    CompletableFuture<Reply> get(String caller, Node node, String uri) {
+        return send(caller, node, new RequestOptions().setURI(uri), Buffer.buffer());
+    }
+
+    /** It never fails: a request that got no reply says so in its status. */
+    CompletableFuture<Reply> send(String caller, Node node, RequestOptions request, Buffer body) {
+        request.setHost(node.url().getHost()).setPort(node.url().getPort()).setTimeout(TIMEOUT_MS);
+        long sent = recorder.now();
+        Function<Integer, Call> ended = status -> new Call(caller, node.name(), sent, recorder.now(), status);
+        CompletableFuture<Reply> reply = new CompletableFuture<>();
+        // On one event loop throughout, or a body could arrive before anyone listens for it.
+        vertx.runOnContext(onLoop -> client.request(request)
+                .compose(open -> open.send(body)
+                        .compose(head -> head.body()
+                                .map(bytes -> new Reply(ended.apply(head.statusCode()), head.headers(), bytes))))
+                .otherwise(failure ->
+                        new Reply(ended.apply(Call.NO_REPLY), MultiMap.caseInsensitiveMultiMap(), Buffer.buffer()))
+                .onSuccess(reply::complete));
+        return reply;
+    }
+
+    @Override
+    public void close() {
+        vertx.close().await();
+    }
+}

@@ -1,0 +1,66 @@
+package io.fedcat.harness.torture.workload;
+
+import io.fedcat.harness.torture.history.Cargo;
+import io.fedcat.model.change.ColumnSpec;
+import io.fedcat.model.change.CreateTable;
+import io.fedcat.model.change.DropTable;
+import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.request.Commit;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A run's tables. The real one has stores, and real workers. Paper tables exist only in the catalog, so their writers
+ * can break every rule, hundreds of times a second.
+ *
+ * @param stores the directory for the real table's stores
+ */
+public record Tables(String namespace, Path stores, int logLanes) {
+    public static final String LOG = "log";
+    public static final String ROWS = "rows";
+    public static final String FILES = "files";
+
+    static final int PAPER_LOG_LANES = 4;
+    static final int ROW_LANES = 2;
+
+    private static final int PAPER_TABLES = 3;
+
+    public TableName real() {
+        return new TableName(namespace, "events");
+    }
+
+    public List<TableName> paper() {
+        return IntStream.range(0, PAPER_TABLES)
+                .mapToObj(i -> new TableName(namespace, "paper" + i))
+                .toList();
+    }
+
+    public List<TableName> all() {
+        return Stream.concat(Stream.of(real()), paper().stream()).toList();
+    }
+
+    /** Each creation gets stores of its own. */
+    public CreateTable creation(TableName table) {
+        String home =
+                stores.resolve(table.name() + "-" + UUID.randomUUID().toString().substring(0, 8)) + "/";
+        ColumnType number = ColumnType.of(ColumnType.Kind.LONG);
+        return new CreateTable(
+                table,
+                List.of(new ColumnSpec(Cargo.KEY, number, true), new ColumnSpec(Cargo.AMOUNT, number, false)),
+                List.of(
+                        SourceSpec.log(LOG, home + LOG, table.equals(real()) ? logLanes : PAPER_LOG_LANES),
+                        SourceSpec.rows(ROWS, home + ROWS, ROW_LANES),
+                        SourceSpec.files(FILES, home + FILES)));
+    }
+
+    /** Drops a table and creates it again. In one commit, so that a reader who finds no table has found a fault. */
+    public Commit recreation(Table table) {
+        return Commit.of("recreator", new DropTable(table.name(), table.schema().id()), creation(table.name()));
+    }
+}

@@ -1,0 +1,148 @@
+package io.fedcat.harness.torture.workload.rows;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.fedcat.client.ClientOptions;
+import io.fedcat.client.FedcatClient;
+import io.fedcat.harness.torture.history.Amendment;
+import io.fedcat.harness.torture.history.Cargo;
+import io.fedcat.harness.torture.history.Pace;
+import io.fedcat.harness.torture.workload.Dice;
+import io.fedcat.harness.torture.workload.Tables;
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
+import io.fedcat.stores.Stores;
+import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.row.Projection;
+import io.fedcat.stores.row.Row;
+import io.fedcat.workers.Worker;
+import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.collect.Collector;
+import io.fedcat.workers.correct.Correction;
+import io.fedcat.workers.correct.Corrector;
+import io.fedcat.workers.event.Listener;
+import io.fedcat.workers.event.Step;
+import io.fedcat.workers.fold.Folder;
+import io.fedcat.workers.move.Mover;
+import io.fedcat.workers.move.Route;
+import io.fedcat.workers.publish.Publisher;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * A process with one worker of every kind. Its arguments are the catalog's URLs, the table and its own name. It ends
+ * when its input does, so it cannot outlive the run.
+ */
+public final class WorkerMain {
+    /** On its input: stop the next mover between its copy and its commit, until the next line. */
+    static final String HOLD = "hold";
+
+    /** On its output: a mover has stopped there. */
+    static final String HELD = "held";
+
+    private static final Duration CLAIM_TTL = Duration.ofMillis(1500);
+    private static final Duration EVERY = Duration.ofSeconds(1);
+    private static final long FILE_BYTES = 256 << 10;
+    private static final int OLDEST_ROWS = 50;
+
+    private final AtomicBoolean holdNext = new AtomicBoolean();
+    private final Semaphore resume = new Semaphore(0);
+
+    private WorkerMain() {}
+
+    public static void main(String[] arguments) throws IOException {
+        WorkerMain main = new WorkerMain();
+        FedcatClient client =
+                FedcatClient.connect(ClientOptions.parse(arguments[0]).withoutDiscovery());
+        WorkerContext context = WorkerContext.of(client, new Stores(), TableName.parse(arguments[1]), arguments[2])
+                .withClaimTtl(CLAIM_TTL)
+                .withListener(Listener.logging().andThen(event -> main.holdAt(event.step())));
+        workers(context).forEach(Worker::start);
+        new Thread(() -> keepCorrecting(context), "corrector").start();
+        main.obey(new BufferedReader(new InputStreamReader(System.in, UTF_8)));
+        Runtime.getRuntime().halt(0);
+    }
+
+    private static List<Worker> workers(WorkerContext context) {
+        return List.of(
+                new Publisher(context, Tables.LOG, Publisher.DEFAULT_EVERY),
+                new Mover(
+                        context, Route.of(Tables.LOG, Tables.ROWS).every(EVERY).lanesPerHandOff(2)),
+                new Mover(
+                        context, Route.of(Tables.LOG, Tables.FILES).every(EVERY).lanesPerHandOff(2)),
+                new Mover(
+                        context,
+                        Route.of(Tables.ROWS, Tables.FILES).every(EVERY).leaving(EVERY)),
+                new Folder(context, Tables.FILES, EVERY, FILE_BYTES),
+                new Collector(context, EVERY));
+    }
+
+    private void obey(BufferedReader orders) throws IOException {
+        for (String order = orders.readLine(); order != null; order = orders.readLine()) {
+            resume.drainPermits();
+            holdNext.set(order.equals(HOLD));
+            if (!order.equals(HOLD)) {
+                resume.release();
+            }
+        }
+    }
+
+    private void holdAt(Step step) {
+        if (step == Step.COPIED && holdNext.getAndSet(false)) {
+            System.out.println(HELD);
+            resume.acquireUninterruptibly();
+        }
+    }
+
+    private static void keepCorrecting(WorkerContext context) {
+        Random random = new Random();
+        while (true) {
+            try {
+                correctOne(context, random);
+            } catch (CatalogException | CompletionException | StoreException e) {
+                context.reportFailure(e);
+            }
+            Pace.sleepUpTo(100, random);
+        }
+    }
+
+    /** Picks one of a lane's oldest rows, as those are the ones that a mover may be copying. */
+    private static void correctOne(WorkerContext context, Random random) {
+        Table table = context.client().cut(context.table()).join().table();
+        Source rows = table.source(Tables.ROWS);
+        LaneBounds bounds = rows.lanes();
+        int lane = random.nextInt(bounds.count());
+        long start = bounds.start().get(lane);
+        LaneRange oldest = new LaneRange(
+                lane,
+                start,
+                Math.min(start + OLDEST_ROWS, bounds.end().get(lane)),
+                bounds.revision().get(lane));
+        List<Row> found = context.stores()
+                .rows(table, rows)
+                .read(oldest, Projection.all(table, rows))
+                .toList();
+        if (!found.isEmpty()) {
+            long id = (Long) requireNonNull(Dice.any(found, random).get(0));
+            Amendment amendment = new Amendment(id, Dice.oneIn(5, random) ? null : random.nextLong());
+            Map<String, Object> key = Map.of(Cargo.KEY, id);
+            Correction correction = amendment.amount() == null
+                    ? Correction.deletion(key)
+                    : Correction.update(key, Map.of(Cargo.AMOUNT, amendment.amount()));
+            new Corrector(context.withName(amendment.author()), Tables.ROWS).apply(List.of(correction));
+        }
+    }
+}

@@ -1,0 +1,118 @@
+package io.fedcat.harness.torture.workload.rows;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fedcat.harness.torture.history.Pace;
+import io.fedcat.harness.torture.wire.Wire;
+import io.fedcat.local.Signals;
+import io.fedcat.model.table.TableName;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** A {@link WorkerMain} that can be killed, frozen and started again. */
+public final class WorkerProcess implements AutoCloseable {
+    private static final Duration HOLD_PATIENCE = Duration.ofSeconds(3);
+
+    private final String name;
+    private final ProcessBuilder launcher;
+    private final Semaphore held = new Semaphore(0);
+    private Process process;
+
+    public WorkerProcess(String name, Wire wire, TableName table, Path dir) {
+        this.name = name;
+        String urls = wire.tapped().nodes().stream().map(URI::toString).collect(Collectors.joining(","));
+        launcher = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-Xmx512m",
+                        "-XX:+UseSerialGC",
+                        "-XX:TieredStopAtLevel=1",
+                        "-XX:-UsePerfData",
+                        // Libraries unpack native code there, which a killed process would leave behind.
+                        "-Djava.io.tmpdir=" + dir,
+                        "-Dfedcat.log=INFO",
+                        WorkerMain.class.getName(),
+                        urls,
+                        table.toString(),
+                        name)
+                .redirectError(ProcessBuilder.Redirect.appendTo(
+                        dir.resolve(name + ".log").toFile()));
+        launcher.environment()
+                .put(
+                        "CLASSPATH",
+                        System.getProperty("surefire.test.class.path", System.getProperty("java.class.path")));
+        process = launch();
+    }
+
+    /** Waits a while for a mover to have copied but not committed, and holds it there. Says whether one did. */
+    public boolean holdMover() {
+        held.drainPermits();
+        tell(WorkerMain.HOLD);
+        return Pace.until(HOLD_PATIENCE, held::tryAcquire);
+    }
+
+    public boolean isRunning() {
+        return process.isAlive();
+    }
+
+    public void freeze() {
+        Signals.freeze(process.pid());
+    }
+
+    public void thaw() {
+        tell("go");
+        Signals.thaw(process.pid());
+    }
+
+    public void kill() {
+        process.destroyForcibly().onExit().join();
+    }
+
+    public void start() {
+        process = launch();
+    }
+
+    @Override
+    public void close() {
+        kill();
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+
+    private Process launch() {
+        try {
+            Process started = launcher.start();
+            Thread listener = new Thread(() -> listenTo(started), "listener to " + name);
+            listener.setDaemon(true);
+            listener.start();
+            return started;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void listenTo(Process started) {
+        try (Stream<String> lines = started.inputReader(UTF_8).lines()) {
+            lines.filter(WorkerMain.HELD::equals).forEach(line -> held.release());
+        } catch (UncheckedIOException killed) {
+            held.drainPermits();
+        }
+    }
+
+    private void tell(String order) {
+        try {
+            process.getOutputStream().write((order + "\n").getBytes(UTF_8));
+            process.getOutputStream().flush();
+        } catch (IOException e) {
+            throw new UncheckedIOException(name + " has died; see its log", e);
+        }
+    }
+}
