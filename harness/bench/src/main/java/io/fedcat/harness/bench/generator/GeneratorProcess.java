@@ -51,17 +51,21 @@ public final class GeneratorProcess {
         return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() / 5 * 3;
     }
 
-    /** A guess at what a workload's generators need together: room for three times what lives, and for the garbage. */
+    /** A guess at what a workload's generators need together: twice what lives, and some seconds of garbage. */
     public static long heapFor(Workload workload) {
         double weights = workload.tables().stream().mapToDouble(Group::weight).sum();
         double held = 0;
         double records = 0;
+        double perColdCut = 0;
         for (Group group : workload.tables()) {
             double tableBytes = 2000 + 400.0 * group.columns() + 16.0 * group.partitions();
             held += tableBytes * Math.min(group.count(), Session.HELD_TABLES * group.weight() / weights + 1);
+            perColdCut += tableBytes * group.weight() / weights;
             records += 2 * tableBytes * group.count();
         }
         double live = records + workload.readers().clients() * (held + 30_000);
-        return GIB / 2 + (long) (2 * live + 100_000 * workload.readers().cutsPerS());
+        double garbage = workload.readers().cutsPerS()
+                * (6000 + perColdCut * workload.readers().coldFraction());
+        return GIB / 2 + (long) (2 * live + 4 * garbage);
     }
 }

@@ -68,7 +68,7 @@ public record Capacity(double cutsPerS, boolean limitedByGenerator, List<Verdict
     /** The seconds of the highest rate that passed, or of the last that was tried. */
     Window window() {
         return steps.stream()
-                .filter(step -> step.cutsPerS == cutsPerS)
+                .filter(step -> step.passed() && step.cutsPerS == cutsPerS)
                 .findFirst()
                 .orElse(steps.get(steps.size() - 1))
                 .window;

@@ -13,10 +13,12 @@ import java.util.function.Consumer;
 
 /**
  * Offers one rate of cuts after another while the writers carry on: doubling or halving until one passes and another
- * fails, then closing in. Each rate gets one try, of the workload's duration.
+ * fails, then closing in. Each try lasts the workload's duration. A rate fails only if it fails twice, or one
+ * hiccup would end the search far too low. The report lists every try.
  */
 final class CapacitySearch {
     private static final double CLOSE_ENOUGH = 1.1;
+    private static final int TRIES = 2;
     private static final double LEAST_RATE = 100;
 
     /** A new rate runs untimed for this long. */
@@ -26,6 +28,7 @@ final class CapacitySearch {
     private final Timeline timeline;
     private final Results results;
     private final Consumer<String> progress;
+    private final List<Capacity.Step> steps = new ArrayList<>();
 
     CapacitySearch(Generators generators, Timeline timeline, Results results, Consumer<String> progress) {
         this.generators = generators;
@@ -35,16 +38,11 @@ final class CapacitySearch {
     }
 
     List<Capacity.Step> run() throws IOException, InterruptedException {
-        List<Capacity.Step> steps = new ArrayList<>();
         double rate = Math.max(LEAST_RATE, results.workload().readers().cutsPerS());
         double passed = 0;
         double failed = Double.POSITIVE_INFINITY;
         while (failed > passed * CLOSE_ENOUGH && rate >= LEAST_RATE) {
-            Capacity.Step step = steps.isEmpty() ? offer(rate, timeline.start(), 0) : offerSoon(rate);
-            steps.add(step);
-            Capacity.Verdict verdict = Capacity.Verdict.of(step, results);
-            progress.accept(Summary.step(verdict));
-            if (verdict.passed()) {
+            if (passes(rate)) {
                 passed = rate;
             } else {
                 failed = rate;
@@ -55,6 +53,19 @@ final class CapacitySearch {
         // The last second's usage is read at its end.
         timeline.sleepUntil(timeline.now() + Timeline.seconds(0.3));
         return steps;
+    }
+
+    private boolean passes(double rate) throws IOException, InterruptedException {
+        for (int i = 0; i < TRIES; i++) {
+            Capacity.Step step = steps.isEmpty() ? offer(rate, timeline.start(), 0) : offerSoon(rate);
+            steps.add(step);
+            Capacity.Verdict verdict = Capacity.Verdict.of(step, results);
+            progress.accept(Summary.step(verdict));
+            if (verdict.passed()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private Capacity.Step offerSoon(double rate) throws IOException, InterruptedException {

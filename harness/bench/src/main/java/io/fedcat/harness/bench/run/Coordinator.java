@@ -26,7 +26,7 @@ public final class Coordinator {
     private static final long LEAD_PER_TABLE = Timeline.millis(0.02);
 
     /** The search for capacity goes far above the workload's own rate, and its garbage must fit too. */
-    private static final long CAPACITY_HEAP_BYTES = 12L << 30;
+    private static final long CAPACITY_HEAP_BYTES = 4L << 30;
 
     private final Workload workload;
     private final Mode mode;
