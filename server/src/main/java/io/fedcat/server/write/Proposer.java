@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.fedcat.catalog.Command;
 import io.fedcat.catalog.Step;
 import io.fedcat.model.cluster.NodeConfig;
+import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.server.raft.Replica;
 import io.fedcat.server.state.Entries;
@@ -14,6 +15,7 @@ import io.fedcat.server.state.Submission;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 
 /** The leader's way into the log. It stamps each command with the catalog clock, and ticks so that the clock moves. */
@@ -29,6 +31,7 @@ public final class Proposer {
     private final long retentionMs;
     private final Replica replica;
     private final Machine machine;
+    private final Headroom headroom = new Headroom();
     private final Semaphore room = new Semaphore(MOST_BYTES_UNDER_WAY);
 
     public Proposer(NodeConfig config, Replica replica) {
@@ -40,8 +43,10 @@ public final class Proposer {
     public void startTicking() {
         // A new leader confirms no read until it has applied an entry of its own.
         machine.onLeaderChange((old, leader) -> tick());
-        Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("fedcat-ticks", true))
-                .scheduleWithFixedDelay(this::tick, 0, TICK_MS, MILLISECONDS);
+        ScheduledExecutorService timers =
+                Executors.newScheduledThreadPool(2, new DefaultThreadFactory("fedcat-ticks", true));
+        timers.scheduleWithFixedDelay(this::tick, 0, TICK_MS, MILLISECONDS);
+        timers.scheduleWithFixedDelay(headroom::check, 0, TICK_MS, MILLISECONDS);
     }
 
     /** Completes on the apply thread. */
@@ -50,10 +55,17 @@ public final class Proposer {
         if (leadership == null) {
             return notLeading();
         }
-        int size = submission.bytes().length + BYTES_PER_REQUEST;
+        long bytes = submission.bytes().length + Headroom.growth(submission.request());
+        int size = (int) Math.min(bytes + BYTES_PER_REQUEST, MOST_BYTES_UNDER_WAY / 2);
         if (!room.tryAcquire(size)) {
             return CompletableFuture.failedFuture(
                     ErrorCode.OVERLOADED.exception("the leader has too many requests under way"));
+        }
+        try {
+            headroom.admit(submission.request(), bytes);
+        } catch (CatalogException full) {
+            room.release(size);
+            return CompletableFuture.failedFuture(full);
         }
         long stampMs = leadership.stampMs();
         return replica.propose(leadership, submission.stamped(stampMs), Entries.submit(stampMs, submission))

@@ -1,0 +1,108 @@
+package io.fedcat.server.write;
+
+import io.fedcat.model.Limits;
+import io.fedcat.model.change.Alter;
+import io.fedcat.model.change.AttachSource;
+import io.fedcat.model.change.Change;
+import io.fedcat.model.change.CreateTable;
+import io.fedcat.model.change.DropTable;
+import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.request.Commit;
+import io.fedcat.model.request.Request;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryType;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the catalog from outgrowing the heap. Every replica holds the same state and replays the same log, so running out
+ * of memory would stop them all, and again on each restart. The leader therefore turns commits away in good time.
+ */
+final class Headroom {
+    private static final Logger LOG = LoggerFactory.getLogger(Headroom.class);
+
+    /** The rest is for the collector, snapshots, and requests under way. */
+    private static final double MOST_IN_USE = 0.7;
+
+    private static final long COLLECT_EVERY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /** Generous guesses at what a definition takes, for which the size of its request is no guide. */
+    private static final int BYTES_PER_LANE = 24;
+
+    private static final int BYTES_PER_FIELD = 100;
+    private static final int BYTES_PER_ALTER = 4 << 20;
+
+    private final List<MemoryPoolMXBean> pools = ManagementFactory.getMemoryPoolMXBeans().stream()
+            .filter(pool -> pool.getType() == MemoryType.HEAP && !pool.getName().contains("Eden"))
+            .toList();
+
+    private final long mostBytes = (long) (MOST_IN_USE * Runtime.getRuntime().maxMemory());
+
+    /** What has been let in since the last collection. It is still among the new objects, which are mostly garbage. */
+    private final AtomicLong unmeasuredBytes = new AtomicLong();
+
+    private volatile long freeBytes = mostBytes;
+    private long collections;
+    private long unmeasuredAtLastCheck;
+    private long collectAtNanos = System.nanoTime();
+
+    /** About how much the state can grow by a request, beyond the request's own bytes. */
+    static long growth(Request<?> request) {
+        long bytes = 0;
+        for (Change change : request instanceof Commit commit ? commit.changes() : List.<Change>of()) {
+            if (change instanceof CreateTable create) {
+                for (SourceSpec source : create.sources()) {
+                    bytes += (long) BYTES_PER_LANE * source.lanes()
+                            + (long) BYTES_PER_FIELD * create.columns().size();
+                }
+            } else if (change instanceof Alter || change instanceof AttachSource) {
+                bytes += BYTES_PER_ALTER;
+            }
+        }
+        return Math.min(bytes, Limits.DEFINED_BYTES_PER_COMMIT);
+    }
+
+    /** Requests about claims and pins, and dropping tables, always pass: they are how room is made. */
+    void admit(Request<?> request, long bytes) {
+        if (request instanceof Commit commit && !commit.changes().stream().allMatch(DropTable.class::isInstance)) {
+            if (unmeasuredBytes.get() >= freeBytes) {
+                throw ErrorCode.OVERLOADED.exception(
+                        "the leader is short of memory. Give the nodes larger heaps, release old pins, or wait for the horizon to free history.");
+            }
+            unmeasuredBytes.addAndGet(bytes);
+        }
+    }
+
+    /** Called several times a second, by one thread. */
+    void check() {
+        long collectionsNow = ManagementFactory.getGarbageCollectorMXBeans().stream()
+                .mapToLong(GarbageCollectorMXBean::getCollectionCount)
+                .sum();
+        long unmeasured = unmeasuredBytes.get();
+        long measured =
+                pools.stream().mapToLong(pool -> pool.getUsage().getUsed()).sum();
+        freeBytes = mostBytes - measured;
+        // What was let in before the last check is measured if a collection has run since.
+        if (collectionsNow != collections) {
+            unmeasured = unmeasuredBytes.addAndGet(-unmeasuredAtLastCheck);
+        }
+        collections = collectionsNow;
+        unmeasuredAtLastCheck = unmeasured;
+        long inUse = measured + unmeasured;
+        // Much of it may be garbage, which a node that takes no commits would have no reason to collect.
+        if (inUse > 0.9 * mostBytes && System.nanoTime() - collectAtNanos >= 0) {
+            LOG.warn(
+                    "{} MiB of the heap are in use. At {} MiB a leader turns commits away.",
+                    inUse >> 20,
+                    mostBytes >> 20);
+            collectAtNanos = System.nanoTime() + COLLECT_EVERY_NANOS;
+            System.gc();
+        }
+    }
+}
