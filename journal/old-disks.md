@@ -52,6 +52,9 @@ library's source beside the rule, not from a failed run.
   the leader's own write ends. The leader still counts that acknowledgement. So a leader reports what it has *sent*.
 - **A lone voter needs no message to win.** A gate on the transport cannot stop it, and a disk from the days when the
   cluster had one voter believes that it is alone. The gate therefore also checks the vote for itself, in `TermStore`.
+- **A lone voter has nobody to ask.** An acceptance test grew one voter to three, rebooted the first with its disk from
+  when it was alone, and got a stale cut. We had reasoned that the witness covered this, and forgotten the reboot. Such a
+  node now asks the peers of its configuration file, and a lone voter refuses to add a node that is not listed there.
 - **An old disk has an old idea of whom to ask.** The voters are taken from the best log among the answers, and from both
   sides of a change that is under way.
 - **"Ask all" would block the replacement of a dead voter**, because the newcomer would wait for it. A node opens without

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -176,6 +177,7 @@ public final class LocalCluster implements AutoCloseable {
                         first.snapshotEvery(),
                         first.electionTimeoutMs(),
                         first.eventLoops()));
+        IntStream.range(0, index).forEach(other -> home(dir, other).addPeer(member));
         LocalNode node = new LocalNode(home, reaper);
         nodes.add(node);
         node.start();

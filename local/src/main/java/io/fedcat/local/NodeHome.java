@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.dataformat.yaml.YAMLFactory;
+import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.codec.Json;
 import io.fedcat.server.ConfigFile;
@@ -11,6 +12,7 @@ import io.fedcat.server.disk.DataDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 
 /** A node's directory. Only {@link #data} is the node's disk; the rest survives when that is erased or rolled back. */
@@ -70,6 +72,14 @@ record NodeHome(Path root) {
         }
     }
 
+    void addPeer(Member peer) {
+        try {
+            write(readConfig().withPeer(peer));
+        } catch (IOException e) {
+            throw new LocalClusterException("Could not write " + config(), e);
+        }
+    }
+
     void writeClassPath(String entries) throws IOException {
         Files.writeString(classPath(), quoted(List.of("-cp", entries)));
     }
@@ -88,7 +98,14 @@ record NodeHome(Path root) {
     private void create(NodeConfig config, String options) throws IOException {
         Files.createDirectories(root);
         Files.writeString(jvmOptions(), options);
-        Files.write(config(), Json.mapper(new YAMLFactory()).writeValueAsBytes(config));
+        write(config);
+    }
+
+    /** By a rename, since its node may be starting. */
+    private void write(NodeConfig config) throws IOException {
+        Path draft = Files.write(
+                root.resolve("config.tmp"), Json.mapper(new YAMLFactory()).writeValueAsBytes(config));
+        Files.move(draft, config(), StandardCopyOption.ATOMIC_MOVE);
     }
 
     /** Arguments as {@code java @file} reads them. */

@@ -37,7 +37,8 @@ final class Server {
         this.replica = replica;
     }
 
-    static Server start(NodeConfig config) throws IOException {
+    static Server start(Path configFile) throws IOException {
+        NodeConfig config = ConfigFile.read(configFile);
         DataDirectory directory = DataDirectory.open(config);
         Peers peers = new Peers(config);
         Gate gate = new Gate(Witness.at(config.witnessFile()));
@@ -48,8 +49,8 @@ final class Server {
         Recovery recovery = new Recovery(config, peers, gate, disk, confirmer);
         Barrier barrier = new Barrier(config.member(), peers.loop(), confirmer, replica);
         Proposer proposer = new Proposer(config, replica);
-        Forwarder forwarder =
-                new Forwarder(config.member(), peers, replica.machine(), proposer, new Membership(replica, proposer));
+        Forwarder forwarder = new Forwarder(
+                config.member(), peers, replica.machine(), proposer, new Membership(configFile, replica, proposer));
 
         gate.start(disk.term(), disk.position(), disk.voters().isEmpty());
         peers.listen(Map.of(

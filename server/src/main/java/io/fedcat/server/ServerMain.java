@@ -25,7 +25,7 @@ public final class ServerMain {
     public static void run(Path configFile) throws IOException, InterruptedException {
         Thread.setDefaultUncaughtExceptionHandler(
                 (thread, e) -> Halt.because("thread " + thread.getName() + " died", e));
-        Server server = Server.start(ConfigFile.read(configFile));
+        Server server = Server.start(configFile);
         Runtime.getRuntime().addShutdownHook(new Thread(server::handOverLeadership, "fedcat-shutdown"));
         new CountDownLatch(1).await();
     }

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cluster the cluster's id. Nodes with different ids never talk, so give each founding a new one.
  * @param member this node
- * @param peers where to look for the cluster. At founding, these and this node become the voters.
+ * @param peers where to look for the cluster. At founding, these and this node become the voters. A lone voter
+ *     must list a node here before it can add it, and after a reboot it waits for all that it lists.
  * @param witnessDir memory-backed storage that outlives the process but not the boot; {@code /dev/shm} if absent
  * @param bind the address to listen on, if not the member's host
  * @param routes {@code host:port} to dial in place of a peer's own address, by the peer's name, for tunnels and proxies
@@ -52,6 +54,21 @@ public record NodeConfig(
         snapshotEvery = orDefault("snapshot_every", snapshotEvery, 200_000);
         electionTimeoutMs = (int) orDefault("election_timeout_ms", electionTimeoutMs, 300);
         Limits.between("event_loops", eventLoops, 0, 256);
+    }
+
+    public NodeConfig withPeer(Member peer) {
+        return new NodeConfig(
+                cluster,
+                member,
+                dataDir,
+                Stream.concat(peers.stream(), Stream.of(peer)).distinct().toList(),
+                witnessDir,
+                bind,
+                routes,
+                retentionMs,
+                snapshotEvery,
+                electionTimeoutMs,
+                eventLoops);
     }
 
     public String bindAddress() {

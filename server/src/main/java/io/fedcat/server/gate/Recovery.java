@@ -46,7 +46,7 @@ public final class Recovery {
         this.gate = gate;
         this.disk = disk;
         this.confirmer = confirmer;
-        this.last = new Survey(config.member(), report(), Map.of());
+        this.last = new Survey(config.member(), config.peers(), report(), Map.of());
     }
 
     public void start() {
@@ -123,7 +123,7 @@ public final class Recovery {
                 .toArray(CompletableFuture<?>[]::new);
         CompletableFuture.allOf(queries).whenComplete((unused, someFailure) -> {
             peers.loop().schedule(this::round, PAUSE_MS, MILLISECONDS);
-            finish(new Survey(config.member(), report(), answers));
+            finish(new Survey(config.member(), config.peers(), report(), answers));
         });
     }
 

@@ -9,9 +9,10 @@ import java.util.stream.Stream;
 /**
  * The reports of one round of recovery queries.
  *
+ * @param peers those of the configuration file, which does not go back with the disk
  * @param own this node's report, which counts like the others
  */
-record Survey(Member self, Report own, Map<Member, Report> answers) {
+record Survey(Member self, List<Member> peers, Report own, Map<Member, Report> answers) {
     Survey {
         answers = Map.copyOf(answers);
     }
@@ -46,7 +47,11 @@ record Survey(Member self, Report own, Map<Member, Report> answers) {
                 });
     }
 
+    /** A disk that says "you are alone" has nobody to contradict it, so then the configured peers are asked. */
     private Stream<Member> others() {
+        if (voters().equals(List.of(self))) {
+            return peers.stream();
+        }
         return voters().stream().filter(voter -> !voter.name().equals(self.name()));
     }
 

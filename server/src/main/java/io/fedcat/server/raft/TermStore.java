@@ -7,9 +7,13 @@ import com.alipay.sofa.jraft.storage.impl.LocalRaftMetaStorage;
 import io.fedcat.server.Halt;
 import io.fedcat.server.disk.DiskState;
 import io.fedcat.server.gate.Gate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The library's store for the term and the vote, reporting to {@link DiskState}. */
 final class TermStore extends LocalRaftMetaStorage {
+    private static final Logger LOG = LoggerFactory.getLogger(TermStore.class);
+
     private final PeerId self;
     private final DiskState disk;
     private final Gate gate;
@@ -42,8 +46,14 @@ final class TermStore extends LocalRaftMetaStorage {
      */
     @Override
     public boolean setTermAndVotedFor(long term, PeerId candidate) {
-        return stored(super.setTermAndVotedFor(term, candidate))
-                && (!candidate.equals(self) || gate.passesVote(term, disk.position()));
+        stored(super.setTermAndVotedFor(term, candidate));
+        boolean allowed = !candidate.equals(self) || gate.passesVote(term, disk.position());
+        if (!allowed) {
+            LOG.info(
+                    "Not standing in term {} while recovering. The library logs that as a failure to persist, which it is not.",
+                    term);
+        }
+        return allowed;
     }
 
     /** The library logs some of these failures and carries on in a term that it has not stored. */

@@ -4,19 +4,24 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.server.ConfigFile;
 import io.fedcat.server.barrier.Barrier;
 import io.fedcat.server.raft.Replica;
 import io.fedcat.server.state.Leadership;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** Changes the voters, on the leader, one at a time. */
 public final class Membership {
+    private final Path configFile;
     private final Replica replica;
     private final Proposer proposer;
 
-    public Membership(Replica replica, Proposer proposer) {
+    public Membership(Path configFile, Replica replica, Proposer proposer) {
+        this.configFile = configFile;
         this.replica = replica;
         this.proposer = proposer;
     }
@@ -34,7 +39,24 @@ public final class Membership {
         });
     }
 
+    /** Only its configuration can tell a node that was restored to the days when it was alone that it no longer is. */
+    private void requireConfigured(List<Member> newVoters) {
+        try {
+            if (!ConfigFile.read(configFile).peers().containsAll(newVoters)) {
+                throw ErrorCode.BAD_MEMBERSHIP.exception(
+                        "expected %s among the peers in the only voter's %s; found it missing. Add it there first; no restart is needed.",
+                        newVoters, configFile);
+            }
+        } catch (IOException e) {
+            throw ErrorCode.BAD_MEMBERSHIP.exception("expected to read the leader's %s; found %s", configFile, e);
+        }
+    }
+
     private CompletableFuture<List<Member>> replace(List<Member> before, List<Member> after) {
+        if (before.size() == 1) {
+            requireConfigured(
+                    after.stream().filter(voter -> !before.contains(voter)).toList());
+        }
         List<Member> live = replica.liveVoters();
         // A new voter counts as live, because it is not added until it has caught up.
         long liveAfter = after.stream()
