@@ -1,9 +1,5 @@
 package io.fedcat.engines.duckdb;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.fasterxml.jackson.databind.JsonNode;
-import io.fedcat.model.codec.Json;
 import io.fedcat.stores.error.MissingDataException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -27,9 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class Database implements AutoCloseable {
     private static final Pattern MISSING_FILE =
             Pattern.compile("No files found that match the pattern \"(.*)\"|Cannot open file \"(.*)\": No such file");
-    /** What the driver puts before an error that came while a result was being streamed. */
-    private static final Pattern WRAPPING =
-            Pattern.compile("^.*unsuccessful or closed pending query result\\s+Error: ");
+    private static final Pattern UNKNOWN_TABLE =
+            Pattern.compile("^Catalog Error: Table with name \"?(.+?)\"? does not exist");
+    private static final String LOST_MESSAGE = "Invalid result set";
 
     private final Connection connection;
     private final AtomicReference<@Nullable RuntimeException> scanFailure = new AtomicReference<>();
@@ -70,12 +66,12 @@ final class Database implements AutoCloseable {
         }
     }
 
-    /** Runs a query that gives one JSON value. */
-    JsonNode json(String sql) {
+    /** Runs a query that gives one string. */
+    String text(String sql) {
         try (Statement statement = connection.createStatement();
                 ResultSet result = statement.executeQuery(sql)) {
             result.next();
-            return Json.read(result.getString(1).getBytes(UTF_8), JsonNode.class);
+            return result.getString(1);
         } catch (SQLException e) {
             throw explain(e);
         }
@@ -107,18 +103,32 @@ final class Database implements AutoCloseable {
         scanFailure.compareAndSet(null, failure);
     }
 
+    /** Whether nothing is known of this error but that it happened. The driver loses those that precede a stream's first row. */
+    boolean hasLost(SQLException error) {
+        return scanFailure.get() == null && String.valueOf(error.getMessage()).endsWith(LOST_MESSAGE);
+    }
+
+    /** Undoes all that was defined, and stops streaming, so that errors keep their messages. */
+    void restartWithoutStreaming() {
+        execute("ROLLBACK; SET %s = false; BEGIN".formatted(DuckDBDriver.JDBC_STREAM_RESULTS));
+    }
+
     RuntimeException explain(SQLException error) {
         RuntimeException failure = scanFailure.get();
         if (failure != null) {
             return failure;
         }
-        String message = WRAPPING.matcher(String.valueOf(error.getMessage())).replaceFirst("");
+        String message = String.valueOf(error.getMessage());
         Matcher missing = MISSING_FILE.matcher(message);
         if (missing.find()) {
             return new MissingDataException(
                     "expected the file %s; found none".formatted(missing.group(missing.group(1) == null ? 2 : 1)));
         }
-        return new QueryException(message, error);
+        Matcher table = UNKNOWN_TABLE.matcher(message);
+        // DuckDB would go on to suggest one of its own tables.
+        return new QueryException(
+                table.find() ? "expected a table as namespace.name; found '%s'".formatted(table.group(1)) : message,
+                error);
     }
 
     @Override

@@ -18,8 +18,8 @@ record ParsedQuery(String select, List<TableName> tables) {
 
     static ParsedQuery parse(Database database, String sql) {
         String select = EXPLAIN.matcher(sql).replaceFirst("");
-        JsonNode parsed =
-                database.json("SELECT json_serialize_sql(%s, skip_null := true)".formatted(Sql.string(select)));
+        JsonNode parsed = Trees.parse(
+                database.text("SELECT json_serialize_sql(%s, skip_null := true)".formatted(Sql.string(select))));
         if (parsed.path("error").asBoolean()) {
             throw new QueryException(
                     parsed.path("error_type").asText().equals("parser")

@@ -64,13 +64,12 @@ final class PushedFilters {
         for (Table table : tables) {
             database.execute("CREATE TABLE %s AS %s".formatted(Sql.name(table.name()), TableView.noRows(table)));
         }
-        String others = database.json("SELECT to_json(string_agg(name)) FROM duckdb_optimizers() WHERE name NOT IN (%s)"
-                        .formatted(OPTIMIZERS.stream().map(Sql::string).collect(joining(", "))))
-                .asText();
+        String others = database.text("SELECT string_agg(name) FROM duckdb_optimizers() WHERE name NOT IN (%s)"
+                .formatted(OPTIMIZERS.stream().map(Sql::string).collect(joining(", "))));
         database.execute("SET disabled_optimizers = " + Sql.string(others));
         // An error comes back as JSON with no scans in it. The query itself will report it.
-        JsonNode plan = database.json("SELECT json_serialize_plan(%s, optimize := true, skip_null := true)"
-                .formatted(Sql.string(query.select())));
+        JsonNode plan = Trees.parse(database.text("SELECT json_serialize_plan(%s, optimize := true, skip_null := true)"
+                .formatted(Sql.string(query.select()))));
         database.execute("RESET disabled_optimizers");
         tables.forEach(table -> database.execute("DROP TABLE " + Sql.name(table.name())));
         return plan;

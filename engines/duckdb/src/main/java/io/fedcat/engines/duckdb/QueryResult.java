@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,15 +24,19 @@ public final class QueryResult implements AutoCloseable {
     public record ResultColumn(String name, String type) {}
 
     private final Database database;
-    private final PreparedStatement statement;
     private final @Nullable HeldCut held;
     private final List<ResultColumn> columns;
+    private final Supplier<PreparedStatement> again;
+    private volatile PreparedStatement statement;
+    private volatile boolean cancelled;
     private @Nullable ResultSet rows;
 
-    QueryResult(Database database, PreparedStatement statement, @Nullable HeldCut held) {
+    QueryResult(
+            Database database, PreparedStatement statement, @Nullable HeldCut held, Supplier<PreparedStatement> again) {
         this.database = database;
         this.statement = statement;
         this.held = held;
+        this.again = again;
         try {
             this.columns = columnsOf(statement.getMetaData());
         } catch (SQLException e) {
@@ -69,7 +74,7 @@ public final class QueryResult implements AutoCloseable {
             }
             return row;
         } catch (SQLException e) {
-            throw database.explain(e);
+            throw explain(e);
         }
     }
 
@@ -86,6 +91,7 @@ public final class QueryResult implements AutoCloseable {
 
     /** Makes a {@link #next} that is under way fail soon. */
     public void cancel() {
+        cancelled = true;
         try {
             statement.cancel();
         } catch (SQLException alreadyClosed) {
@@ -97,6 +103,21 @@ public final class QueryResult implements AutoCloseable {
     public void close() {
         try (HeldCut released = held) {
             database.close();
+        }
+    }
+
+    private RuntimeException explain(SQLException error) {
+        SQLException told = !cancelled && database.hasLost(error) ? failAgain().orElse(error) : error;
+        return cancelled ? new QueryException("the query was cancelled", told) : database.explain(told);
+    }
+
+    private Optional<SQLException> failAgain() {
+        statement = again.get();
+        try {
+            statement.execute();
+            return Optional.empty();
+        } catch (SQLException e) {
+            return Optional.of(e);
         }
     }
 

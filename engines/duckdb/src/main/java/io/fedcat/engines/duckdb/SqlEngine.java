@@ -7,6 +7,7 @@ import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
+import java.sql.PreparedStatement;
 import java.util.List;
 import java.util.Map;
 
@@ -42,14 +43,12 @@ public final class SqlEngine {
         HeldCut held = null;
         try {
             ParsedQuery query = ParsedQuery.parse(database, sql);
-            if (!query.tables().isEmpty()) {
-                held = cuts.take(query.tables());
-                define(
-                        database,
-                        query,
-                        query.tables().stream().map(held.cut()::table).toList());
-            }
-            return new QueryResult(database, database.prepare(sql), held);
+            held = query.tables().isEmpty() ? null : cuts.take(query.tables());
+            List<Table> tables = held == null
+                    ? List.of()
+                    : query.tables().stream().map(held.cut()::table).toList();
+            define(database, query, tables);
+            return new QueryResult(database, database.prepare(sql), held, () -> prepareAgain(database, query, tables));
         } catch (RuntimeException e) {
             database.close();
             if (held != null) {
@@ -57,6 +56,13 @@ public final class SqlEngine {
             }
             throw e;
         }
+    }
+
+    /** The same query on the same cut, in a form that keeps no rows and reports its error. */
+    private PreparedStatement prepareAgain(Database database, ParsedQuery query, List<Table> tables) {
+        database.restartWithoutStreaming();
+        define(database, query, tables);
+        return database.prepare("EXPLAIN ANALYZE " + query.select());
     }
 
     private void define(Database database, ParsedQuery query, List<Table> tables) {

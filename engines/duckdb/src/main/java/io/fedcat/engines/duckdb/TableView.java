@@ -5,20 +5,18 @@ import static java.util.stream.Collectors.joining;
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.schema.Column;
-import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.Field;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.row.Projection;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Shows one table of a cut to DuckDB, as a view over its files, which DuckDB reads, and its lanes, which we do. */
@@ -62,22 +60,20 @@ final class TableView {
         if (paths.isEmpty()) {
             return Optional.empty();
         }
-        Map<Column, Integer> fields = new HashMap<>();
-        // After a remap two columns may share a field. It is read once, as the wider of them.
-        Map<Integer, ColumnType> types = new TreeMap<>();
-        for (int i = 0; i < mapping.size(); i++) {
-            Column column = mapping.columns().get(i);
-            int field = Integer.parseInt(mapping.fields().get(i).name());
-            fields.put(column, field);
-            types.merge(field, column.type(), (one, other) -> one.widensTo(other) ? other : one);
-        }
-        String schema = types.entrySet().stream()
-                .map(field -> "%1$s: {name: 'f%1$s', type: '%2$s', default_value: NULL}"
-                        .formatted(field.getKey(), Sql.type(field.getValue())))
+        String schema = IntStream.range(0, mapping.size())
+                .mapToObj(
+                        i -> fieldAs(mapping.fields().get(i), mapping.columns().get(i)))
                 .collect(joining(", "));
         // DuckDB would otherwise take a directory named like a=b for a column.
-        return Optional.of("%s FROM read_parquet([%s], schema = MAP {%s}, hive_partitioning = false)"
-                .formatted(select(mapping.columns(), column -> "f" + fields.get(column)), paths, schema));
+        return Optional.of(
+                "FROM read_parquet([%s], schema = MAP {%s}, hive_partitioning = false)".formatted(paths, schema));
+    }
+
+    /** Reads a field by its id, widens it to the column's type, and gives null for a file that lacks it. */
+    private static String fieldAs(Field field, Column column) {
+        return "%d: {name: %s, type: %s, default_value: NULL}"
+                .formatted(
+                        Integer.parseInt(field.name()), Sql.string(column.name()), Sql.string(Sql.type(column.type())));
     }
 
     private static String select(List<Column> columns, Function<Column, String> expression) {

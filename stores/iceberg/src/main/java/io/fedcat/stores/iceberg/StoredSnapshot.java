@@ -23,7 +23,7 @@ record StoredSnapshot(FileIO io, TableMetadata table, Snapshot snapshot) {
     static TableMetadata readMetadata(FileIO io, String path) {
         try {
             return TableMetadataParser.read(io, path);
-        } catch (NotFoundException | UncheckedIOException e) {
+        } catch (NotFoundException | UncheckedIOException | IllegalArgumentException e) {
             throw new MissingDataException("could not read " + path, e);
         }
     }
