@@ -31,6 +31,7 @@
     <module>local</module>
     <module>workers</module>
     <module>harness/torture</module>
+    <module>demo</module>
     <module>cli</module>
     <module>acceptance</module>
     <module>harness/bench</module>

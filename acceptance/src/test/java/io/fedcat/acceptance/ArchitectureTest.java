@@ -36,20 +36,22 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** The arrows between the modules, as ARCHITECTURE.md draws them. */
 class ArchitectureTest {
     /** What each module may use besides itself. */
-    private static final Map<String, List<String>> ARROWS = new TreeMap<>(Map.of(
-            "model", List.of(),
-            "catalog", List.of("model"),
-            "server", List.of("model", "catalog"),
-            "client", List.of("model"),
-            "local", List.of("model", "client", "server"),
-            "stores", List.of("model"),
-            "workers", List.of("model", "client", "stores"),
-            "engines", List.of("model", "client", "stores"),
-            "harness", List.of("model", "client", "local", "workers", "engines", "stores"),
-            "cli",
+    private static final Map<String, List<String>> ARROWS = new TreeMap<>(Map.ofEntries(
+            Map.entry("model", List.of()),
+            Map.entry("catalog", List.of("model")),
+            Map.entry("server", List.of("model", "catalog")),
+            Map.entry("client", List.of("model")),
+            Map.entry("local", List.of("model", "client", "server")),
+            Map.entry("stores", List.of("model")),
+            Map.entry("workers", List.of("model", "client", "stores")),
+            Map.entry("engines", List.of("model", "client", "stores")),
+            Map.entry("demo", List.of("model", "client", "local", "workers", "engines", "stores")),
+            Map.entry("harness", List.of("model", "client", "local", "workers", "engines", "stores")),
+            Map.entry(
+                    "cli",
                     List.of(
-                            "model", "catalog", "server", "client", "local", "stores", "workers", "engines",
-                            "harness")));
+                            "model", "catalog", "server", "client", "local", "stores", "workers", "engines", "demo",
+                            "harness"))));
 
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
