@@ -6,6 +6,8 @@ import io.fedcat.cli.cluster.ClusterCommand;
 import io.fedcat.cli.cluster.NodeCommand;
 import io.fedcat.cli.cluster.ServerCommand;
 import io.fedcat.cli.cluster.VoterCommand;
+import io.fedcat.cli.query.SqlCommand;
+import io.fedcat.cli.query.VerifyCommand;
 import io.fedcat.cli.support.Connection;
 import io.fedcat.cli.support.Converters;
 import io.fedcat.cli.support.Failures;
@@ -44,6 +46,9 @@ import picocli.CommandLine.ScopeType;
 public final class Fedcat {
     /** In the order in which the help lists them. */
     private static final List<Class<?>> COMMANDS = List.of(
+            DemoCommand.class,
+            SqlCommand.class,
+            VerifyCommand.class,
             TableCommand.class,
             SchemaCommand.class,
             CutCommand.class,

@@ -70,7 +70,15 @@ public abstract class CatalogCommand {
 
     /** Tells the user something that is not the result. */
     protected final void note(String message) {
-        spec.commandLine().getErr().println("fedcat: " + message);
+        err().println("fedcat: " + message);
+    }
+
+    protected final boolean json() {
+        return json;
+    }
+
+    protected final PrintWriter err() {
+        return spec.commandLine().getErr();
     }
 
     protected final PrintWriter out() {

@@ -1,7 +1,10 @@
 package io.fedcat.cli.support;
 
+import io.fedcat.demo.stage.DemoFailure;
+import io.fedcat.engines.duckdb.QueryException;
 import io.fedcat.local.LocalClusterException;
 import io.fedcat.model.error.CatalogException;
+import io.fedcat.stores.error.StoreException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -49,7 +52,8 @@ public final class Failures {
         return failure.exitCode().number();
     }
 
-    private static Optional<CommandFailure> expected(@Nullable Throwable thrown) {
+    /** The failure that a throwable stands for; empty if it is a bug. */
+    public static Optional<CommandFailure> expected(@Nullable Throwable thrown) {
         if (thrown instanceof CompletionException
                 || thrown instanceof ExecutionException
                 || thrown instanceof UncheckedIOException) {
@@ -67,7 +71,11 @@ public final class Failures {
         if (thrown instanceof AccessDeniedException denied) {
             return Optional.of(ExitCode.FAILED.failure("no permission to use " + denied.getFile()));
         }
-        if (thrown instanceof IOException || thrown instanceof LocalClusterException) {
+        if (thrown instanceof IOException
+                || thrown instanceof LocalClusterException
+                || thrown instanceof QueryException
+                || thrown instanceof DemoFailure
+                || thrown instanceof StoreException) {
             return Optional.of(ExitCode.FAILED.failure(String.valueOf(thrown.getMessage())));
         }
         return Optional.empty();

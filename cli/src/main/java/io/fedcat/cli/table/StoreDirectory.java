@@ -18,9 +18,13 @@ final class StoreDirectory {
     @Nullable
     Path directory;
 
+    static boolean isAbsolute(String location) {
+        return ABSOLUTE.matcher(location).lookingAt();
+    }
+
     /** @param clusterId keeps a new cluster from the stores of an old one, whose tokens would fence its writers */
     SourceSpec resolve(SourceSpec source, Supplier<String> clusterId) {
-        if (ABSOLUTE.matcher(source.location()).lookingAt()) {
+        if (isAbsolute(source.location())) {
             return source;
         }
         if (directory == null) {

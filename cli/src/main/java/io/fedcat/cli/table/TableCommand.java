@@ -24,8 +24,10 @@ import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
+import io.fedcat.stores.ExistingTable;
+import io.fedcat.stores.Stores;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -54,17 +56,12 @@ public final class TableCommand extends CatalogCommand {
 
     @Command(description = "List the tables, of one namespace or of all.")
     void list(@Parameters(paramLabel = "NAMESPACE", arity = "0..1") @Nullable String namespace) {
-        TableList page = catalog().tables(namespace, null, Limits.PAGE_SIZE).join();
-        List<TableList.Entry> tables = new ArrayList<>(page.tables());
-        while (page.more()) {
-            TableName last = tables.get(tables.size() - 1).name();
-            page = catalog().tables(namespace, last, Limits.PAGE_SIZE).join();
-            tables.addAll(page.tables());
-        }
+        TableList all = TablePages.all(catalog(), namespace);
         Grid grid = new Grid("TABLE", "ID", "CHANGED AT", "COLUMNS", "SOURCES");
-        tables.forEach(
-                table -> grid.row(table.name(), table.id(), table.changedAt(), table.columns(), table.sources()));
-        print(new TableList(page.version(), tables, false), grid);
+        all.tables()
+                .forEach(table ->
+                        grid.row(table.name(), table.id(), table.changedAt(), table.columns(), table.sources()));
+        print(all, grid);
     }
 
     @Command(description = "Show a table's columns and sources.")
@@ -83,6 +80,31 @@ public final class TableCommand extends CatalogCommand {
             throws IOException {
         SourceSpec source = located(file.read(SourceSpec.class), stores);
         edit(name, table -> new AttachSource(name, table.schema().id(), source), "Attached " + source.name());
+    }
+
+    @Command(
+            name = "attach-iceberg",
+            description =
+                    "Add an Iceberg table's current snapshot to a table, as history. Columns are matched by name.")
+    void attachIceberg(
+            @Parameters(paramLabel = "TABLE") TableName name,
+            @Parameters(
+                            paramLabel = "METADATA",
+                            description = "The Iceberg table's current metadata file, or its directory.")
+                    String metadata,
+            @Option(
+                            names = "--source",
+                            paramLabel = "NAME",
+                            defaultValue = "history",
+                            description = "What to call it. Default: history.")
+                    String source) {
+        boolean absolute = StoreDirectory.isAbsolute(metadata);
+        ExistingTable existing = Stores.inspect(
+                absolute ? metadata : Path.of(metadata).toAbsolutePath().toString());
+        edit(
+                name,
+                table -> new AttachSource(name, table.schema().id(), existing.asSource(source, specsOf(table))),
+                "Attached " + source);
     }
 
     @Command(description = "Remove a source that shows no rows.")
@@ -143,6 +165,12 @@ public final class TableCommand extends CatalogCommand {
     void retention(@Parameters(paramLabel = "TABLE") TableName name) {
         Retention retention = catalog().retention(name).join();
         print(retention, TableText.retention(retention));
+    }
+
+    private static List<ColumnSpec> specsOf(Table table) {
+        return table.schema().columns().stream()
+                .map(column -> new ColumnSpec(column.name(), column.type(), column.key()))
+                .toList();
     }
 
     private SourceSpec located(SourceSpec source, StoreDirectory stores) {

@@ -1,0 +1,53 @@
+package io.fedcat.cli.query;
+
+import static java.util.stream.Collectors.joining;
+
+import io.fedcat.engines.duckdb.QueryResult.ResultColumn;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** How a result is printed. {@code fedcat ingest} reads the JSON and the CSV back to the same values. */
+enum Format {
+    TABLE,
+    /** One object to a line. */
+    JSON,
+    /** RFC 4180, with a heading. A null is an empty field, and an empty string is {@code ""}. */
+    CSV;
+
+    /** How many rows are held at a time. A query that fails sooner prints none. */
+    static final int PAGE = 1000;
+
+    private static final Pattern NEEDS_QUOTES = Pattern.compile("[,\"\\r\\n]|^\\z");
+
+    /** Prints one result, a page at a time. */
+    interface Printer {
+        void print(List<List<@Nullable Object>> page, boolean first);
+    }
+
+    Printer printer(List<ResultColumn> columns, PrintWriter out) {
+        List<String> names = columns.stream().map(ResultColumn::name).toList();
+        return switch (this) {
+            case TABLE -> new TablePrinter(names, out);
+            case JSON -> (page, first) -> page.forEach(row -> out.print(Cells.jsonObject(names, row) + "\n"));
+            case CSV ->
+                (page, first) -> {
+                    if (first) {
+                        out.print(csvLine(names));
+                    }
+                    page.forEach(row -> out.print(csvLine(row)));
+                };
+        };
+    }
+
+    private static String csvLine(List<?> values) {
+        return values.stream()
+                .map(value -> value == null ? "" : csvField(Cells.text(value)))
+                .collect(joining(",", "", "\n"));
+    }
+
+    private static String csvField(String text) {
+        return NEEDS_QUOTES.matcher(text).find() ? '"' + text.replace("\"", "\"\"") + '"' : text;
+    }
+}

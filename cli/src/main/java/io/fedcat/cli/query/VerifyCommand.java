@@ -1,0 +1,88 @@
+package io.fedcat.cli.query;
+
+import static java.util.stream.Collectors.joining;
+
+import io.fedcat.cli.support.CatalogCommand;
+import io.fedcat.cli.support.ExitCode;
+import io.fedcat.cli.support.Grid;
+import io.fedcat.cli.support.Text;
+import io.fedcat.engines.splits.CutSource;
+import io.fedcat.engines.splits.HeldCut;
+import io.fedcat.engines.verify.Finding;
+import io.fedcat.engines.verify.Verification;
+import io.fedcat.engines.verify.Verifier;
+import io.fedcat.model.table.TableName;
+import io.fedcat.stores.Stores;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "verify", description = "Read every row of a table, and report any gap, duplicate or missing file.")
+public final class VerifyCommand extends CatalogCommand implements Runnable {
+    /** What {@code --json} prints. */
+    record Report(
+            TableName table,
+            long version,
+            boolean passed,
+            Map<String, Long> rows,
+            Map<Finding.Kind, Long> affected,
+            List<Finding> findings) {}
+
+    @Parameters(paramLabel = "TABLE")
+    TableName table;
+
+    @Option(names = "--at", paramLabel = "VERSION", description = "Read a retained version. Default: the newest.")
+    @Nullable
+    Long version;
+
+    @Option(
+            names = "--no-deletions",
+            description = "No correction has ever deleted a row of it, so every absent row is a fault.")
+    boolean noDeletions;
+
+    @Override
+    public void run() {
+        CutSource cuts = version == null ? CutSource.newest(catalog()) : CutSource.at(catalog(), version);
+        try (HeldCut held = cuts.take(List.of(table));
+                Stores stores = new Stores()) {
+            Verification found = Verifier.verify(stores, held.cut().table());
+            boolean passed = noDeletions ? found.findings().isEmpty() : !found.hasFaults();
+            Report report =
+                    new Report(table, held.cut().version(), passed, found.rows(), found.affected(), found.findings());
+            print(report, text(report));
+            if (!passed) {
+                throw ExitCode.FAILED.failure(table + " has faults");
+            }
+        }
+    }
+
+    private static String text(Report report) {
+        Grid sources = new Grid("SOURCE", "ROWS");
+        report.rows().forEach(sources::row);
+        StringJoiner text = new StringJoiner("\n\n")
+                .add(report.table() + " at version " + report.version())
+                .add(sources.toString());
+        report.affected().forEach((kind, rows) -> text.add(section(report, kind, rows)));
+        if (report.findings().isEmpty()) {
+            text.add("No gap, no duplicate, and nothing missing.");
+        } else if (report.passed()) {
+            text.add("No duplicate, and nothing missing. If no correction deleted these rows, they are a gap.");
+        }
+        return text.toString();
+    }
+
+    private static String section(Report report, Finding.Kind kind, long rows) {
+        List<Finding> listed = report.findings().stream()
+                .filter(finding -> finding.kind() == kind)
+                .toList();
+        long unlisted = rows - listed.stream().mapToLong(Finding::rows).sum();
+        return kind
+                + (rows > 0 ? ": " + Text.count(rows, "row") : "")
+                + listed.stream().map(finding -> "\n  " + finding.detail()).collect(joining())
+                + (unlisted > 0 ? "\n  and " + Text.count(unlisted, "more row") : "");
+    }
+}

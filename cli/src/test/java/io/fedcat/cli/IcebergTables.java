@@ -1,0 +1,96 @@
+package io.fedcat.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Map;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.InputFile;
+import org.apache.iceberg.io.OutputFile;
+import org.apache.iceberg.jdbc.JdbcCatalog;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.types.Types.NestedField;
+
+/** Makes a table as its owner would: with Iceberg's own catalog and API, and none of fedcat's code. */
+final class IcebergTables {
+    private IcebergTables() {}
+
+    /**
+     * Two rows, in two snapshots. Its field ids are not those of a fedcat table with the same columns, one column has
+     * been renamed since its files were written, and its ids are ints. Returns the current metadata file.
+     */
+    static String partitionedByPort(Path warehouse) throws IOException, SQLException {
+        Files.createDirectories(warehouse);
+        try (JdbcCatalog catalog = new JdbcCatalog(properties -> new Disk(), null, true)) {
+            catalog.initialize(
+                    "owner",
+                    Map.of(
+                            "jdbc.schema-version",
+                            "V1",
+                            "uri",
+                            "jdbc:sqlite:" + warehouse.resolve("catalog.db"),
+                            "warehouse",
+                            warehouse.toString()));
+            Schema schema = new Schema(
+                    NestedField.optional(1, "port", Types.StringType.get()),
+                    NestedField.required(2, "number", Types.IntegerType.get()));
+            Table table = catalog.createTable(
+                    TableIdentifier.of("old", "calls"),
+                    schema,
+                    PartitionSpec.builderFor(schema).identity("port").build());
+            append(table, 1, "Santos");
+            append(table, 2, "Durban");
+            table.updateSchema().renameColumn("number", "id").commit();
+            return ((HasTableOperations) table).operations().current().metadataFileLocation();
+        }
+    }
+
+    /** Iceberg's own Parquet writer would bring in Hadoop. */
+    private static void append(Table table, int number, String port) throws IOException, SQLException {
+        Path file = Files.createDirectories(Path.of(table.location(), "data", "port=" + port))
+                .resolve("0.parquet");
+        try (Connection duckdb = DriverManager.getConnection("jdbc:duckdb:");
+                Statement statement = duckdb.createStatement()) {
+            statement.execute("COPY (SELECT '%s' AS port, %d AS number) TO '%s' (FIELD_IDS {port: 1, number: 2})"
+                    .formatted(port, number, file));
+        }
+        table.newAppend()
+                .appendFile(DataFiles.builder(table.spec())
+                        .withPath("file:" + file)
+                        .withPartitionPath("port=" + port)
+                        .withRecordCount(1)
+                        .withFileSizeInBytes(Files.size(file))
+                        .build())
+                .commit();
+    }
+
+    private static final class Disk implements FileIO {
+        @Override
+        public InputFile newInputFile(String path) {
+            return org.apache.iceberg.Files.localInput(path);
+        }
+
+        @Override
+        public OutputFile newOutputFile(String path) {
+            return org.apache.iceberg.Files.localOutput(path);
+        }
+
+        @Override
+        public void deleteFile(String path) {
+            assertThat(new File(path).delete()).isTrue();
+        }
+    }
+}
