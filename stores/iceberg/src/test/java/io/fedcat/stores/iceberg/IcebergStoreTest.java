@@ -65,14 +65,14 @@ class IcebergStoreTest {
     }
 
     @Test
-    void aHundredMegabytesOfRowsStreamIntoOneFile() {
+    void moreRowsThanFitInMemoryBecomeSeveralFiles() {
         String note = "x".repeat(1 << 20);
         List<Row> rows = rows(0, 100).stream()
                 .map(row -> Row.of(row.origin(), row.position(), row.position(), note))
                 .toList();
         FileBounds bounds = bounds(null, write(rows));
 
-        assertThat(store.list(bounds, events.all())).hasSize(1);
+        assertThat(store.list(bounds, events.all())).hasSize(2);
         assertThat(scan(store, bounds, events.only("id")))
                 .extracting(Row::origin)
                 .isEqualTo(rows.stream().map(Row::origin).toList());

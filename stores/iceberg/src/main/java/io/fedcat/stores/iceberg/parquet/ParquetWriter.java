@@ -4,22 +4,36 @@ import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
+import io.fedcat.stores.row.Values;
 import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongSupplier;
+import java.util.UUID;
 import java.util.function.Supplier;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.util.DateTimeUtil;
+import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
 
 /** Writes durable Parquet files with field ids, through DuckDB. */
 public final class ParquetWriter {
+    /** Rows wait in memory until they make a file. Compaction makes larger ones later. */
+    private static final long BUFFER_BYTES = 96 << 20;
+
+    private static final int BYTES_PER_VALUE = 16;
+
     private final List<FileField> fields;
     private final Supplier<String> newPath;
 
@@ -31,16 +45,13 @@ public final class ParquetWriter {
     /** Writes as many files as the rows need, which may be none. */
     public List<DataFile> write(RowReader rows) {
         List<DataFile> files = new ArrayList<>();
-        Row first = rows.next();
-        while (first != null) {
-            RowFeed feed = new RowFeed(fields, first, rows);
+        for (Row first = rows.next(); first != null; first = rows.next()) {
             try (DuckDBConnection database = Sql.connect()) {
-                files.add(save(database, feed.register(database), feed::count));
+                long count = buffer(database, first, rows);
+                files.add(save(database, "FROM buffer", count));
             } catch (SQLException | IOException e) {
-                feed.rethrowFailure();
                 throw new StoreException("could not write a Parquet file", e);
             }
-            first = feed.next();
         }
         return files;
     }
@@ -50,14 +61,30 @@ public final class ParquetWriter {
         List<String> paths = files.stream().map(DataFile::location).toList();
         long count = files.stream().mapToLong(DataFile::recordCount).sum();
         try (DuckDBConnection database = Sql.connect()) {
-            return save(database, "FROM " + Sql.readParquet(paths, fields), () -> count);
+            return save(database, "FROM " + Sql.readParquet(paths, fields), count);
         } catch (SQLException | IOException e) {
             throw new StoreException("could not merge Parquet files", e);
         }
     }
 
-    private DataFile save(DuckDBConnection database, String query, LongSupplier expectedRows)
-            throws SQLException, IOException {
+    private long buffer(DuckDBConnection database, Row first, RowReader rest) throws SQLException {
+        try (Statement sql = database.createStatement()) {
+            sql.execute("CREATE TABLE buffer (%s)"
+                    .formatted(Sql.each(fields, field -> Sql.name(field) + " " + Sql.type(field))));
+        }
+        long count = 0;
+        long bytes = 0;
+        try (DuckDBAppender buffer = database.createAppender("buffer")) {
+            for (Row row = first; row != null; row = bytes < BUFFER_BYTES ? rest.next() : null) {
+                bytes += append(buffer, row);
+                count++;
+            }
+            buffer.flush();
+        }
+        return count;
+    }
+
+    private DataFile save(DuckDBConnection database, String query, long expectedRows) throws SQLException, IOException {
         String path = newPath.get();
         try (Statement sql = database.createStatement()) {
             sql.execute(Sql.copy(query, fields, path));
@@ -70,10 +97,55 @@ public final class ParquetWriter {
                 .withFileSizeInBytes(Disk.size(file))
                 .withMetrics(FileMetrics.read(database, path, fields))
                 .build();
-        if (saved.recordCount() != expectedRows.getAsLong()) {
+        if (saved.recordCount() != expectedRows) {
             throw new StoreException(
-                    "expected %d rows in %s; found %d".formatted(expectedRows.getAsLong(), path, saved.recordCount()));
+                    "expected %d rows in %s; found %d".formatted(expectedRows, path, saved.recordCount()));
         }
         return saved;
+    }
+
+    /** Returns about how much memory the row takes. */
+    private long append(DuckDBAppender buffer, Row row) throws SQLException {
+        long bytes = (long) fields.size() * BYTES_PER_VALUE;
+        buffer.beginRow();
+        for (int i = 0; i < row.values().size(); i++) {
+            Object value = row.get(i);
+            if (value == null) {
+                buffer.appendNull();
+            } else {
+                append(buffer, fields.get(i), value);
+                bytes += lengthOf(value);
+            }
+        }
+        buffer.append(row.origin().source())
+                .append(row.origin().lane())
+                .append(row.origin().position())
+                .endRow();
+        return bytes;
+    }
+
+    private static DuckDBAppender append(DuckDBAppender buffer, FileField field, Object value) throws SQLException {
+        return switch (field.type().kind()) {
+            case BOOLEAN -> buffer.append((Boolean) value);
+            case INT -> buffer.append((Integer) value);
+            case LONG -> buffer.append((Long) value);
+            case FLOAT -> buffer.append((Float) value);
+            case DOUBLE -> buffer.append((Double) value);
+            case DECIMAL -> buffer.append((BigDecimal) value);
+            case DATE -> buffer.appendEpochDays(DateTimeUtil.daysFromDate((LocalDate) value));
+            case TIME -> buffer.appendDayMicros(DateTimeUtil.microsFromTime((LocalTime) value));
+            case TIMESTAMP -> buffer.appendEpochMicros(DateTimeUtil.microsFromTimestamp((LocalDateTime) value));
+            case TIMESTAMPTZ -> buffer.appendEpochMicros(DateTimeUtil.microsFromInstant((Instant) value));
+            case STRING -> buffer.append((String) value);
+            case UUID -> buffer.append((UUID) value);
+            case BINARY -> buffer.append(Values.bytes((ByteBuffer) value));
+        };
+    }
+
+    private static int lengthOf(Object value) {
+        if (value instanceof String text) {
+            return text.length();
+        }
+        return value instanceof ByteBuffer binary ? binary.remaining() : 0;
     }
 }
