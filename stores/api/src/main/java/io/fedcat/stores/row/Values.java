@@ -1,5 +1,7 @@
 package io.fedcat.stores.row;
 
+import com.ethlo.time.DateTime;
+import com.ethlo.time.ITU;
 import io.fedcat.model.schema.ColumnType;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
@@ -78,12 +80,18 @@ public final class Values {
             case DECIMAL -> new BigDecimal(text);
             case DATE -> LocalDate.parse(text);
             case TIME -> LocalTime.parse(text);
-            case TIMESTAMP -> LocalDateTime.parse(text.replace(' ', 'T'));
-            case TIMESTAMPTZ -> OffsetDateTime.parse(text.replace(' ', 'T'));
+            case TIMESTAMP -> parseTimestamp(text, false).toLocalDatetime();
+            case TIMESTAMPTZ -> parseTimestamp(text, true).toOffsetDatetime();
             case STRING -> text;
             case UUID -> UUID.fromString(require(text, text.length() == UUID_LENGTH));
             case BINARY -> Base64.getDecoder().decode(text);
         };
+    }
+
+    /** The JDK's own parser took as long as all the rest of a record. */
+    private static DateTime parseTimestamp(String text, boolean withOffset) {
+        DateTime time = ITU.parseLenient(text);
+        return require(time, time.getOffset().isPresent() == withOffset);
     }
 
     /** A failed cast is how a value of the wrong class is refused. */

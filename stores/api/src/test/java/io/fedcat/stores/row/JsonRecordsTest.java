@@ -30,6 +30,7 @@ class JsonRecordsTest {
             time         | "16:30:00.123456789"               | 16:30:00.123456
             timestamp    | "2027-01-04 16:30:00"              | 2027-01-04T16:30
             timestamptz  | "2027-01-04T16:30:00+01:00"        | 2027-01-04T15:30:00Z
+            timestamptz  | "2027-01-04T16:30-03:30"           | 2027-01-04T20:00:00Z
             timestamptz  | "2028-02-29T23:59:59.9999999Z"     | 2028-02-29T23:59:59.999999Z
             """)
     void reads(String type, String json, String expected) {
@@ -58,6 +59,13 @@ class JsonRecordsTest {
             timestamptz  | "2027-01-04T16:30:00"
             timestamptz  | "2027-01-04T24:00:00Z"
             timestamptz  | "0000-01-04T16:30:00Z"
+            timestamptz  | "2027-02-29T16:30:00Z"
+            timestamptz  | "2027-01-04T16:30:00Z and more"
+            timestamptz  | "2027-01-04T16:30:00+01:00 and more"
+            timestamptz  | ""
+            timestamp    | "2027-01-04T16:30:00.5 and more"
+            timestamp    | "2027-01-04T16:3"
+            timestamp    | "2027"
             timestamptz  | 1799080200
             string       | 7
             string       | {"nested":1}

@@ -64,6 +64,21 @@ public abstract class FileStoreContract extends StoreContract {
     }
 
     @Test
+    void aWriteFailsWithWhatItsReaderThrows() {
+        MissingDataException failure = new MissingDataException("the second range is gone");
+        RowReader rows = RowReader.concat(List.of(1, 2), range -> {
+            if (range == 2) {
+                throw failure;
+            }
+            return RowReader.of(rows(0, 3));
+        });
+
+        assertThatExceptionOfType(MissingDataException.class)
+                .isThrownBy(() -> files.write(1, events.all(), rows))
+                .isSameAs(failure);
+    }
+
+    @Test
     void keepsEveryValueOfEveryTypeThroughACompaction() {
         events = EveryType.addTo(events);
         List<Row> rows = EveryType.rows();
