@@ -122,7 +122,8 @@ class SchemaChangeTest {
 
     @Test
     void aFloatThatBecomesADoubleRefusesCopiesMadeAsFloats() {
-        List<Change> inFlight = List.of(f.copy("log", 0, 10), f.copy("rows", 0, 10));
+        List<Change> inFlight = List.of(
+                f.copy("log", 0, 10), f.copy("rows", 0, 10), f.fold(f.claim("files", WRITE), f.schemaId(), List.of()));
 
         f.save(f.alter(widen("weight", "double")));
 

@@ -62,14 +62,12 @@ final class MappingEditor {
     }
 
     /**
-     * Notes that a float has become a double. A log may hold more digits already and a row store may get them, and a
-     * copy made as floats would round them away without failing. Files say what they were written under.
+     * Notes that a float has become a double. The field may hold more digits already, or get them later, and a copy made
+     * as floats would round them away without failing.
      */
     void exposeDigits(Column column) {
-        if (source.kind() != SourceKind.FILES) {
-            Field field = requireNonNull(byColumn.get(column.id()));
-            put(new Field(field.column(), field.name(), version, true, field.from()));
-        }
+        Field field = requireNonNull(byColumn.get(column.id()));
+        put(new Field(field.column(), field.name(), version, true, field.from()));
     }
 
     void drop(Column column) {

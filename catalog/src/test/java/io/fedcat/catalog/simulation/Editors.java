@@ -169,14 +169,12 @@ final class Editors {
         }
     }
 
-    /** Values that are still in a log stop being rounded. Nulls stay null. */
+    /** Values stop being rounded: those in a log, and those in a field that a remap found. Nulls stay null. */
     private void showAllDigits(Truth truth, Column column, Table after) {
         for (Source source : after.sources()) {
-            if (source.kind() != SourceKind.FILES) {
-                world.exposed(source);
-            }
+            world.exposed(source);
             for (Field field : source.mapping()) {
-                if (source.kind() == SourceKind.LOG && field.column() == column.id()) {
+                if (field.column() == column.id()) {
                     world.stores.visible(source).stream()
                             .filter(row -> truth.row(row.origin()).values().containsKey(column.id()))
                             .forEach(row -> truth.update(

@@ -76,6 +76,7 @@ class RowByRowTest {
         return Combinators.combine(Arbitraries.frequency(weights), seeds)
                 .as(Action::new)
                 .list()
+                .ofMinSize(1)
                 .ofMaxSize(400)
                 .withSizeDistribution(RandomDistribution.uniform());
     }

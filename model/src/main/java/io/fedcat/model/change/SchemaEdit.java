@@ -43,7 +43,7 @@ public sealed interface SchemaEdit {
     }
 
     /**
-     * Gives a column a wider type. From float to double it exposes the column in logs and row stores, which may
+     * Gives a column a wider type. From float to double it exposes the column in every source, since any may
      * hold digits that a copy made as floats has rounded away.
      */
     record Widen(String column, ColumnType type) implements SchemaEdit {
