@@ -14,6 +14,13 @@ import io.fedcat.cli.support.Failures;
 import io.fedcat.cli.table.CutCommand;
 import io.fedcat.cli.table.SchemaCommand;
 import io.fedcat.cli.table.TableCommand;
+import io.fedcat.cli.worker.CollectorCommand;
+import io.fedcat.cli.worker.CorrectCommand;
+import io.fedcat.cli.worker.CorrectorCommand;
+import io.fedcat.cli.worker.FolderCommand;
+import io.fedcat.cli.worker.IngestCommand;
+import io.fedcat.cli.worker.MoverCommand;
+import io.fedcat.cli.worker.PublisherCommand;
 import io.fedcat.cli.writer.ClaimCommand;
 import io.fedcat.cli.writer.ClockCommand;
 import io.fedcat.cli.writer.CommitCommand;
@@ -52,6 +59,13 @@ public final class Fedcat {
             TableCommand.class,
             SchemaCommand.class,
             CutCommand.class,
+            IngestCommand.class,
+            CorrectCommand.class,
+            PublisherCommand.class,
+            MoverCommand.class,
+            CorrectorCommand.class,
+            FolderCommand.class,
+            CollectorCommand.class,
             CommitCommand.class,
             ClaimCommand.class,
             PinCommand.class,

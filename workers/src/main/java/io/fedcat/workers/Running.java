@@ -26,10 +26,15 @@ public final class Running implements AutoCloseable {
         return ended.copy();
     }
 
-    /** Lets the round under way finish, and waits for that. */
+    /** Asks the worker to stop once the round under way is over. */
+    public void stop() {
+        stop.countDown();
+    }
+
+    /** Stops the worker, and waits for that. */
     @Override
     public void close() {
-        stop.countDown();
+        stop();
         ended.join();
     }
 

@@ -26,10 +26,12 @@ public record WorkerContext(
         Duration claimTtl,
         Duration patience) {
 
+    public static final Duration DEFAULT_CLAIM_TTL = Duration.ofSeconds(10);
+
     /** With events logged, claims of ten seconds and a minute's patience. */
     public static WorkerContext of(FedcatClient client, Stores stores, TableName table, String name) {
         return new WorkerContext(
-                client, stores, table, name, Listener.logging(), Duration.ofSeconds(10), Duration.ofMinutes(1));
+                client, stores, table, name, Listener.logging(), DEFAULT_CLAIM_TTL, Duration.ofMinutes(1));
     }
 
     public WorkerContext withName(String newName) {

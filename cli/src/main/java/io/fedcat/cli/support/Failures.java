@@ -5,6 +5,7 @@ import io.fedcat.engines.duckdb.QueryException;
 import io.fedcat.local.LocalClusterException;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.workers.turn.UnknownOutcomeException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -64,6 +65,9 @@ public final class Failures {
         }
         if (thrown instanceof CatalogException refusal) {
             return Optional.of(CommandFailure.of(refusal.problem()));
+        }
+        if (thrown instanceof UnknownOutcomeException unknown) {
+            return Optional.of(ExitCode.UNKNOWN.failure(String.valueOf(unknown.getMessage())));
         }
         if (thrown instanceof NoSuchFileException missing) {
             return Optional.of(ExitCode.USAGE.failure("there is no file " + missing.getFile()));

@@ -2,8 +2,11 @@ package io.fedcat.workers.correct;
 
 import io.fedcat.model.codec.Omittable;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.workers.input.InputFormat;
+import java.io.InputStream;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +28,15 @@ public record Correction(
         }
         key = Collections.unmodifiableMap(new LinkedHashMap<>(key));
         set = Collections.unmodifiableMap(new LinkedHashMap<>(set));
+    }
+
+    /** Reads a batch, as JSON lines. */
+    public static List<Correction> readAll(InputStream input) {
+        // One too many is enough to have the batch refused.
+        return InputFormat.JSON_LINES
+                .read(input, Correction.class)
+                .limit(Corrector.MOST_CORRECTIONS + 1)
+                .toList();
     }
 
     public static Correction update(Map<String, Object> key, Map<String, @Nullable Object> set) {

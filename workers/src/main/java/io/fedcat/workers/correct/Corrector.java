@@ -45,8 +45,8 @@ public final class Corrector {
      * has left or the seal has ended.
      *
      * @return those that were missed, and changed nothing; see {@link #WHY_MISSED}. All others are saved.
-     * @throws io.fedcat.model.error.CatalogException if any does not fit the schema, and then none is applied; or with
-     *     {@code unavailable}, and then all or none are
+     * @throws io.fedcat.model.error.CatalogException if any does not fit the schema, and then none is applied
+     * @throws io.fedcat.workers.turn.UnknownOutcomeException if the catalog fell silent. All or none are applied.
      */
     public List<Correction> apply(List<Correction> corrections) {
         return apply(corrections, () -> {});

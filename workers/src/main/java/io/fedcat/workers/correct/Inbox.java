@@ -5,7 +5,6 @@ import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
-import io.fedcat.workers.input.InputFormat;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -42,14 +41,6 @@ public final class Inbox implements Worker {
         this.directory = directory;
     }
 
-    /** Reads corrections as JSON lines. */
-    public static List<Correction> read(InputStream input) {
-        return InputFormat.JSON_LINES
-                .read(input, Correction.class)
-                .limit(Corrector.MOST_CORRECTIONS + 1)
-                .toList();
-    }
-
     @Override
     public WorkerContext context() {
         return context;
@@ -81,7 +72,7 @@ public final class Inbox implements Worker {
 
     private void process(Path file) throws IOException {
         try (InputStream input = Files.newInputStream(file)) {
-            List<Correction> missed = corrector.apply(read(input), () -> requireWaiting(file));
+            List<Correction> missed = corrector.apply(Correction.readAll(input), () -> requireWaiting(file));
             List<String> lines = missed.stream()
                     .map(correction -> new String(Json.write(correction), StandardCharsets.UTF_8))
                     .toList();

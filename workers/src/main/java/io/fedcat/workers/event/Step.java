@@ -19,6 +19,8 @@ public enum Step {
     /** No answer to a commit came in time. It is being sent again under the same id. */
     UNKNOWN,
     SAVED,
+    /** In place of {@link #SAVED} for a publisher, which commits many times a second. */
+    PUBLISHED,
     REFUSED,
     RELEASED,
     /** The collector has freed space in a store. */

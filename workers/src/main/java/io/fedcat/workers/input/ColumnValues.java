@@ -20,7 +20,11 @@ public final class ColumnValues {
         SortedMap<Integer, @Nullable Object> values = new TreeMap<>();
         byName.forEach((name, value) -> {
             Column column = schema.column(name);
-            values.put(schema.columns().indexOf(column), value == null ? null : fit(value, column));
+            int place = schema.columns().indexOf(column);
+            if (values.containsKey(place)) {
+                throw ErrorCode.MALFORMED.exception("expected one value for '%s'; found two", column.name());
+            }
+            values.put(place, value == null ? null : fit(value, column));
         });
         return values;
     }

@@ -1,19 +1,23 @@
 package io.fedcat.workers.input;
 
-import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.dataformat.csv.CsvMapper;
 import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import com.fasterxml.jackson.dataformat.csv.CsvSchema;
-import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -36,6 +40,9 @@ public enum InputFormat {
     public <T> Stream<T> read(InputStream input, Class<T> type) {
         try {
             MappingIterator<T> values = reader().forType(type).readValues(input);
+            if (values.getParser() instanceof CsvParser csv) {
+                requireDistinct(csv.getSchema().getColumnNames());
+            }
             return Stream.generate(() -> next(values)).takeWhile(Objects::nonNull);
         } catch (IOException e) {
             throw explain(e);
@@ -45,11 +52,14 @@ public enum InputFormat {
     private ObjectReader reader() {
         return switch (this) {
             case JSON_LINES ->
-                Json.mapper(new JsonFactory())
-                        .reader()
+                // Not the model's rules, which allow no null among a map's values.
+                JsonMapper.builder()
+                        .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
                         // A decimal must not be rounded to a double on its way in.
-                        .with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-                        .without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+                        .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+                        .defaultSetterInfo(JsonSetter.Value.forValueNulls(Nulls.AS_EMPTY))
+                        .build()
+                        .reader();
             case CSV ->
                 new CsvMapper()
                         .reader(CsvSchema.emptySchema().withHeader())
@@ -58,6 +68,12 @@ public enum InputFormat {
                                 CsvParser.Feature.SKIP_EMPTY_LINES,
                                 CsvParser.Feature.FAIL_ON_MISSING_COLUMNS);
         };
+    }
+
+    private static void requireDistinct(List<String> header) {
+        if (new HashSet<>(header).size() < header.size()) {
+            throw ErrorCode.MALFORMED.exception("in line 1: expected no name twice; found %s", header);
+        }
     }
 
     private static <T> @Nullable T next(MappingIterator<T> values) {

@@ -17,6 +17,7 @@ import io.fedcat.workers.turn.Catalog;
 import io.fedcat.workers.turn.Lanes;
 import io.fedcat.workers.turn.Turn;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 
@@ -36,10 +37,15 @@ public final class Mover implements Worker {
     private final Schedule schedule;
 
     public Mover(WorkerContext context, Route route) {
+        this(context, route, InstantSource.system());
+    }
+
+    /** @param clock tells the rows' ages. It decides only when they move, so a wrong one can lose or double none. */
+    public Mover(WorkerContext context, Route route, InstantSource clock) {
         this.context = context;
         this.catalog = new Catalog(context);
         this.route = route;
-        this.schedule = new Schedule(route, context.stores());
+        this.schedule = new Schedule(route, context.stores(), clock);
     }
 
     @Override

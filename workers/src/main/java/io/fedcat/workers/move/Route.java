@@ -1,5 +1,9 @@
 package io.fedcat.workers.move;
 
+import io.fedcat.model.Limits;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
 import java.time.Duration;
 
 /**
@@ -12,20 +16,19 @@ import java.time.Duration;
  * @param lanesPerHandOff how many neighbouring lanes share a claim, a copy and a commit; 0 for a sixteenth of them
  */
 public record Route(String from, String to, Duration leave, Duration every, int lanesPerHandOff) {
+    public static final Duration DEFAULT_EVERY = Duration.ofSeconds(30);
+
     private static final int DEFAULT_BLOCKS = 16;
 
     public Route {
-        if (from.equals(to)) {
-            throw new IllegalArgumentException("Expected two sources; found '" + from + "' twice");
-        }
-        if (leave.isNegative() || every.isNegative() || lanesPerHandOff < 0) {
-            throw new IllegalArgumentException("Expected no negative age, interval or number of lanes");
-        }
+        Limits.notNegative("an age to leave behind", leave.toMillis());
+        Limits.notNegative("an interval", every.toMillis());
+        Limits.notNegative("a number of lanes", lanesPerHandOff);
     }
 
     /** Every 30 seconds, leaving nothing behind. */
     public static Route of(String from, String to) {
-        return new Route(from, to, Duration.ZERO, Duration.ofSeconds(30), 0);
+        return new Route(from, to, Duration.ZERO, DEFAULT_EVERY, 0);
     }
 
     public Route leaving(Duration age) {
@@ -38,6 +41,17 @@ public record Route(String from, String to, Duration leave, Duration every, int 
 
     public Route lanesPerHandOff(int lanes) {
         return new Route(from, to, leave, every, lanes);
+    }
+
+    /** Checks that the table has both sources, and that rows can go from the one to the other. */
+    public void requireIn(Table table) {
+        SourceKind leaving = table.source(from).kind();
+        SourceKind entering = table.source(to).kind();
+        if (leaving == entering || leaving == SourceKind.FILES || entering == SourceKind.LOG) {
+            throw ErrorCode.WRONG_SOURCE_KIND.exception(
+                    "expected a move from log to files, rows to files or log to rows; found %s to %s",
+                    leaving, entering);
+        }
     }
 
     int blockSize(int lanes) {

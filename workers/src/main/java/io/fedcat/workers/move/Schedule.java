@@ -8,6 +8,7 @@ import io.fedcat.stores.LaneStore;
 import io.fedcat.stores.Stores;
 import io.fedcat.workers.turn.Lanes;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -25,9 +26,11 @@ final class Schedule {
 
     private final Route route;
     private final Stores stores;
+    private final InstantSource clock;
     private final Map<Integer, Stop> stops = new HashMap<>();
 
-    Schedule(Route route, Stores stores) {
+    Schedule(Route route, Stores stores, InstantSource clock) {
+        this.clock = clock;
         this.route = route;
         this.stores = stores;
     }
@@ -45,7 +48,7 @@ final class Schedule {
     }
 
     boolean isDue(Table table, LaneSet block) {
-        return before(table, block, Instant.now().minus(route.leave()).minus(route.every()))
+        return before(table, block, clock.instant().minus(route.leave()).minus(route.every()))
                 .findAny()
                 .isPresent();
     }
@@ -53,12 +56,15 @@ final class Schedule {
     /** The ranges of a block that are old enough to move, of about {@code mostPositions} in all at most. */
     List<LaneRange> ranges(Table table, LaneSet block, long mostPositions) {
         List<LaneRange> old =
-                before(table, block, Instant.now().minus(route.leave())).toList();
-        double share =
-                (double) mostPositions / old.stream().mapToLong(Lanes::length).sum();
+                before(table, block, clock.instant().minus(route.leave())).toList();
+        long positions = old.stream().mapToLong(Lanes::length).sum();
+        if (positions <= mostPositions) {
+            return old;
+        }
+        // Every lane gets the same share of its backlog moved, so that none falls behind the others.
+        double share = (double) mostPositions / positions;
         return old.stream()
-                .map(range ->
-                        Lanes.upTo(range, range.from() + (long) Math.ceil(Lanes.length(range) * Math.min(1, share))))
+                .map(range -> Lanes.upTo(range, range.from() + (long) Math.ceil(Lanes.length(range) * share)))
                 .toList();
     }
 

@@ -1,6 +1,5 @@
 package io.fedcat.workers.move;
 
-import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
@@ -17,15 +16,9 @@ interface Target {
     Optional<Problem> receive(Turn turn, Copy copy);
 
     static Target of(WorkerContext context, Table table, Route route) {
-        SourceKind from = table.source(route.from()).kind();
-        SourceKind to = table.source(route.to()).kind();
-        if (from != SourceKind.FILES && to == SourceKind.FILES) {
-            return new IntoFiles(context, table, route);
-        }
-        if (from == SourceKind.LOG && to == SourceKind.ROWS) {
-            return new IntoRows(context, route);
-        }
-        throw ErrorCode.WRONG_SOURCE_KIND.exception(
-                "expected a move from log to files, rows to files or log to rows; found %s to %s", from, to);
+        route.requireIn(table);
+        return table.source(route.to()).kind() == SourceKind.FILES
+                ? new IntoFiles(context, table, route)
+                : new IntoRows(context, route);
     }
 }

@@ -9,6 +9,7 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.event.Step;
 import io.fedcat.workers.turn.Catalog;
 import io.fedcat.workers.turn.Lanes;
 import io.fedcat.workers.turn.Turn;
@@ -91,7 +92,7 @@ public final class Publisher implements Worker {
         long records = ranges.stream().mapToLong(Lanes::length).sum();
         Publish publish =
                 new Publish(table.name(), source, turn.token(), table.schema().id(), ranges);
-        return turn.commit(List.of(publish), records, "published " + records + " positions")
+        return turn.commit(List.of(publish), Step.PUBLISHED, records, records + " positions")
                 .isEmpty();
     }
 }

@@ -3,7 +3,6 @@ package io.fedcat.workers.turn;
 import io.fedcat.model.claim.Claim;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.error.CatalogException;
-import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.Receipt;
 import io.fedcat.model.request.Request;
@@ -39,21 +38,12 @@ public final class Catalog {
         return join(context.client().retention(context.table()));
     }
 
-    /**
-     * Sends a request until it is saved or refused, always under one id.
-     *
-     * @throws CatalogException with {@code unavailable} if patience ran out first. The request may yet take effect.
-     */
+    /** Sends a request, always under one id, until it is saved or refused or patience runs out. */
     <R extends Receipt> Outcome<R> settle(Request<R> request, Consumer<Outcome.Unknown<R>> onRetry) {
         Patience patience = new Patience(context.patience());
         RequestId id = join(context.client().newRequestId());
         Outcome<R> outcome = join(context.client().submit(id, request));
-        while (outcome instanceof Outcome.Unknown<R> unknown) {
-            if (unknown.forgotten() || !patience.pause()) {
-                throw ErrorCode.UNAVAILABLE.exception(
-                        "the outcome of request %s is unknown, and it may have taken effect: %s",
-                        id, unknown.message());
-            }
+        while (outcome instanceof Outcome.Unknown<R> unknown && !unknown.forgotten() && patience.pause()) {
             onRetry.accept(unknown);
             outcome = join(context.client().submit(id, request));
         }

@@ -80,7 +80,7 @@ public final class Turn implements AutoCloseable {
      *
      * @param rows how many rows they concern, and {@code what} they do, for the listener
      * @return why they were refused; empty if they were saved
-     * @throws CatalogException if the outcome stays unknown. The turn must then end, and delete nothing.
+     * @throws UnknownOutcomeException after which the turn must end, and delete nothing
      */
     public Optional<Problem> commit(List<? extends Change> changes, long rows, String what) {
         return commit(changes, Step.SAVED, rows, what);
@@ -91,6 +91,9 @@ public final class Turn implements AutoCloseable {
         Outcome<Receipt.Committed> outcome = catalog.settle(
                 new Commit(context.name(), List.copyOf(changes)),
                 unknown -> report(Step.UNKNOWN, rows, unknown.message()));
+        if (outcome instanceof Outcome.Unknown<Receipt.Committed> unknown) {
+            throw new UnknownOutcomeException(unknown);
+        }
         if (outcome instanceof Outcome.Refused<Receipt.Committed> refused) {
             Problem problem = new Problem(refused.code(), refused.message());
             report(Step.REFUSED, rows, problem.toString(), new CatalogException(problem));

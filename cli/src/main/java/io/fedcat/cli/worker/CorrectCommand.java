@@ -1,0 +1,77 @@
+package io.fedcat.cli.worker;
+
+import io.fedcat.cli.support.ExitCode;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.correct.Correction;
+import io.fedcat.workers.correct.Corrector;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "correct",
+        description = "Update or delete rows of a row store, by key, in one commit.",
+        footer = {
+            "%nA FILE has one correction to a line:",
+            "  {\"key\": {\"event_id\": 7}, \"set\": {\"status\": \"lost\", \"port\": null}}",
+            "  {\"key\": {\"event_id\": 8}, \"delete\": true}",
+            "If the row store lacks a key, the other corrections are saved and the exit code is 3."
+        })
+public final class CorrectCommand extends StoreCommand {
+    record Corrected(int saved, List<Correction> missed) {}
+
+    @Parameters(index = "1", arity = "0..1", paramLabel = "FILE", description = "JSON lines, or - for standard input.")
+    @Nullable
+    Path file;
+
+    @Option(names = "--key", paramLabel = "COLUMN=VALUE", description = "In place of a FILE: the row to correct.")
+    Map<String, String> key = new HashMap<>();
+
+    @Option(
+            names = "--set",
+            paramLabel = "COLUMN[=VALUE]",
+            mapFallbackValue = Option.NULL_VALUE,
+            description = "A new value for that row. With no value, null.")
+    Map<String, @Nullable String> set = new HashMap<>();
+
+    @Option(names = "--delete", description = "Delete that row.")
+    boolean delete;
+
+    @Option(names = "--source", paramLabel = "NAME", description = "Default: the table's only row store.")
+    @Nullable
+    String source;
+
+    @Override
+    void run(WorkerContext context, Table now) throws IOException {
+        List<Correction> corrections = corrections();
+        List<Correction> missed = new Corrector(context, source(now, SourceKind.ROWS, source)).apply(corrections);
+        int saved = corrections.size() - missed.size();
+        print(new Corrected(saved, missed), "Saved %d of %d corrections.".formatted(saved, corrections.size()));
+        missed.forEach(correction -> note("missed " + correction.key()));
+        if (!missed.isEmpty()) {
+            throw ExitCode.REFUSED.failure(Corrector.WHY_MISSED);
+        }
+    }
+
+    private List<Correction> corrections() throws IOException {
+        boolean inOptions = !key.isEmpty() || !set.isEmpty() || delete;
+        if (inOptions == (file != null)) {
+            throw ExitCode.USAGE.failure("expected either a FILE, or --key with --set or --delete");
+        }
+        if (file == null) {
+            return List.of(new Correction(new HashMap<>(key), new HashMap<>(set), delete));
+        }
+        try (InputStream input = open(file)) {
+            return Correction.readAll(input);
+        }
+    }
+}

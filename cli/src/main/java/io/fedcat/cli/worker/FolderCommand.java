@@ -1,0 +1,35 @@
+package io.fedcat.cli.worker;
+
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import io.fedcat.workers.Worker;
+import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.fold.Folder;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "folder", description = "Keep folding a file store's manifests, and compacting its small files.")
+public final class FolderCommand extends WorkerCommand {
+    private static final int MIB = 1 << 20;
+
+    @Option(names = "--source", paramLabel = "NAME", description = "Default: the table's only file store.")
+    @Nullable
+    String source;
+
+    @Option(names = "--every", paramLabel = "TIME", description = "The pause between rounds. Default: 10s.")
+    Duration every = Folder.DEFAULT_EVERY;
+
+    @Option(
+            names = "--file-mib",
+            paramLabel = "N",
+            description = "The size of file to compact towards; 0 for no compaction. Default: 128.")
+    long fileMib = Folder.DEFAULT_TARGET_BYTES / MIB;
+
+    @Override
+    List<Worker> workers(WorkerContext context, Table now) {
+        return List.of(new Folder(context, source(now, SourceKind.FILES, source), every, fileMib * MIB));
+    }
+}

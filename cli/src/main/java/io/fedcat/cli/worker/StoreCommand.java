@@ -1,0 +1,62 @@
+package io.fedcat.cli.worker;
+
+import io.fedcat.cli.support.CatalogCommand;
+import io.fedcat.cli.support.ExitCode;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
+import io.fedcat.stores.Stores;
+import io.fedcat.workers.WorkerContext;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** A command that works on the stores of one table. */
+abstract class StoreCommand extends CatalogCommand implements Callable<Integer> {
+    @Parameters(index = "0", paramLabel = "TABLE")
+    TableName table;
+
+    @Option(
+            names = "--claim-ttl",
+            paramLabel = "TIME",
+            description = "How long others must wait if this process dies or freezes. Default: 10s.")
+    Duration claimTtl = WorkerContext.DEFAULT_CLAIM_TTL;
+
+    @Override
+    public final Integer call() throws IOException {
+        try (Stores stores = new Stores()) {
+            run(
+                    WorkerContext.of(catalog(), stores, table, user()).withClaimTtl(claimTtl),
+                    catalog().cut(table).join().table());
+        }
+        return 0;
+    }
+
+    /** @param now the table as the command found it, to choose sources by */
+    abstract void run(WorkerContext context, Table now) throws IOException;
+
+    /** The source that the user named, or else the table's only one of this kind. */
+    static String source(Table table, SourceKind kind, @Nullable String named) {
+        List<String> candidates = table.sources().stream()
+                .filter(source -> source.kind() == kind)
+                .map(Source::name)
+                .toList();
+        if (named == null ? candidates.size() != 1 : !candidates.contains(named)) {
+            throw ExitCode.USAGE.failure("expected one source of kind %s; %s has %s. Name one with --source"
+                    .formatted(kind, table.name(), candidates.isEmpty() ? "none" : candidates));
+        }
+        return named == null ? candidates.get(0) : named;
+    }
+
+    static InputStream open(Path file) throws IOException {
+        return file.toString().equals("-") ? System.in : Files.newInputStream(file);
+    }
+}

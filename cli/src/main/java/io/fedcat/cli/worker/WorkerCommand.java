@@ -1,0 +1,112 @@
+package io.fedcat.cli.worker;
+
+import io.fedcat.cli.support.ExitCode;
+import io.fedcat.model.claim.LaneSet;
+import io.fedcat.model.codec.Json;
+import io.fedcat.model.codec.Omittable;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.table.Table;
+import io.fedcat.workers.Running;
+import io.fedcat.workers.Worker;
+import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.event.Event;
+import io.fedcat.workers.event.Listener;
+import io.fedcat.workers.event.Step;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** A command that runs workers until the process is stopped. */
+abstract class WorkerCommand extends StoreCommand {
+    /** A worker may be killed at any line. Letting it finish only spares its successor the wait for its claim. */
+    private static final long GRACE_SECONDS = 5;
+
+    /** An event as {@code --json} prints it. */
+    record Line(
+            String step,
+            String worker,
+            String source,
+            LaneSet lanes,
+            long token,
+            long count,
+            @Omittable @Nullable ErrorCode code,
+            String detail) {}
+
+    @Option(
+            names = "--name",
+            paramLabel = "NAME",
+            description = "Who this is, in claims and history. Default: the command and its process id.")
+    @Nullable
+    String name;
+
+    @Option(names = "--once", description = "Do what can be done now, and end.")
+    boolean once;
+
+    abstract List<Worker> workers(WorkerContext context, Table now);
+
+    @Override
+    final void run(WorkerContext plain, Table now) {
+        AtomicInteger troubles = new AtomicInteger();
+        Listener countTroubles =
+                event -> troubles.addAndGet(event.cause() == null || event.step() == Step.REFUSED ? 0 : 1);
+        WorkerContext context = plain.withName(Objects.requireNonNullElseGet(name, this::defaultName))
+                .withListener(Listener.logging().andThen(this::printLine).andThen(countTroubles));
+        List<Worker> workers = workers(context, now);
+        if (!once) {
+            runUntilStopped(workers);
+            return;
+        }
+        workers.parallelStream().forEach(WorkerCommand::drain);
+        if (troubles.get() > 0) {
+            throw ExitCode.FAILED.failure("some of the work could not be done; see the messages above");
+        }
+    }
+
+    private static void drain(Worker worker) {
+        try (worker) {
+            worker.drain();
+        }
+    }
+
+    private static void runUntilStopped(List<Worker> workers) {
+        List<Running> running = workers.stream().map(Worker::start).toList();
+        CompletableFuture<?>[] ends = running.stream().map(Running::ended).toArray(CompletableFuture<?>[]::new);
+        CompletableFuture<Void> allEnded = CompletableFuture.allOf(ends);
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            running.forEach(Running::stop);
+            allEnded.orTimeout(GRACE_SECONDS, TimeUnit.SECONDS)
+                    .exceptionally(failure -> null)
+                    .join();
+        }));
+        // One that has died of an Error ends the process, so that its supervisor hears of it.
+        CompletableFuture.anyOf(ends).join();
+        allEnded.join();
+    }
+
+    private String defaultName() {
+        return getClass().getAnnotation(Command.class).name() + "-"
+                + ProcessHandle.current().pid();
+    }
+
+    private void printLine(Event event) {
+        if (wantsJson()) {
+            Line line = new Line(
+                    event.step().name().toLowerCase(Locale.ROOT),
+                    event.worker(),
+                    event.source(),
+                    event.lanes(),
+                    event.token(),
+                    event.count(),
+                    event.code().orElse(null),
+                    event.detail());
+            out().println(new String(Json.write(line), StandardCharsets.UTF_8));
+        }
+    }
+}

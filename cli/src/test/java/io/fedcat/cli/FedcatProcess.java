@@ -1,0 +1,48 @@
+package io.fedcat.cli;
+
+import io.fedcat.local.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A command that runs until it is stopped, in a JVM of its own. */
+public final class FedcatProcess implements AutoCloseable {
+    private final Process process;
+    private final Path log;
+
+    /** @param line the command's words, between spaces */
+    public FedcatProcess(LocalCluster cluster, String line, String... jvmFlags) throws IOException {
+        log = Files.createTempFile(cluster.dir(), "command", ".log");
+        List<String> command = new ArrayList<>();
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(List.of("-XX:-UsePerfData", "-Djava.io.tmpdir=" + cluster.dir(), "-Dfedcat.log=INFO"));
+        command.addAll(List.of(jvmFlags));
+        command.addAll(List.of("-cp", System.getProperty("java.class.path"), Fedcat.class.getName()));
+        command.addAll(List.of(line.split(" ", -1)));
+        ProcessBuilder builder =
+                new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile());
+        builder.environment().put("FEDCAT_URL", cluster.catalogUrl());
+        process = builder.start();
+    }
+
+    public ProcessHandle handle() {
+        return process.toHandle();
+    }
+
+    public String output() throws IOException {
+        return Files.readString(log);
+    }
+
+    /** Sends SIGTERM, and waits for the end. */
+    public void stop() {
+        process.destroy();
+        process.onExit().join();
+    }
+
+    @Override
+    public void close() {
+        process.destroyForcibly().onExit().join();
+    }
+}
