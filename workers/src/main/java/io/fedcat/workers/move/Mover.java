@@ -8,6 +8,7 @@ import io.fedcat.model.claim.LaneSet;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
 import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.LaneStore;
 import io.fedcat.workers.Worker;
@@ -20,6 +21,8 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 
 /**
  * Hands rows off along a route. No mover owns lanes: in each round it claims one block that is due and that nobody is
@@ -27,6 +30,7 @@ import java.util.Optional;
  * speed, and one that dies or freezes delays only the block that it held, until that claim expires.
  */
 public final class Mover implements Worker {
+    private static final Pattern CORRECTED = Pattern.compile("in lane (\\d+) .* at position (\\d+)");
     private static final int LOOKS_PER_INTERVAL = 20;
     private static final long SHORTEST_PAUSE_MS = 20;
     private static final long LONGEST_PAUSE_MS = 1000;
@@ -34,6 +38,7 @@ public final class Mover implements Worker {
     private final WorkerContext context;
     private final Catalog catalog;
     private final Route route;
+    private final OnCorrection onCorrection;
     private final Schedule schedule;
 
     public Mover(WorkerContext context, Route route) {
@@ -42,6 +47,11 @@ public final class Mover implements Worker {
 
     /** @param clock tells the rows' ages. It decides only when they move, so a wrong one can lose or double none. */
     public Mover(WorkerContext context, Route route, InstantSource clock) {
+        this(context, route, clock, OnCorrection.SEAL_FIRST);
+    }
+
+    public Mover(WorkerContext context, Route route, InstantSource clock, OnCorrection onCorrection) {
+        this.onCorrection = onCorrection;
         this.context = context;
         this.catalog = new Catalog(context);
         this.route = route;
@@ -94,12 +104,44 @@ public final class Mover implements Worker {
             return Optional.empty();
         }
         List<LaneRange> ranges = schedule.ranges(table, turn.lanes(), target.mostPositions());
+        if (onCorrection == OnCorrection.SEAL_FIRST
+                && table.source(route.from()).kind() == SourceKind.ROWS) {
+            return sealAndHandOff(turn, ranges, target);
+        }
         Optional<Problem> refusal = handOff(turn, table, ranges, target);
-        if (refusal.isPresent() && refusal.get().code() == ErrorCode.RANGE_CORRECTED && seal(turn, ranges)) {
+        while (onCorrection == OnCorrection.CLEAN_PREFIX && isCorrected(refusal)) {
+            table = turn.table();
+            ranges = atRevisionsOf(table, cleanPrefix(ranges, refusal.orElseThrow()));
+            refusal = handOff(turn, table, ranges, target);
+        }
+        return onCorrection == OnCorrection.SEAL_AFTER_REFUSAL && isCorrected(refusal)
+                ? sealAndHandOff(turn, ranges, target)
+                : refusal;
+    }
+
+    private static boolean isCorrected(Optional<Problem> refusal) {
+        return refusal.isPresent() && refusal.get().code() == ErrorCode.RANGE_CORRECTED;
+    }
+
+    private static List<LaneRange> cleanPrefix(List<LaneRange> ranges, Problem refusal) {
+        MatchResult at =
+                CORRECTED.matcher(refusal.message()).results().findFirst().orElseThrow();
+        return ranges.stream()
+                .map(range -> range.lane() == Integer.parseInt(at.group(1))
+                        ? Lanes.upTo(range, Long.parseLong(at.group(2)))
+                        : range)
+                .toList();
+    }
+
+    private Optional<Problem> sealAndHandOff(Turn turn, List<LaneRange> ranges, Target target) {
+        List<Seal> seals = ranges.stream()
+                .map(range -> new Seal(context.table(), route.from(), turn.token(), range.lane(), range.to()))
+                .toList();
+        return turn.commit(seals, Step.SEALED, 0, "no more corrections").or(() -> {
+            // Only a revision that is read after the seal is sure to be the range's last.
             Table sealed = turn.table();
             return handOff(turn, sealed, atRevisionsOf(sealed, ranges), target);
-        }
-        return refusal;
+        });
     }
 
     private Optional<Problem> handOff(Turn turn, Table table, List<LaneRange> ranges, Target target) {
@@ -109,13 +151,6 @@ public final class Mover implements Worker {
             schedule.stop(table, misfit.lane(), misfit.position());
             turn.report(Step.LANE_STOPPED, 0, String.valueOf(misfit.getMessage()), misfit);
         }));
-    }
-
-    private boolean seal(Turn turn, List<LaneRange> ranges) {
-        List<Seal> seals = ranges.stream()
-                .map(range -> new Seal(context.table(), route.from(), turn.token(), range.lane(), range.to()))
-                .toList();
-        return turn.commit(seals, Step.SEALED, 0, "sealed").isEmpty();
     }
 
     private List<LaneRange> atRevisionsOf(Table table, List<LaneRange> ranges) {
