@@ -1,0 +1,222 @@
+package io.fedcat.workers;
+
+import static io.fedcat.workers.fixture.Shipments.FILES;
+import static io.fedcat.workers.fixture.Shipments.LOG;
+import static io.fedcat.workers.fixture.Shipments.ROWS;
+import static io.fedcat.workers.fixture.Shipments.route;
+import static io.fedcat.workers.fixture.Shipments.setStatus;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.fedcat.client.FedcatClient;
+import io.fedcat.client.PinnedCut;
+import io.fedcat.local.LocalCluster;
+import io.fedcat.local.LocalNode;
+import io.fedcat.model.change.SchemaEdit;
+import io.fedcat.model.claim.FileToken;
+import io.fedcat.model.request.ReleaseClaim;
+import io.fedcat.model.request.TakePin;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.workers.collect.Collector;
+import io.fedcat.workers.correct.Correction;
+import io.fedcat.workers.event.Event;
+import io.fedcat.workers.event.Step;
+import io.fedcat.workers.fixture.Shipments;
+import io.fedcat.workers.fixture.Steps;
+import io.fedcat.workers.fold.Folder;
+import io.fedcat.workers.ingest.Ingester;
+import io.fedcat.workers.move.Mover;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** On a cluster of its own, whose horizon follows within seconds. */
+@SuppressWarnings("NullAway.Init") // JUnit fills the fields.
+class CollectorIT {
+    @TempDir
+    private Path dir;
+
+    private LocalCluster cluster;
+    private Shipments shipments;
+    private final Steps collected = new Steps();
+
+    @BeforeEach
+    void start() {
+        cluster = LocalCluster.in(dir.resolve("cluster"))
+                .retention(Duration.ofSeconds(1))
+                .start();
+        shipments = new Shipments(cluster, dir);
+    }
+
+    @AfterEach
+    void stop() {
+        try (LocalCluster nodes = cluster) {
+            shipments.close();
+        }
+    }
+
+    @Test
+    void aPinnedCutScansTheSameAfterEveryKindOfWorkWithTheCatalogDown() {
+        fillEveryStore();
+        foldAndCompact();
+        fillEveryStore();
+        shipments.correct(setStatus(1300, "before the pin"));
+        PinnedCut pinned = pin();
+        Map<Long, Map<String, Object>> before = shipments.scan(pinned.table());
+
+        shipments.correct(setStatus(1300, "after the pin"));
+        shipments.correct(Correction.deletion(Map.of("id", 1301L)));
+        shipments.alter(new SchemaEdit.Drop("weight"));
+        shipments.expectNoValuesOf("weight");
+        moveEverythingToFiles();
+        foldAndCompact();
+        shipments.assertExact();
+        // Were it not for the pin, the horizon would pass all of this while the collector waits here.
+        long until = shipments.client().clock().join().clockMs() + 4000;
+        collectUntil(
+                () -> assertThat(shipments.client().clock().join().clockMs()).isGreaterThan(until));
+        cluster.nodes().forEach(LocalNode::kill);
+
+        assertThat(collected.of(Step.COLLECTED)).extracting(Event::source).contains(FILES);
+        assertThat(shipments.scan(pinned.table())).hasSize(1800).isEqualTo(before);
+    }
+
+    @Test
+    void spaceIsFreedOnceTheHorizonPassesAndAnOlderCutThenFails() {
+        shipments.ingest(LOG, 100_000);
+        shipments.move(LOG, ROWS);
+        Table old = shipments.table();
+        long logBytes = bytesIn(LOG);
+        long rowBytes = bytesIn(ROWS);
+        long orphanToken = abandonACopy();
+        assertThat(filesOf(orphanToken)).isNotEmpty();
+        shipments.move(ROWS, FILES);
+        foldAndCompact();
+
+        collectUntil(() -> {
+            assertThat(bytesIn(LOG)).as("the log").isLessThan(logBytes / 20);
+            assertThat(bytesIn(ROWS)).as("the row store").isLessThan(rowBytes / 20);
+            assertThat(filesOf(orphanToken)).as("orphans").isEmpty();
+            assertThat(parquetFiles()).as("files after compaction").isOne();
+        });
+
+        shipments.assertExact();
+        assertThatThrownBy(() -> shipments.scan(old)).isInstanceOf(MissingDataException.class);
+    }
+
+    @Test
+    void aCopyThatMayYetBeCommittedIsNoOrphan() {
+        shipments.ingest(LOG, 100);
+        Steps steps = new Steps().once(Step.COPIED, copied -> collect());
+
+        await().atMost(Shipments.PATIENCE)
+                .until(new Mover(shipments.context("mover", steps), route(LOG, FILES))::round);
+
+        shipments.assertExact();
+    }
+
+    @Test
+    void aDroppedColumnsValuesLeaveTheRowStore() {
+        List<Map<String, Object>> bulky = LongStream.range(0, 1000)
+                .mapToObj(id -> Map.<String, Object>of("id", id, "status", "x".repeat(10_000)))
+                .toList();
+        new Ingester(shipments.context("ingest"), ROWS).write(bulky);
+        bulky.forEach(shipments::expect);
+
+        shipments.alter(new SchemaEdit.Drop("status"));
+        collectUntil(() -> assertThat(bytesIn(ROWS)).isLessThan(1_000_000));
+
+        shipments.expectNoValuesOf("status");
+        shipments.assertExact();
+    }
+
+    /** Adds 300 rows to each of the files, the row store and the log, in that order. */
+    private void fillEveryStore() {
+        for (int i = 0; i < 6; i++) {
+            shipments.ingest(LOG, 50);
+            shipments.move(LOG, FILES);
+        }
+        shipments.ingest(ROWS, 300);
+        shipments.ingest(LOG, 300);
+    }
+
+    private void moveEverythingToFiles() {
+        shipments.move(LOG, ROWS);
+        shipments.move(ROWS, FILES);
+    }
+
+    private void foldAndCompact() {
+        new Folder(shipments.context("folder"), FILES, Duration.ZERO, Folder.DEFAULT_TARGET_BYTES).drain();
+    }
+
+    private PinnedCut pin() {
+        FedcatClient client = shipments.client();
+        client.submit(new TakePin("job", null, "test", Duration.ofHours(1).toMillis()))
+                .join()
+                .orThrow();
+        return client.cutAtPin("job", List.of(shipments.name())).join();
+    }
+
+    /** Returns the token of a mover whose claim ended between its copy and its commit. */
+    private long abandonACopy() {
+        Steps steps = new Steps()
+                .once(
+                        Step.COPIED,
+                        copied -> shipments
+                                .client()
+                                .submit(new ReleaseClaim(copied.token()))
+                                .join());
+        new Mover(shipments.context("stale", steps), route(ROWS, FILES)).round();
+        return steps.of(Step.REFUSED).get(0).token();
+    }
+
+    private void collect() {
+        new Collector(shipments.context("collector", collected), Duration.ZERO).drain();
+        assertThat(collected.of(Step.FAILED)).isEmpty();
+    }
+
+    private void collectUntil(Runnable assertions) {
+        await().atMost(Shipments.PATIENCE).untilAsserted(() -> {
+            collect();
+            assertions.run();
+        });
+    }
+
+    private long bytesIn(String source) {
+        return filesIn(source).stream()
+                .mapToLong(file -> file.toFile().length())
+                .sum();
+    }
+
+    private long parquetFiles() {
+        return filesIn(FILES).stream()
+                .filter(file -> file.toString().endsWith(".parquet"))
+                .count();
+    }
+
+    private List<Path> filesOf(long token) {
+        return filesIn(FILES).stream()
+                .filter(file -> FileToken.of(file.toString()).orElse(0) == token)
+                .toList();
+    }
+
+    private List<Path> filesIn(String source) {
+        try (Stream<Path> paths = Files.walk(dir.resolve(source))) {
+            return paths.filter(Files::isRegularFile).toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

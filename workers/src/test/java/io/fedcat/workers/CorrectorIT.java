@@ -1,0 +1,161 @@
+package io.fedcat.workers;
+
+import static io.fedcat.workers.fixture.Shipments.FILES;
+import static io.fedcat.workers.fixture.Shipments.LOG;
+import static io.fedcat.workers.fixture.Shipments.ROWS;
+import static io.fedcat.workers.fixture.Shipments.route;
+import static io.fedcat.workers.fixture.Shipments.setStatus;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fedcat.workers.collect.Collector;
+import io.fedcat.workers.correct.Correction;
+import io.fedcat.workers.correct.Corrector;
+import io.fedcat.workers.correct.Inbox;
+import io.fedcat.workers.event.Listener;
+import io.fedcat.workers.event.Step;
+import io.fedcat.workers.fixture.OnOneTable;
+import io.fedcat.workers.fixture.Steps;
+import io.fedcat.workers.fold.Folder;
+import io.fedcat.workers.move.Mover;
+import io.fedcat.workers.publish.Publisher;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CorrectorIT extends OnOneTable {
+    @Test
+    void aBatchAppliesInOrderAndNamesWhatItMissed() {
+        shipments.ingest(ROWS, 10);
+        shipments.move(ROWS, FILES);
+        shipments.ingest(ROWS, 10);
+        Correction hasLeft = setStatus(3, "too late");
+        Correction wasDeleted = setStatus(12, "too late");
+        List<Correction> applied = List.of(
+                setStatus(11, "first"),
+                Correction.update(Map.of("id", 11L), Map.of("weight", 5)),
+                setStatus(13, "first"),
+                setStatus(13, "second"),
+                Correction.deletion(Map.of("id", 12L)));
+        List<Correction> batch =
+                Stream.concat(applied.stream(), Stream.of(hasLeft, wasDeleted)).toList();
+
+        assertThat(new Corrector(shipments.context("corrector"), ROWS).apply(batch))
+                .containsExactly(hasLeft, wasDeleted);
+
+        applied.forEach(shipments::expectApplied);
+        shipments.assertExact();
+    }
+
+    @Test
+    void aCorrectionThatAHandOffOvertakesIsMissedRatherThanLost() {
+        shipments.ingest(ROWS, 10);
+        Steps steps = new Steps().once(Step.STAGED, staged -> shipments.move(ROWS, FILES));
+        Correction late = setStatus(3, "too late");
+
+        assertThat(new Corrector(shipments.context("corrector", steps), ROWS).apply(List.of(late)))
+                .containsExactly(late);
+
+        assertThat(steps.refusals()).containsExactly("row_left");
+        shipments.assertExact();
+    }
+
+    /** The worst case for a mover: a correction of the range's first row is sent during every copy. */
+    @Test
+    void correctionsDuringEveryCopyAreNotLostAndDoNotStarveTheMover() {
+        shipments.ingest(ROWS, 100);
+        List<CompletableFuture<Boolean>> corrections = new ArrayList<>();
+        Listener correctEachCopy = event -> {
+            if (event.step() == Step.COPIED) {
+                corrections.add(sendUntilDecided(setStatus(0, "during copy " + corrections.size())));
+            }
+        };
+
+        eventually(new Mover(shipments.context("mover", correctEachCopy), route(ROWS, FILES))::round);
+
+        assertThat(shipments.positionsIn(ROWS)).isZero();
+        assertThat(corrections).hasSizeBetween(1, 2).allSatisfy(CompletableFuture::join);
+        shipments.assertExact();
+    }
+
+    @Test
+    void allWritersOfARowStoreGetOnWhileItsRowsLeave() {
+        List<Running> workers = Stream.of(
+                        new Publisher(shipments.context("publisher"), LOG, Duration.ofMillis(20)),
+                        new Mover(shipments.context("in"), route(LOG, ROWS)),
+                        new Mover(shipments.context("out"), route(ROWS, FILES).leaving(Duration.ofMillis(500))),
+                        new Folder(shipments.context("folder"), FILES, Duration.ofMillis(200), 1 << 20),
+                        new Collector(shipments.context("collector"), Duration.ofMillis(200)))
+                .map(Worker::start)
+                .toList();
+        Random random = new Random(1);
+        int saved = 0;
+        int missed = 0;
+        try {
+            for (int rows = 20; saved < 60 || missed < 20; rows += 20) {
+                shipments.ingest(LOG, 10);
+                shipments.ingest(ROWS, 10);
+                for (int back : new int[] {10, 40, 80, rows}) {
+                    if (shipments.correct(setStatus(Math.max(0, rows - 1 - random.nextInt(back)), "at " + rows))) {
+                        saved++;
+                    } else {
+                        missed++;
+                    }
+                }
+                shipments.assertExact();
+            }
+            eventually(() -> shipments.positionsIn(LOG) == 0 && shipments.positionsIn(ROWS) == 0);
+        } finally {
+            workers.forEach(Running::close);
+        }
+        shipments.assertExact();
+    }
+
+    @Test
+    void theInboxRejectsABadFileWholeAndGoesOn() throws IOException {
+        shipments.ingest(ROWS, 10);
+        Path inbox = Files.createDirectory(dir.resolve("inbox"));
+        Files.writeString(inbox.resolve("1.jsonl"), """
+                {"key": {"id": 1}, "set": {"status": "never"}}
+                {"key": {"id": 2}, "set": {"weight": "heavy"}}
+                """);
+        Files.writeString(inbox.resolve("2.jsonl"), """
+                {"key": {"id": 3}, "set": {"status": null}}
+                {"key": {"id": 99}, "delete": true}
+                """);
+
+        new Inbox(shipments.context("corrector", new Steps()), ROWS, inbox).drain();
+
+        assertThat(inbox.resolve("rejected/1.jsonl.error")).content().contains("'weight'", "heavy");
+        assertThat(inbox.resolve("done/2.jsonl.missed")).content().contains("99");
+        shipments.expect(Map.of("id", 3L, "weight", 3));
+        shipments.assertExact();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"status, weight, expected a key of [id]", "id, id, to change a key", "id, colour, found 'colour'"})
+    void aCorrectionMustNameTheKeyAndSetOtherColumns(String key, String set, String message) {
+        Correction correction = Correction.update(Map.of(key, "1"), Map.of(set, "1"));
+
+        assertThatThrownBy(() -> shipments.correct(correction)).hasMessageContaining(message);
+    }
+
+    /** Returns once the correction has been saved, or refused for the first time. */
+    private CompletableFuture<Boolean> sendUntilDecided(Correction correction) {
+        Steps steps = new Steps();
+        CompletableFuture<Boolean> saved = CompletableFuture.supplyAsync(
+                () -> shipments.correct(correction, steps), task -> new Thread(task).start());
+        eventually(() -> saved.isDone() || !steps.refusals().isEmpty());
+        return saved;
+    }
+}

@@ -1,0 +1,112 @@
+package io.fedcat.workers;
+
+import static io.fedcat.workers.fixture.Shipments.FILES;
+import static io.fedcat.workers.fixture.Shipments.LOG;
+import static io.fedcat.workers.fixture.Shipments.ROWS;
+import static io.fedcat.workers.fixture.Shipments.setStatus;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fedcat.model.codec.Json;
+import io.fedcat.workers.correct.Correction;
+import io.fedcat.workers.correct.Inbox;
+import io.fedcat.workers.event.Step;
+import io.fedcat.workers.fixture.OnOneTable;
+import io.fedcat.workers.fixture.WorkerProcess;
+import io.fedcat.workers.fold.Folder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Workers in processes of their own are sent SIGKILL at a step. Every row shows once, before and after the takeover. */
+class KilledWorkerIT extends OnOneTable {
+    @ParameterizedTest(name = "{0} to {1}, at {2}")
+    @CsvSource({
+        "log, files, CLAIMED",
+        "log, files, COPYING",
+        "log, files, COPIED",
+        "log, files, SAVED",
+        "log, rows, CLAIMED",
+        "log, rows, COPYING",
+        "log, rows, COPIED",
+        "log, rows, SAVED",
+        "rows, files, CLAIMED",
+        "rows, files, COPYING",
+        "rows, files, COPIED",
+        "rows, files, SAVED"
+    })
+    void aMoverLosesAndDoublesNothing(String from, String to, Step step) {
+        shipments.ingest(from, 300);
+
+        killAt(step, "mover", from, to);
+
+        assertThat(shipments.positionsIn(from)).isEqualTo(step == Step.SAVED ? 0 : 300);
+        shipments.assertExact();
+        shipments.ingest(from, 50);
+        shipments.move(from, to);
+        shipments.assertExact();
+    }
+
+    @Test
+    void aMoversSealEndsWithItsClaim() throws IOException {
+        shipments.ingest(ROWS, 300);
+        try (WorkerProcess victim = new WorkerProcess(shipments, dir, Step.SEALED, "mover", ROWS, FILES)) {
+            victim.await(Step.SEALED);
+        }
+
+        assertThat(shipments.correct(setStatus(7, "lost"))).isTrue();
+        shipments.move(ROWS, FILES);
+        shipments.assertExact();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"STAGED", "SAVED"})
+    void aCorrectorsFileIsAppliedByItsSuccessor(Step step) throws IOException {
+        shipments.ingest(ROWS, 20);
+        Path inbox = Files.createDirectory(dir.resolve("inbox"));
+        Correction correction = setStatus(7, "lost");
+        Files.write(inbox.resolve("1.jsonl"), Json.write(correction));
+
+        killAt(step, "corrector", inbox.toString());
+        new Inbox(shipments.context("successor"), ROWS, inbox).drain();
+
+        shipments.expectApplied(correction);
+        shipments.assertExact();
+        assertThat(inbox.resolve("done/1.jsonl")).exists();
+    }
+
+    @Test
+    void aFoldersManifestsAreFoldedByItsSuccessor() {
+        shipments.ingest(LOG, 100);
+        shipments.move(LOG, FILES);
+
+        killAt(Step.STAGED, "folder");
+
+        shipments.assertExact();
+        Folder successor = new Folder(shipments.context("successor"), FILES, Duration.ZERO, 0);
+        eventually(() -> {
+            successor.drain();
+            return shipments.table().source(FILES).files().manifests().isEmpty();
+        });
+        shipments.assertExact();
+    }
+
+    @Test
+    void ingestPublishesForItselfOnceThePublisherIsDead() {
+        killAt(Step.CLAIMED, "publisher");
+
+        shipments.ingest(LOG, 100);
+
+        shipments.assertExact();
+    }
+
+    private void killAt(Step step, String... job) {
+        try (WorkerProcess victim = new WorkerProcess(shipments, dir, step, job)) {
+            victim.await(step);
+        }
+    }
+}
