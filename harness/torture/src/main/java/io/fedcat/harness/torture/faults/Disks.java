@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 /** What can be done to a node's disk without privileges. */
 final class Disks {
     private static final Path PRLIMIT = Path.of("/usr/bin/prlimit");
+    private static final int LATEST = 2;
 
     private Disks() {}
 
@@ -46,17 +47,15 @@ final class Disks {
         });
     }
 
-    /** Flips bits in, shortens or deletes one file of a node that is down. Large files are likelier to be hit. */
+    /** Flips bits in, shortens or deletes one file of a node that is down. Mostly it is one that was written lately. */
     static String damage(LocalNode node, Random random) {
         try (Stream<Path> tree = Files.walk(node.dataDir())) {
             List<File> files = tree.map(Path::toFile)
                     .filter(file -> file.isFile() && file.length() > 0)
-                    .sorted()
+                    .sorted(Comparator.comparingLong(File::lastModified).reversed())
                     .toList();
-            File file = Stream.of(Dice.any(files, random), Dice.any(files, random), Dice.any(files, random))
-                    .limit(1 + random.nextInt(3))
-                    .max(Comparator.comparingLong(File::length))
-                    .orElseThrow();
+            File file =
+                    Dice.any(Dice.oneIn(3, random) ? files : files.subList(0, Math.min(LATEST, files.size())), random);
             return damage(file, random) + " " + node.dataDir().relativize(file.toPath());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -65,7 +64,7 @@ final class Disks {
 
     private static String damage(File file, Random random) throws IOException {
         int how = random.nextInt(5);
-        long offset = random.nextLong(file.length());
+        long offset = random.nextLong(usedLength(file));
         if (how == 0) {
             Files.delete(file.toPath());
             return "deleted";
@@ -81,5 +80,15 @@ final class Disks {
             bytes.write(old ^ (1 << random.nextInt(Byte.SIZE)));
             return "flipped a bit at " + offset + " of";
         }
+    }
+
+    /** A file may be laid out in advance, and damage to the zeros at its end would test little. */
+    private static int usedLength(File file) throws IOException {
+        byte[] bytes = Files.readAllBytes(file.toPath());
+        int length = bytes.length;
+        while (length > 1 && bytes[length - 1] == 0) {
+            length--;
+        }
+        return length;
     }
 }
