@@ -117,6 +117,7 @@ final class Generator {
                     plan.share().of(tables.size()).mapToObj(tables::get).toList());
         } else if (order instanceof Message.Connect) {
             books.scheduleWithFixedDelay(alarmed(this::keepBooks), 0, BOOKKEEPING_MS, MILLISECONDS);
+            Rehearsal.run();
             crowd.connect();
         } else if (order instanceof Message.Start start) {
             start(new Timeline(start.lead(), start.start(), start.end()));

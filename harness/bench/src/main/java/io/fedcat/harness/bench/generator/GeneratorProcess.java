@@ -56,16 +56,14 @@ public final class GeneratorProcess {
         double weights = workload.tables().stream().mapToDouble(Group::weight).sum();
         double held = 0;
         double records = 0;
-        double perColdCut = 0;
         for (Group group : workload.tables()) {
             double tableBytes = 2000 + 400.0 * group.columns() + 16.0 * group.partitions();
             held += tableBytes * Math.min(group.count(), Session.HELD_TABLES * group.weight() / weights + 1);
-            perColdCut += tableBytes * group.weight() / weights;
             records += 2 * tableBytes * group.count();
         }
         double live = records + workload.readers().clients() * (held + 30_000);
-        double garbage = workload.readers().cutsPerS()
-                * (6000 + perColdCut * workload.readers().coldFraction());
-        return GIB / 2 + (long) (2 * live + 4 * garbage);
+        return GIB / 2
+                + (long) (2 * live
+                        + Math.min(8 * GIB, 100_000 * workload.readers().cutsPerS()));
     }
 }

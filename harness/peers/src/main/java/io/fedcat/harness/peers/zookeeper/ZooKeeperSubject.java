@@ -29,7 +29,10 @@ import org.slf4j.LoggerFactory;
 public final class ZooKeeperSubject implements Subject, Recipe {
     private static final String LARGEST_VALUE = Integer.toString(32 << 20);
 
-    /** A follower leaves a silent leader after a second, where the usual settings take ten. */
+    /**
+     * A follower leaves a silent leader after a second, where the usual settings take ten. Netty, with no hand-over to
+     * worker threads, gave the shortest waits with thousands of connections.
+     */
     private static final String SETTINGS = """
             tickTime=200
             syncLimit=5
@@ -39,6 +42,8 @@ public final class ZooKeeperSubject implements Subject, Recipe {
             maxClientCnxns=0
             clientPortListenBacklog=16384
             globalOutstandingLimit=50000
+            serverCnxnFactory=org.apache.zookeeper.server.NettyServerCnxnFactory
+            commitProcessor.numWorkerThreads=0
             skipACL=yes
             digest.enabled=false
             fastleader.minNotificationInterval=50

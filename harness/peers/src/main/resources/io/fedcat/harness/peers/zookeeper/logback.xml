@@ -6,7 +6,7 @@
       <pattern>%d %-5level %logger{0}: %msg%n</pattern>
     </encoder>
   </appender>
-  <logger name="org.apache.zookeeper.server.NIOServerCnxn" level="ERROR"/>
+  <logger name="org.apache.zookeeper.server.NettyServerCnxn" level="ERROR"/>
   <root level="WARN">
     <appender-ref ref="stderr"/>
   </root>
