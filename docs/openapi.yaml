@@ -896,6 +896,7 @@ components:
         table: {$ref: "#/components/schemas/TableName"}
         schema_id: *currentSchema
     AttachSource:
+      description: Adds a source. A row store needs a name that no row store of this table has had (`source_exists`).
       type: object
       required: [type, table, schema_id, source]
       properties:

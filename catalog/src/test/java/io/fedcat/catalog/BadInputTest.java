@@ -143,6 +143,22 @@ class BadInputTest {
     }
 
     @Test
+    void aRowStoreUnderTheNameOfADetachedOne() {
+        f.save(new DetachSource(EVENTS, f.schemaId(), "rows"));
+        f.save(f.alter(Fixture.add("port")));
+        f.catalog = Snapshots.restore(Snapshots.of(f.catalog));
+        f.refuse(SOURCE_EXISTS, attach(SourceSpec.rows("rows", "/rows", 4)), "'rows', which was detached");
+
+        for (int i = 1; i < Limits.ROW_STORES_EVER; i++) {
+            f.save(attach(SourceSpec.rows("rows" + i, "/rows", 4)));
+            f.save(new DetachSource(EVENTS, f.schemaId(), "rows" + i));
+        }
+        f.refuse(TOO_LARGE, attach(SourceSpec.rows("one_more", "/rows", 4)), "row stores");
+
+        f.save(new DropTable(EVENTS, f.schemaId()), Fixture.create(EVENTS, 4));
+    }
+
+    @Test
     void growingPastALimit() {
         f.refuse(TOO_LARGE, new AddLanes(EVENTS, f.schemaId(), "log", 4, LaneVector.zeros(Limits.LANES_PER_SOURCE)));
         for (int i = 3; i < Limits.SOURCES_PER_TABLE; i++) {

@@ -133,7 +133,7 @@ class FenceTest {
         Publish toOldLog = f.publication("log", 1, 5);
 
         f.save(new DetachSource(EVENTS, f.schemaId(), "rows"));
-        f.save(new AttachSource(EVENTS, f.schemaId(), SourceSpec.rows("rows", "/elsewhere", 4)));
+        f.save(new AttachSource(EVENTS, f.schemaId(), SourceSpec.log("rows", "/elsewhere", 4)));
         f.refuse(CLAIM_ENDED, toOldRows);
 
         f.save(new DropTable(EVENTS, f.schemaId()), Fixture.create(EVENTS, 4));

@@ -38,7 +38,7 @@ final class Alters {
         List<Source> sources =
                 editing.mappings.values().stream().map(MappingEditor::build).toList();
         Table altered = Definitions.redefined(table, draft.version(), editing.columns.build(), sources);
-        draft.define(new TableState(altered, editing.columns.lastId(), state.rowLanes()));
+        draft.define(state.with(altered, editing.columns.lastId()));
         return new History.Note("alter", 0, Summaries.firstFew(done));
     }
 

@@ -15,6 +15,7 @@ import io.fedcat.model.schema.Schema;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,6 +54,9 @@ final class Definitions {
     static History.Note attach(Draft draft, AttachSource attach) {
         TableState state = draft.get(attach.table());
         SchemaFit.requireReplaceable(state.table(), attach.schemaId(), draft.version());
+        if (attach.source().kind() == SourceKind.ROWS) {
+            requireUnusedRowStoreName(state, attach.source().name());
+        }
         draft.define(state.with(attached(state.table(), attach.source(), draft.version())));
         return new History.Note(
                 "attach_source",
@@ -75,8 +79,9 @@ final class Definitions {
         List<Source> others = table.sources().stream()
                 .filter(other -> !other.name().equals(source.name()))
                 .toList();
-        draft.define(state.with(redefined(table, draft.version(), table.schema().columns(), others))
-                .withoutRowLanes(source.name()));
+        TableState rest =
+                state.with(redefined(table, draft.version(), table.schema().columns(), others));
+        draft.define(source.kind() == SourceKind.ROWS ? rest.withoutRowStore(source.name()) : rest);
         draft.endClaims(table.name(), claim -> claim.source().equals(source.name()));
         return new History.Note("detach_source", 0, source.name());
     }
@@ -97,6 +102,26 @@ final class Definitions {
                 "add_lanes",
                 0,
                 source.name() + ", " + Summaries.count(add.start().size(), "lane") + " from " + count + " on");
+    }
+
+    /**
+     * A row store keeps rows by table id and source name. A namesake would count its revisions from zero again, and its
+     * writer would stage over rows that pinned cuts still read.
+     */
+    private static void requireUnusedRowStoreName(TableState state, String name) {
+        if (state.detachedRowStores().contains(name)) {
+            throw ErrorCode.SOURCE_EXISTS.exception(
+                    "expected a name that no row store of %s has had; found '%s', which was detached. Choose another",
+                    state.table().name(), name);
+        }
+        // Checked here, so that detaching is never refused.
+        long attached = state.table().sources().stream()
+                .filter(source -> source.kind() == SourceKind.ROWS)
+                .count();
+        Limits.atMost(
+                "row stores in the life of a table",
+                state.detachedRowStores().size() + attached + 1,
+                Limits.ROW_STORES_EVER);
     }
 
     private static Table attached(Table table, SourceSpec spec, long version) {

@@ -19,14 +19,17 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.pcollections.TreePMap;
+import org.pcollections.TreePSet;
 
 /**
  * A table, with what the rules must know about it but a cut need not.
  *
  * @param lastColumnId the highest id that any of its columns has had
  * @param rowLanes the row-store lanes that have been corrected or sealed
+ * @param detachedRowStores the names of the row stores that it once had
  */
-public record TableState(Table table, int lastColumnId, TreePMap<LaneId, RowLane> rowLanes) {
+public record TableState(
+        Table table, int lastColumnId, TreePMap<LaneId, RowLane> rowLanes, TreePSet<String> detachedRowStores) {
     private static final long FIELD_BYTES = 100;
     private static final long LANE_BYTES = 3L * Long.BYTES;
     private static final Comparator<LaneId> LANE_ORDER =
@@ -35,11 +38,15 @@ public record TableState(Table table, int lastColumnId, TreePMap<LaneId, RowLane
     public record LaneId(String source, int lane) {}
 
     public static TableState of(Table table, int lastColumnId) {
-        return new TableState(table, lastColumnId, TreePMap.empty(LANE_ORDER));
+        return new TableState(table, lastColumnId, TreePMap.empty(LANE_ORDER), TreePSet.empty());
     }
 
     public TableState with(Table changed) {
-        return new TableState(changed, lastColumnId, rowLanes);
+        return with(changed, lastColumnId);
+    }
+
+    public TableState with(Table changed, int newLastColumnId) {
+        return new TableState(changed, newLastColumnId, rowLanes, detachedRowStores);
     }
 
     public TableState with(Source changed) {
@@ -55,13 +62,14 @@ public record TableState(Table table, int lastColumnId, TreePMap<LaneId, RowLane
         return new TableState(
                 table,
                 lastColumnId,
-                changed.equals(RowLane.UNTOUCHED) ? rowLanes.minus(id) : rowLanes.plus(id, changed));
+                changed.equals(RowLane.UNTOUCHED) ? rowLanes.minus(id) : rowLanes.plus(id, changed),
+                detachedRowStores);
     }
 
-    public TableState withoutRowLanes(String source) {
+    public TableState withoutRowStore(String source) {
         Set<LaneId> lanes = rowLanes.subMap(new LaneId(source, 0), new LaneId(source, Limits.LANES_PER_SOURCE))
                 .keySet();
-        return new TableState(table, lastColumnId, rowLanes.minusAll(lanes));
+        return new TableState(table, lastColumnId, rowLanes.minusAll(lanes), detachedRowStores.plus(source));
     }
 
     /** Roughly the memory that its mappings and lanes take, when they share nothing. */
@@ -104,12 +112,18 @@ public record TableState(Table table, int lastColumnId, TreePMap<LaneId, RowLane
 
     void write(ByteWriter out) {
         TableDelta.write(Values.writeName(out, table.name()), TableDelta.blank(table.name()), table);
-        out.number(lastColumnId).number(rowLanes.size());
+        out.number(lastColumnId)
+                .list(List.copyOf(detachedRowStores), ByteWriter::text)
+                .number(rowLanes.size());
         rowLanes.forEach((id, lane) -> lane.write(out.text(id.source).number(id.lane)));
     }
 
     static TableState read(ByteReader in) {
-        TableState state = of(TableDelta.read(in, TableDelta.blank(Values.readName(in))), in.upTo(Integer.MAX_VALUE));
+        TableState state = new TableState(
+                TableDelta.read(in, TableDelta.blank(Values.readName(in))),
+                in.upTo(Integer.MAX_VALUE),
+                TreePMap.empty(LANE_ORDER),
+                TreePSet.from(in.list(ByteReader::text)));
         for (long left = in.number(); left > 0; left--) {
             state = state.withRowLane(in.text(), Values.readLane(in), RowLane.read(in));
         }

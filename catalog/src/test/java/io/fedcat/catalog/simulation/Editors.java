@@ -71,7 +71,10 @@ final class Editors {
                 "attach",
                 new AttachSource(cut.name(), cut.schema().id(), spec),
                 now -> Work.Verdict.of(
-                        hasSameSchema(now, cut) && now.find(spec.name()).isEmpty(), true),
+                        hasSameSchema(now, cut)
+                                && now.find(spec.name()).isEmpty()
+                                && !world.truth(cut.name()).detachedRowStores.contains(spec.name()),
+                        true),
                 after -> {
                     if (snapshot != null) {
                         Row row = writers.newRow(dice, cut.schema());
@@ -94,8 +97,13 @@ final class Editors {
                 "detach",
                 new DetachSource(cut.name(), cut.schema().id(), source.name()),
                 now -> Work.Verdict.of(hasSameSchema(now, cut), false),
-                after -> world.claims.end(claim ->
-                        claim.table().equals(cut.name()) && claim.source().equals(source.name())));
+                after -> {
+                    world.claims.end(claim ->
+                            claim.table().equals(cut.name()) && claim.source().equals(source.name()));
+                    if (source.kind() == SourceKind.ROWS) {
+                        world.truth(cut.name()).detachedRowStores.add(source.name());
+                    }
+                });
     }
 
     Work addLane(Dice dice, Table cut, Source source) {

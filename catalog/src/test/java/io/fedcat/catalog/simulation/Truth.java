@@ -8,13 +8,17 @@ import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Table;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** What one table should read as. Moving rows never touches it, which is the point. */
 final class Truth {
+    final Set<String> detachedRowStores = new HashSet<>();
+
     private final List<Column> columns = new ArrayList<>();
     private final Map<String, Row> rows = new TreeMap<>();
     private int lastColumnId;
