@@ -25,7 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class QueryCommandsIT {
     private static final String AWKWARD =
-            "SELECT * FROM (VALUES (1, 'a,\"b\"', 12345678.5::double), (20, '', NULL), (3, '港' || chr(10), 'NaN'::double)) t(id, note, kg)";
+            "SELECT * FROM (VALUES (1, 'a,\"b\"', 12345678.5::double), (20, '', NULL), (3, '港' || chr(10) || chr(27), 'NaN'::double)) t(id, note, kg)";
 
     @TempDir
     static Path dir;
@@ -59,18 +59,19 @@ class QueryCommandsIT {
     @Test
     void eachFormatKeepsAwkwardValuesApart() {
         assertThat(fedcat("sql", AWKWARD).out()).isEqualTo("""
-                id  note            kg
-                --  ------  ----------
-                 1  a,"b"   12345678.5
-                20                NULL
-                 3  港\\x0a         NaN
+                id  note           kg
+                --  -----  ----------
+                 1  a,"b"  12345678.5
+                20               NULL
+                 3  港            NaN
+                    \\x1b
                 """);
         assertThat(fedcat("sql --csv", AWKWARD).out())
-                .isEqualTo("id,note,kg\n1,\"a,\"\"b\"\"\",12345678.5\n20,\"\",\n3,\"港\n\",NaN\n");
+                .isEqualTo("id,note,kg\n1,\"a,\"\"b\"\"\",12345678.5\n20,\"\",\n3,\"港\n\033\",NaN\n");
         assertThat(fedcat("sql --json", AWKWARD).out()).isEqualTo("""
                 {"id":1,"note":"a,\\"b\\"","kg":12345678.5}
                 {"id":20,"note":"","kg":null}
-                {"id":3,"note":"港\\n","kg":"NaN"}
+                {"id":3,"note":"港\\n\\u001B","kg":"NaN"}
                 """);
     }
 

@@ -132,7 +132,8 @@ public final class Demo implements AutoCloseable {
 
     private World setUp() {
         LocalCluster cluster = stage.startCluster();
-        catalogUrl = cluster.catalogUrl();
+        // One node is enough to find the others, and fits on a line.
+        catalogUrl = cluster.node(0).url().toString();
         cluster.awaitServing();
         FedcatClient client = cluster.connect();
         stage.onStop(client::close);

@@ -71,7 +71,7 @@ record Narration(Screen screen) {
         screen.heading(Tone.STRONG, "The catalog and the workers stay up until Ctrl-C. In another terminal:");
         screen.quote("""
                 export FEDCAT_URL=%s
-                bin/fedcat sql "SELECT port, count(*) FROM %2$s GROUP BY port"
+                bin/fedcat sql "SELECT * FROM %2$s LIMIT 5"
                 bin/fedcat verify %2$s
                 """.formatted(catalogUrl, Shipments.TABLE));
     }

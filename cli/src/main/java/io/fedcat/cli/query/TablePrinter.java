@@ -9,11 +9,12 @@ import org.jline.utils.AttributedString;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Prints rows in aligned columns, with numbers to the right. Nothing is cut short. The first page sets the widths, and a
+ * Prints rows in aligned columns, with numbers to the right. Nothing is cut short, and a value of several lines
+ * gets them all. The first page sets the widths, and a
  * later page widens them if it must.
  */
 final class TablePrinter implements Format.Printer {
-    private static final Pattern CONTROL = Pattern.compile("\\p{Cc}");
+    private static final Pattern CONTROL = Pattern.compile("[\\p{Cc}&&[^\\n]]");
 
     private final List<String> names;
     private final PrintWriter out;
@@ -29,12 +30,12 @@ final class TablePrinter implements Format.Printer {
 
     @Override
     public void print(List<List<@Nullable Object>> page, boolean first) {
-        List<List<String>> lines = page.stream().map(this::measure).toList();
+        List<List<String>> rows = page.stream().map(this::measure).toList();
         if (first) {
-            printLine(names);
-            printLine(IntStream.of(widths).mapToObj("-"::repeat).toList());
+            printRow(names);
+            printRow(IntStream.of(widths).mapToObj("-"::repeat).toList());
         }
-        lines.forEach(this::printLine);
+        rows.forEach(this::printRow);
     }
 
     private List<String> measure(List<@Nullable Object> row) {
@@ -46,16 +47,21 @@ final class TablePrinter implements Format.Printer {
         return cells;
     }
 
-    private void printLine(List<String> cells) {
-        StringJoiner line = new StringJoiner("  ");
-        for (int i = 0; i < cells.size(); i++) {
-            String padding = " ".repeat(widths[i] - width(cells.get(i)));
-            line.add(numeric[i] ? padding + cells.get(i) : cells.get(i) + padding);
+    private void printRow(List<String> cells) {
+        List<String[]> lines = cells.stream().map(cell -> cell.split("\n", -1)).toList();
+        int height = lines.stream().mapToInt(cell -> cell.length).max().orElse(0);
+        for (int row = 0; row < height; row++) {
+            StringJoiner line = new StringJoiner("  ");
+            for (int i = 0; i < cells.size(); i++) {
+                String text = row < lines.get(i).length ? lines.get(i)[row] : "";
+                String padding = " ".repeat(widths[i] - width(text));
+                line.add(numeric[i] ? padding + text : text + padding);
+            }
+            out.print(line.toString().stripTrailing() + "\n");
         }
-        out.print(line.toString().stripTrailing() + "\n");
     }
 
-    /** Stored text must not be able to break the table, or to give the terminal orders. */
+    /** Stored text must not be able to give the terminal orders. */
     private static String cell(@Nullable Object value) {
         return value == null
                 ? "NULL"
@@ -65,6 +71,9 @@ final class TablePrinter implements Format.Printer {
     }
 
     private static int width(String text) {
-        return new AttributedString(text).columnLength();
+        return text.lines()
+                .mapToInt(line -> new AttributedString(line).columnLength())
+                .max()
+                .orElse(0);
     }
 }

@@ -6,6 +6,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
+import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -75,6 +76,8 @@ public final class QueryResult implements AutoCloseable {
             return row;
         } catch (SQLException e) {
             throw explain(e);
+        } catch (DateTimeException e) {
+            throw new QueryException("a result is out of Java's range; cast it to varchar. " + e.getMessage(), e);
         }
     }
 
