@@ -13,7 +13,6 @@ import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.Receipt;
 import io.fedcat.model.request.ReleaseClaim;
 import io.fedcat.model.request.RenewClaims;
-import io.fedcat.model.request.Request;
 import io.fedcat.model.table.TableName;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,7 +21,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -61,7 +59,7 @@ final class ClaimCheck {
         ledger.of(Commit.class).forEach(this::addRefusedCommit);
         ledger.of(AcquireClaim.class).filter(ask -> ask.refusal().isPresent()).forEach(this::checkRefusedGrant);
         tenures.values().forEach(tenure -> tenure.placeEnd(order));
-        order.contradictions().forEach(this::report);
+        order.contradictions().forEach(chain -> new Contradiction(chain).reportTo(findings));
     }
 
     private void addGrants() {
@@ -208,32 +206,6 @@ final class ClaimCheck {
                         && !ask.force()
                         && (rival || refused.decided() > ledger.certainUntil()),
                 () -> "no live claim stood in the way of " + refused);
-    }
-
-    /** Chains that pass no claim's end contradict only the order of versions or tokens, which is reported apart. */
-    private void report(List<Precedence.Moment> chain) {
-        if (chain.stream().noneMatch(moment -> moment.what() instanceof Tenure)) {
-            return;
-        }
-        Promise promise;
-        if (chain.get(0).what() instanceof Tenure
-                && chain.get(chain.size() - 1).latest() < ((Tenure) chain.get(0).what()).soonestEnd()) {
-            promise = is(chain.get(1), AcquireClaim.class) ? Promise.ONE_HOLDER : Promise.CLAIM_LASTS;
-        } else {
-            promise = chain.stream().limit(chain.size() - 1).anyMatch(moment -> is(moment, Commit.class))
-                    ? Promise.FENCED
-                    : Promise.ENDED_FOR_GOOD;
-        }
-        findings.violated(
-                promise,
-                chain.stream()
-                        .map(Object::toString)
-                        .collect(Collectors.joining(
-                                "\n  must precede ", "", "\n  but the last was over before the first")));
-    }
-
-    private static boolean is(Precedence.Moment moment, Class<? extends Request<?>> type) {
-        return moment.what() instanceof Submission submission && type.isInstance(submission.request());
     }
 
     private boolean isCovered(Need need) {

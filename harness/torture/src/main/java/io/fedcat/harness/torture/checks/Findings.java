@@ -2,11 +2,13 @@ package io.fedcat.harness.torture.checks;
 
 import io.fedcat.harness.torture.history.Promise;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /** What the checks have found, and how much they have looked at. */
@@ -20,6 +22,7 @@ public final class Findings {
     private final Map<Promise, Long> checked = new EnumMap<>(Promise.class);
     private final Map<Promise, Long> violations = new EnumMap<>(Promise.class);
     private final Map<Promise, List<String>> examples = new EnumMap<>(Promise.class);
+    private final Map<String, Long> measured = new TreeMap<>();
 
     void expect(Promise promise, boolean kept, Supplier<String> otherwise) {
         checked.merge(promise, 1L, Long::sum);
@@ -36,6 +39,14 @@ public final class Findings {
 
     void kept(Promise promise) {
         expect(promise, true, () -> "");
+    }
+
+    void measure(String what, long value) {
+        measured.put(what, value);
+    }
+
+    public Map<String, Long> measured() {
+        return Collections.unmodifiableMap(measured);
     }
 
     public Set<Promise> brokenPromises() {

@@ -36,6 +36,7 @@ public final class StormCheck {
         List<Submission> alters = evidence.ledger().commits().values().stream()
                 .filter(saved -> first(saved) instanceof Alter && inFlightAt(saved.version()) >= HAND_OFFS)
                 .toList();
+        findings.measure("columns added with " + HAND_OFFS + " hand-offs in flight", alters.size());
         findings.expect(
                 Promise.SCENARIO,
                 alters.size() >= COLUMNS,
@@ -48,6 +49,7 @@ public final class StormCheck {
                     .filter(cut -> cut.call().received() >= from && cut.call().received() <= to)
                     .count();
             long rate = cuts * 1_000_000 / (to - from);
+            findings.measure("cuts a second while columns were added", rate);
             findings.expect(
                     Promise.SCENARIO, rate >= CUTS_PER_SECOND, () -> "only " + rate + " cuts a second were served");
         }

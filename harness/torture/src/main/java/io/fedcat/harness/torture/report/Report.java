@@ -77,7 +77,7 @@ public record Report(
                         .all(FaultSkipped.class)
                         .collect(Collectors.toMap(
                                 FaultSkipped::kind, FaultSkipped::reason, (one, other) -> one, TreeMap::new)),
-                work(recording),
+                work(recording, findings),
                 findings.checked(),
                 history.toString());
     }
@@ -98,7 +98,7 @@ public record Report(
                 scenario, seed, seconds, operations, faults, violations, history);
     }
 
-    private static Map<String, Long> work(Recording recording) {
+    private static Map<String, Long> work(Recording recording, Findings findings) {
         Set<RequestId> counted = new HashSet<>();
         Map<String, Long> work = count(recording
                 .all(Write.class)
@@ -116,6 +116,7 @@ public record Report(
                         .flatMap(scan -> scan.lanes().values().stream())
                         .mapToLong(Tally::rows)
                         .sum());
+        work.putAll(findings.measured());
         return work;
     }
 

@@ -64,6 +64,11 @@ public final class WorkerMain {
     private WorkerMain() {}
 
     public static void main(String[] arguments) throws IOException {
+        // The run notices a process that ends, but would not notice a thread that does.
+        Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> {
+            failure.printStackTrace(System.err);
+            Runtime.getRuntime().halt(1);
+        });
         WorkerMain main = new WorkerMain();
         FedcatClient client =
                 FedcatClient.connect(ClientOptions.parse(arguments[0]).withoutDiscovery());

@@ -1,0 +1,2 @@
+/** What is done to nodes, links, disks and workers, and the recovery that is demanded afterwards. */
+package io.fedcat.harness.torture.faults;

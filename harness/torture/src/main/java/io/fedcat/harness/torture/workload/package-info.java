@@ -1,0 +1,2 @@
+/** The clients, well and badly behaved. */
+package io.fedcat.harness.torture.workload;

@@ -1,0 +1,60 @@
+# Judging histories
+
+## The problem
+
+The promises are about what clients see while things fail. A test that shares the catalog's logic shares its mistakes,
+and one that goes through the Java client sees what the client lets through: it retries, and holds back an old cut. So
+the checker was written from the documents and the public API alone, and had to judge some hundred thousand calls a
+run, with unknown outcomes among them.
+
+## Choices
+
+The alternatives below were reasoned about, not built. The figures of the runs are in
+[docs/reliability.md](../docs/reliability.md).
+
+**No search for a linearization.** A general checker, such as Porcupine or Knossos, searches orders, at a cost that can
+grow exponentially with the calls that overlap. Here a partition leaves hundreds of calls open at once. But the catalog
+states its order: commits and reads carry versions, and grants carry tokens. So the judge only has to test that order
+against real time, which is a sort, and replay it.
+
+Claims have no versions, so nothing states where a takeover falls among the commits. Each claim gets an unseen moment,
+its end, which must follow all its uses and precede all that shows it gone. With the two stated orders that makes a
+graph, and one pass over it finds a cycle or a moment that has no time left. Cuts narrow each commit's span first. That
+is what catches a commit which overlaps a takeover, but lands after the new holder's first cut. The check never blames a
+legal history. It may miss a fault that only a choice among several causes would show, as when a commit with two
+tokens is refused and either might have ended.
+
+**Settle every unknown outcome.** The usual way is to let an unknown commit count either way, which forks the model.
+Ids make a retry safe, so the run retries until each has an outcome. The judge then knows every version's commit, and a
+version without one is itself a violation. The retries are late messages to the catalog, and so test 6.2 as well.
+
+**Record at a proxy.** A worker that is killed after sending a commit cannot report it. A log in the worker, written
+before each send, would have needed a hook in the client. A proxy in the run's own process needs none, and puts every
+time on one clock. Its spans lie inside the worker's, so they are stricter.
+
+**Paper tables beside a real one.** Real workers behave well, so with them alone a missing token check would show only
+when a freeze happened to hit the right moment. Tables without stores let writers misbehave all the time. The second
+and third runs, of 170 s each, saw 2,246 and 2,420 requests refused for an ended claim.
+
+**Digests, not rows.** Every value follows from the row's place in the log, so the history holds only what was appended
+and a digest of each scan. A correction is spelt out as its commit's author, so it cannot be parted from its version.
+
+**Judge refusals too.** A catalog that refuses everything passes every safety check. So each refusal needs a reason at
+some version that it could have met, and a stranded node may not answer even when its answer would be right.
+
+**Two seconds, on a busy machine.** 5.2 is the one promise about time. The limit is not padded. Instead each node's
+`/healthz` is polled, and time in which that took over 200 ms does not count, since the promise is for a running node.
+The price: a node whose HTTP threads are all blocked is excused.
+
+**Full disks and wall clocks without root.** A small tmpfs needs root. `prlimit --fsize=0` on the running node does
+not, and can be lifted again, but gives `EFBIG` where a full disk gives `ENOSPC`. libfaketime reads its offset from a
+file, so a leader's clock can jump without the restart that would cost it its place.
+
+## Wrong guesses
+
+- `corrupt-disk` first favoured large files. In its first two runs it hit RocksDB's options and its diary, which matter
+  to nobody, and the largest file of all was a native library. It now favours the files written last, and skips the
+  zeros at a file's end.
+- Nodes first ran with the JVM's defaults. A run of 40 s, with its build, took 339 s of CPU, and an episode with a
+  restart about 10 s. With only the quick compiler and four processors each, such an episode took about 6 s. Both were
+  single runs on a shared machine.
