@@ -7,12 +7,11 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import org.jspecify.annotations.Nullable;
-import org.sqlite.SQLiteErrorCode;
 
 /**
- * The SQLite database of one lane, which a frozen writer cannot block.
+ * The SQLite database of one lane, which a frozen process cannot block.
  *
- * <p>SQLite has no server that could end another process's transaction. So a writer that has waited too long for the
+ * <p>SQLite has no server that could end another process's transaction. So whoever has waited too long for a
  * lock leaves it behind: it seals the database, copies what has been committed, and goes on in the copy, which is the
  * next <b>generation</b>. A transaction counts only if its generation is still unsealed after it has committed, since
  * then every copy will have it. Any other runs again in the next generation, where a stale writer meets the newer token.
@@ -60,7 +59,7 @@ public final class LaneDatabase implements AutoCloseable {
                     return result;
                 }
             } catch (SQLException | MissingDataException e) {
-                failUnlessReplaced(generation, e);
+                recover(generation, e);
             }
         }
     }
@@ -71,11 +70,15 @@ public final class LaneDatabase implements AutoCloseable {
             try {
                 if (newest.sealed()) {
                     replace(newest.number());
-                } else if (tryWrite(newest.number(), update) && newest().equals(newest)) {
-                    return;
+                } else {
+                    syncName(newest.number());
+                    open(newest.number()).write(update);
+                    if (newest().equals(newest)) {
+                        return;
+                    }
                 }
             } catch (SQLException | IOException | MissingDataException e) {
-                failUnlessReplaced(newest.number(), e);
+                recover(newest.number(), e);
             }
         }
     }
@@ -87,7 +90,7 @@ public final class LaneDatabase implements AutoCloseable {
             generations.deleteObsolete();
             open(generation).checkpoint();
         } catch (SQLException | IOException e) {
-            failUnlessReplaced(generation, e);
+            recover(generation, e);
         }
     }
 
@@ -108,20 +111,27 @@ public final class LaneDatabase implements AutoCloseable {
         }
     }
 
-    private boolean tryWrite(long generation, Update update) throws SQLException, IOException {
+    private void syncName(long generation) throws IOException {
         if (durableGeneration != generation) {
             generations.sync();
             durableGeneration = generation;
         }
+    }
+
+    /** Returns if the transaction that failed is worth running again, in another generation. */
+    private void recover(long generation, Exception failure) {
         try {
-            open(generation).write(update);
-            return true;
-        } catch (SQLException e) {
-            if (e.getErrorCode() != SQLiteErrorCode.SQLITE_BUSY.code) {
-                throw e;
+            if (SqliteFile.wasBlocked(failure) && newest().number() == generation) {
+                generations.seal(generation);
+                replace(generation);
             }
-            generations.seal(generation);
-            return false;
+        } catch (SQLException | IOException e) {
+            failure.addSuppressed(e);
+        }
+        if (newest().number() == generation) {
+            throw failure instanceof StoreException known
+                    ? known
+                    : new StoreException("could not use the database in " + directory, failure);
         }
     }
 
@@ -131,7 +141,8 @@ public final class LaneDatabase implements AutoCloseable {
         if (generation == 0) {
             SqliteFile.prepare(draft, setUp);
         } else {
-            open(generation).copyTo(draft);
+            close();
+            SqliteFile.copy(generations.database(generation), draft);
             SqliteFile.prepare(draft, copied -> {});
         }
         generations.install(draft);
@@ -151,14 +162,6 @@ public final class LaneDatabase implements AutoCloseable {
             return generations.newest();
         } catch (IOException e) {
             throw new StoreException("could not list " + directory, e);
-        }
-    }
-
-    private void failUnlessReplaced(long generation, Exception failure) {
-        if (newest().number() == generation) {
-            throw failure instanceof StoreException known
-                    ? known
-                    : new StoreException("could not use the database in " + directory, failure);
         }
     }
 }

@@ -1,14 +1,17 @@
 package io.fedcat.stores.jdbc.sqlite;
 
 import io.fedcat.stores.disk.Disk;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
 import org.jspecify.annotations.Nullable;
 import org.sqlite.SQLiteConfig;
 import org.sqlite.SQLiteConnection;
+import org.sqlite.SQLiteErrorCode;
 import org.sqlite.SQLiteOpenMode;
 
 /** One process's connections to one database. It has a write-ahead log, so readers and the writer never wait for each other. */
@@ -38,7 +41,29 @@ final class SqliteFile implements AutoCloseable {
             run(connection, "PRAGMA synchronous = OFF");
             first.apply(connection);
             run(connection, "PRAGMA journal_mode = WAL");
+            // Closing would do this too, but would not say if it failed.
+            run(connection, "PRAGMA wal_checkpoint(TRUNCATE)");
         }
+    }
+
+    /**
+     * Copies a sealed database and its log without SQLite, which would need locks. They are copied until neither has
+     * changed meanwhile. The copy is then what a crash would have left, and SQLite recovers it as such.
+     */
+    static void copy(Path database, Path draft) throws IOException {
+        do {
+            Files.copy(database, draft, StandardCopyOption.REPLACE_EXISTING);
+            if (Files.exists(logOf(database))) {
+                Files.copy(logOf(database), logOf(draft), StandardCopyOption.REPLACE_EXISTING);
+            }
+        } while (differ(database, draft) || differ(logOf(database), logOf(draft)));
+    }
+
+    /** Whether it failed only because another process would not let go of a lock. */
+    static boolean wasBlocked(Exception failure) {
+        return failure instanceof SQLException sql
+                && (sql.getErrorCode() == SQLiteErrorCode.SQLITE_BUSY.code
+                        || sql.getErrorCode() == SQLiteErrorCode.SQLITE_PROTOCOL.code);
     }
 
     <T> T read(LaneDatabase.Query<T> query) throws SQLException {
@@ -54,17 +79,9 @@ final class SqliteFile implements AutoCloseable {
         });
     }
 
-    /** Copies what has been committed, whoever holds the write lock. */
-    void copyTo(Path draft) throws SQLException {
-        try (PreparedStatement vacuum = reader.prepareStatement("VACUUM INTO ?")) {
-            vacuum.setString(1, draft.toString());
-            vacuum.execute();
-        }
-    }
-
     /** Empties the write-ahead log, unless someone is using it. Only then do the files shrink. */
     void checkpoint() throws SQLException {
-        if (Disk.size(Path.of(path + "-wal")) > 0) {
+        if (Disk.size(logOf(path)) > 0) {
             SQLiteConnection connection = writer();
             connection.setBusyTimeout(CHECKPOINT_PATIENCE_MS);
             run(connection, "PRAGMA wal_checkpoint(TRUNCATE)");
@@ -94,6 +111,14 @@ final class SqliteFile implements AutoCloseable {
             writer = connect(path, config);
         }
         return writer;
+    }
+
+    private static Path logOf(Path database) {
+        return Path.of(database + "-wal");
+    }
+
+    private static boolean differ(Path original, Path copy) throws IOException {
+        return Files.exists(copy) ? Files.mismatch(original, copy) >= 0 : Files.exists(original);
     }
 
     private static SQLiteConnection connect(Path path, SQLiteConfig config) throws SQLException {

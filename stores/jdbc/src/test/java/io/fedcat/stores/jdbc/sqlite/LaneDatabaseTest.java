@@ -5,9 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Collections;
+import java.util.Queue;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -40,6 +49,21 @@ class LaneDatabaseTest {
     }
 
     @Test
+    void aProcessThatLocksOutEvenReadersIsLeftBehind() throws SQLException {
+        try (LaneDatabase writer = open()) {
+            writer.write(connection -> add(connection, "committed"));
+        }
+        try (Connection stalled = DriverManager.getConnection("jdbc:sqlite:" + directory.resolve("1.db"));
+                LaneDatabase reader = open()) {
+            run(stalled, "PRAGMA locking_mode = EXCLUSIVE");
+            run(stalled, "BEGIN EXCLUSIVE");
+            add(stalled, "uncommitted");
+
+            assertThat(words(reader)).isEqualTo("committed");
+        }
+    }
+
+    @Test
     void theNextWriterFinishesAReplacementThatWasCutShort() throws IOException {
         try (LaneDatabase lane = open()) {
             lane.write(connection -> add(connection, "before"));
@@ -49,6 +73,35 @@ class LaneDatabaseTest {
             lane.write(connection -> add(connection, "after"));
             assertThat(words(lane)).isEqualTo("before,after");
             assertThat(new Generations(directory).newest()).isEqualTo(new Generations.Newest(2, false));
+        }
+    }
+
+    @Test
+    void noConfirmedWriteIsLostHoweverOftenBusyWritersAreReplaced() throws Exception {
+        Queue<String> confirmed = new ConcurrentLinkedQueue<>();
+        Generations generations = new Generations(directory);
+        Callable<Void> writer = () -> {
+            try (LaneDatabase lane = open()) {
+                for (int i = 1; i <= 60; i++) {
+                    String word = UUID.randomUUID().toString();
+                    lane.write(connection -> add(connection, word));
+                    confirmed.add(word);
+                    if (i % 6 == 0) {
+                        lane.shrink();
+                        generations.seal(generations.newest().number());
+                    }
+                }
+                return null;
+            }
+        };
+        ExecutorService threads = Executors.newCachedThreadPool();
+        try (LaneDatabase reader = open()) {
+            for (Future<Void> finished : threads.invokeAll(Collections.nCopies(4, writer))) {
+                finished.get();
+            }
+            assertThat(words(reader).split(",", -1)).containsAll(confirmed);
+        } finally {
+            threads.shutdown();
         }
     }
 
