@@ -84,6 +84,10 @@ final class Segment {
     boolean tryAppend(FileChannel file, Tail seen, Frame.Kind kind, List<byte[]> records) throws IOException {
         ByteBuffer frame = Frame.encode(seen.size(), kind, seen.end(), records);
         try (FileChannel appending = FileChannel.open(path, StandardOpenOption.APPEND)) {
+            // A loser's bytes make the next writer lose as well, so they must be rare.
+            if (appending.size() != seen.size()) {
+                return false;
+            }
             // One call: the rest of a short write could land after another process's bytes.
             if (appending.write(frame) != frame.limit()) {
                 throw new IOException("only part of a write reached " + path + "; is the disk full?");

@@ -13,6 +13,7 @@ import io.fedcat.stores.contract.Fixture;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.row.Row;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -61,6 +62,20 @@ class DamagedLogTest {
 
         assertThat(open().append(0, ids(3, 4))).isEqualTo(4);
         assertThat(read(0, 4)).containsExactly(0L, 1L, 2L, 3L);
+    }
+
+    @Test
+    void aWriterThatCanSeeThatItHasLostWritesNothing() throws IOException {
+        Segment stale = new Segment(segment);
+        try (FileChannel file = stale.open()) {
+            Segment.Tail seen = stale.catchUp(file);
+            open().append(0, ids(2, 3));
+            long size = Files.size(segment);
+
+            assertThat(stale.tryAppend(file, seen, Frame.Kind.RECORDS, ids(100, 108)))
+                    .isFalse();
+            assertThat(segment).hasSize(size);
+        }
     }
 
     @Test
