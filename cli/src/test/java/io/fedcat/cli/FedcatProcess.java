@@ -1,5 +1,6 @@
 package io.fedcat.cli;
 
+import io.fedcat.local.Jvm;
 import io.fedcat.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,16 +16,14 @@ public final class FedcatProcess implements AutoCloseable {
     /** @param line the command's words, between spaces */
     public FedcatProcess(LocalCluster cluster, String line, String... jvmFlags) throws IOException {
         log = Files.createTempFile(cluster.dir(), "command", ".log");
-        List<String> command = new ArrayList<>();
-        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(List.of("-XX:-UsePerfData", "-Djava.io.tmpdir=" + cluster.dir(), "-Dfedcat.log=INFO"));
-        command.addAll(List.of(jvmFlags));
-        command.addAll(List.of("-cp", System.getProperty("java.class.path"), Fedcat.class.getName()));
-        command.addAll(List.of(line.split(" ", -1)));
+        List<String> flags = new ArrayList<>(List.of(jvmFlags));
+        flags.addAll(List.of("-XX:-UsePerfData", "-Djava.io.tmpdir=" + cluster.dir(), "-Dfedcat.log=INFO"));
+        List<String> command = Jvm.command(flags, Fedcat.class, line.split(" ", -1));
         ProcessBuilder builder =
                 new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile());
         builder.environment().put("FEDCAT_URL", cluster.catalogUrl());
         process = builder.start();
+        cluster.own(handle());
     }
 
     public ProcessHandle handle() {

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,7 +73,7 @@ class CorrectorIT extends OnOneTable {
 
     /** The worst case for a mover: a correction of the range's first row is sent during every copy. */
     @Test
-    void correctionsDuringEveryCopyAreNotLostAndDoNotStarveTheMover() {
+    void correctionsDuringEveryCopyAreMissedAndDoNotStarveTheMover() {
         shipments.ingest(ROWS, 100);
         List<CompletableFuture<Boolean>> corrections = new ArrayList<>();
         Listener correctEachCopy = event -> {
@@ -84,7 +85,43 @@ class CorrectorIT extends OnOneTable {
         eventually(new Mover(shipments.context("mover", correctEachCopy), route(ROWS, FILES))::round);
 
         assertThat(shipments.positionsIn(ROWS)).isZero();
-        assertThat(corrections).hasSizeBetween(1, 2).allSatisfy(CompletableFuture::join);
+        assertThat(corrections)
+                .map(CompletableFuture::join)
+                .as("whether each was saved")
+                .containsExactly(false);
+        shipments.assertExact();
+    }
+
+    /** The worst case for a corrector: a mover takes some of the batch's rows during every try. */
+    @Test
+    void handOffsDuringEveryTryDoNotStarveALargeBatch() {
+        shipments.ingest(ROWS, 100);
+        Mover mover = new Mover(shipments.context("mover"), route(ROWS, FILES).lanesPerHandOff(1));
+        Listener moveALane = event -> {
+            if (event.step() == Step.STAGED) {
+                mover.round();
+            }
+        };
+        List<Correction> batch =
+                LongStream.range(0, 100).mapToObj(id -> setStatus(id, "lost")).toList();
+
+        List<Correction> missed = new Corrector(shipments.context("corrector", moveALane), ROWS).apply(batch);
+
+        assertThat(missed).hasSize(100 - (int) shipments.positionsIn(ROWS)).hasSizeBetween(1, 99);
+        batch.stream().filter(correction -> !missed.contains(correction)).forEach(shipments::expectApplied);
+        shipments.move(ROWS, FILES);
+        shipments.assertExact();
+    }
+
+    @Test
+    void aCorrectionJustBeforeTheSealMovesWithItsRow() {
+        shipments.ingest(ROWS, 10);
+        Listener correctBeforeTheSeal =
+                new Steps().once(Step.CLAIMED, claimed -> shipments.correct(setStatus(3, "lost")));
+
+        eventually(new Mover(shipments.context("mover", correctBeforeTheSeal), route(ROWS, FILES))::round);
+
+        assertThat(shipments.positionsIn(ROWS)).isZero();
         shipments.assertExact();
     }
 

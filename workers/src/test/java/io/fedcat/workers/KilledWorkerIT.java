@@ -35,6 +35,7 @@ class KilledWorkerIT extends OnOneTable {
         "log, rows, COPIED",
         "log, rows, SAVED",
         "rows, files, CLAIMED",
+        "rows, files, SEALED",
         "rows, files, COPYING",
         "rows, files, COPIED",
         "rows, files, SAVED"
@@ -52,11 +53,10 @@ class KilledWorkerIT extends OnOneTable {
     }
 
     @Test
-    void aMoversSealEndsWithItsClaim() throws IOException {
+    void aMoversSealEndsWithItsClaim() {
         shipments.ingest(ROWS, 300);
-        try (WorkerProcess victim = new WorkerProcess(shipments, dir, Step.SEALED, "mover", ROWS, FILES)) {
-            victim.await(Step.SEALED);
-        }
+
+        killAt(Step.SEALED, "mover", ROWS, FILES);
 
         assertThat(shipments.correct(setStatus(7, "lost"))).isTrue();
         shipments.move(ROWS, FILES);

@@ -5,7 +5,6 @@ import io.fedcat.model.change.Seal;
 import io.fedcat.model.claim.Claim;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.claim.LaneSet;
-import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
@@ -16,13 +15,12 @@ import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.turn.Catalog;
 import io.fedcat.workers.turn.Lanes;
+import io.fedcat.workers.turn.Patience;
 import io.fedcat.workers.turn.Turn;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
-import java.util.regex.MatchResult;
-import java.util.regex.Pattern;
 
 /**
  * Hands rows off along a route. No mover owns lanes: in each round it claims one block that is due and that nobody is
@@ -30,7 +28,9 @@ import java.util.regex.Pattern;
  * speed, and one that dies or freezes delays only the block that it held, until that claim expires.
  */
 public final class Mover implements Worker {
-    private static final Pattern CORRECTED = Pattern.compile("in lane (\\d+) .* at position (\\d+)");
+    /** A few seconds of copying, which is how long a correction to one of these rows waits to be told that it has left. */
+    private static final long MOST_SEALED = 500_000;
+
     private static final int LOOKS_PER_INTERVAL = 20;
     private static final long SHORTEST_PAUSE_MS = 20;
     private static final long LONGEST_PAUSE_MS = 1000;
@@ -38,7 +38,6 @@ public final class Mover implements Worker {
     private final WorkerContext context;
     private final Catalog catalog;
     private final Route route;
-    private final OnCorrection onCorrection;
     private final Schedule schedule;
 
     public Mover(WorkerContext context, Route route) {
@@ -47,11 +46,6 @@ public final class Mover implements Worker {
 
     /** @param clock tells the rows' ages. It decides only when they move, so a wrong one can lose or double none. */
     public Mover(WorkerContext context, Route route, InstantSource clock) {
-        this(context, route, clock, OnCorrection.SEAL_FIRST);
-    }
-
-    public Mover(WorkerContext context, Route route, InstantSource clock, OnCorrection onCorrection) {
-        this.onCorrection = onCorrection;
         this.context = context;
         this.catalog = new Catalog(context);
         this.route = route;
@@ -83,6 +77,11 @@ public final class Mover implements Worker {
         }
         try (Turn turn = taken.get()) {
             return move(turn, target).isEmpty();
+        } finally {
+            if (leavesRowStore(table)) {
+                // A corrector that the seal has refused is waiting for these lanes; see MoverHold.
+                Patience.giveWay();
+            }
         }
     }
 
@@ -103,36 +102,17 @@ public final class Mover implements Worker {
         if (!schedule.isDue(table, turn.lanes())) {
             return Optional.empty();
         }
-        List<LaneRange> ranges = schedule.ranges(table, turn.lanes(), target.mostPositions());
-        if (onCorrection == OnCorrection.SEAL_FIRST
-                && table.source(route.from()).kind() == SourceKind.ROWS) {
-            return sealAndHandOff(turn, ranges, target);
+        if (leavesRowStore(table)) {
+            return sealAndHandOff(turn, schedule.ranges(table, turn.lanes(), MOST_SEALED), target);
         }
-        Optional<Problem> refusal = handOff(turn, table, ranges, target);
-        while (onCorrection == OnCorrection.CLEAN_PREFIX && isCorrected(refusal)) {
-            table = turn.table();
-            ranges = atRevisionsOf(table, cleanPrefix(ranges, refusal.orElseThrow()));
-            refusal = handOff(turn, table, ranges, target);
-        }
-        return onCorrection == OnCorrection.SEAL_AFTER_REFUSAL && isCorrected(refusal)
-                ? sealAndHandOff(turn, ranges, target)
-                : refusal;
+        return handOff(turn, table, schedule.ranges(table, turn.lanes(), target.mostPositions()), target);
     }
 
-    private static boolean isCorrected(Optional<Problem> refusal) {
-        return refusal.isPresent() && refusal.get().code() == ErrorCode.RANGE_CORRECTED;
+    private boolean leavesRowStore(Table table) {
+        return table.source(route.from()).kind() == SourceKind.ROWS;
     }
 
-    private static List<LaneRange> cleanPrefix(List<LaneRange> ranges, Problem refusal) {
-        MatchResult at =
-                CORRECTED.matcher(refusal.message()).results().findFirst().orElseThrow();
-        return ranges.stream()
-                .map(range -> range.lane() == Integer.parseInt(at.group(1))
-                        ? Lanes.upTo(range, Long.parseLong(at.group(2)))
-                        : range)
-                .toList();
-    }
-
+    /** Sealed rows cannot be corrected, so no copy is wasted, however many corrections come. */
     private Optional<Problem> sealAndHandOff(Turn turn, List<LaneRange> ranges, Target target) {
         List<Seal> seals = ranges.stream()
                 .map(range -> new Seal(context.table(), route.from(), turn.token(), range.lane(), range.to()))

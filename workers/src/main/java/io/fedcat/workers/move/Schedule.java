@@ -1,5 +1,6 @@
 package io.fedcat.workers.move;
 
+import io.fedcat.model.Limits;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.claim.LaneSet;
 import io.fedcat.model.table.Source;
@@ -38,7 +39,8 @@ final class Schedule {
     /** In random order, so that movers seldom reach for the same block and none is always last. */
     List<LaneSet> blocks(Table table) {
         int lanes = table.source(route.from()).lanes().count();
-        int size = Math.min(lanes, route.blockSize(lanes));
+        // A row store's block is sealed by one commit, with a change for each lane.
+        int size = Math.min(route.blockSize(lanes), Limits.CHANGES_PER_COMMIT);
         List<LaneSet> blocks = new ArrayList<>();
         for (int first = 0; first < lanes; first += size) {
             blocks.add(new LaneSet(List.of(new LaneSet.Run(first, Math.min(first + size, lanes) - 1))));

@@ -16,6 +16,11 @@ public final class Patience {
         this.deadlineNanos = System.nanoTime() + limit.toNanos();
     }
 
+    /** Waits long enough for anyone who is waiting for a claim to try once more. */
+    public static void giveWay() {
+        LockSupport.parkNanos(LONGEST_PAUSE_NANOS);
+    }
+
     /** Waits a moment, of random length so that rivals fall out of step. Returns false at once if the time is over. */
     public boolean pause() {
         if (System.nanoTime() - deadlineNanos >= 0) {

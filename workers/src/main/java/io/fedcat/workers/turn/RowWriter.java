@@ -62,11 +62,13 @@ public final class RowWriter implements AutoCloseable {
      * @throws CatalogException on any other refusal, or once patience runs out
      */
     public static void untilSaved(WorkerContext context, Supplier<Optional<Problem>> write) {
+        Optional<Problem> refusal = attempt(write);
         Patience patience = new Patience(context.patience());
-        for (Optional<Problem> refusal = attempt(write); refusal.isPresent(); refusal = attempt(write)) {
+        while (refusal.isPresent()) {
             if (!LOST_RACES.contains(refusal.get().code()) || !patience.pause()) {
                 throw new CatalogException(refusal.get());
             }
+            refusal = attempt(write);
         }
     }
 

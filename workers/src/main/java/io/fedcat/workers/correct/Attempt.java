@@ -1,0 +1,82 @@
+package io.fedcat.workers.correct;
+
+import io.fedcat.model.change.Correct;
+import io.fedcat.model.error.Problem;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.RowStore;
+import io.fedcat.stores.row.Projection;
+import io.fedcat.workers.event.Step;
+import io.fedcat.workers.turn.Lanes;
+import io.fedcat.workers.turn.RowWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** One try at a batch of corrections. */
+final class Attempt {
+    /** A correction, with the lanes that had its key when they were searched. */
+    private record Located(Correction correction, List<Integer> lanes) {}
+
+    private final RowStore store;
+    private final List<Located> located;
+
+    /** Searches all lanes. That takes no claim, so that only the lanes with something to correct are held up. */
+    Attempt(List<Correction> corrections, Table table, Source source, RowStore store) {
+        this.store = store;
+        this.located = corrections.stream()
+                .map(correction -> new Located(correction, lanesWith(correction, table, source, store)))
+                .toList();
+    }
+
+    SortedSet<Integer> lanes() {
+        return located.stream().flatMap(each -> each.lanes().stream()).collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /**
+     * Finds the rows again under the write claim, stages their new values and commits them.
+     *
+     * @param missed gets the corrections that found no row
+     * @return the refusal, if any
+     */
+    Optional<Problem> commit(RowWriter writer, List<Correction> missed) {
+        Map<Integer, LaneEdits> edits = new TreeMap<>();
+        for (Located each : located) {
+            Edit edit = Edit.of(each.correction(), writer.table().schema());
+            boolean found = false;
+            for (int lane : each.lanes()) {
+                found |= edits.computeIfAbsent(lane, key -> new LaneEdits(writer, store, key))
+                        .apply(edit);
+            }
+            if (!found) {
+                missed.add(each.correction());
+            }
+        }
+        List<Correct> changes = new ArrayList<>();
+        edits.values().forEach(lane -> lane.stage().ifPresent(changes::add));
+        if (changes.isEmpty()) {
+            return Optional.empty();
+        }
+        long rows =
+                changes.stream().mapToLong(change -> change.positions().size()).sum();
+        String what = "corrections to " + rows + " rows";
+        writer.turn().report(Step.STAGED, rows, what);
+        return writer.turn().commit(changes, rows, what);
+    }
+
+    private static List<Integer> lanesWith(Correction correction, Table table, Source source, RowStore store) {
+        Projection columns = Projection.all(table, source);
+        List<Object> key = Edit.of(correction, table.schema()).key();
+        return IntStream.range(0, source.lanes().count())
+                .filter(lane ->
+                        !store.find(Lanes.visible(source, lane), columns, key).isEmpty())
+                .boxed()
+                .toList();
+    }
+}
