@@ -17,8 +17,12 @@
       <groupId>com.alipay.sofa</groupId>
       <artifactId>jraft-core</artifactId>
       <version>1.4.1</version>
-      <!-- We bring our own transport. Bolt's jar stays, because NodeOptions uses one of its utilities. -->
+      <!-- We bring our own transport and log. Bolt's jar stays, because NodeOptions uses one of its utilities. -->
       <exclusions>
+        <exclusion>
+          <groupId>org.rocksdb</groupId>
+          <artifactId>rocksdbjni</artifactId>
+        </exclusion>
         <exclusion>
           <groupId>io.netty</groupId>
           <artifactId>netty-all</artifactId>

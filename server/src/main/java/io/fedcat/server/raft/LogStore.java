@@ -1,79 +1,149 @@
 package io.fedcat.server.raft;
 
+import static java.util.Objects.requireNonNull;
+
+import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
-import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
+import com.alipay.sofa.jraft.entity.codec.v2.LogEntryV2CodecFactory;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
-import com.alipay.sofa.jraft.option.RaftOptions;
-import com.alipay.sofa.jraft.storage.impl.RocksDBLogStorage;
+import com.alipay.sofa.jraft.storage.LogStorage;
+import io.fedcat.server.Halt;
 import io.fedcat.server.disk.DiskState;
 import io.fedcat.server.disk.Position;
+import io.fedcat.server.disk.SegmentLog;
+import java.io.IOException;
 import java.util.List;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The library's log store, reporting to {@link DiskState}. */
-final class LogStore extends RocksDBLogStorage {
+/** The library's log, kept in a {@link SegmentLog} and reported to {@link DiskState}. Any failure stops the node. */
+final class LogStore implements LogStorage {
+    private static final LogEntryCodecFactory CODEC = LogEntryV2CodecFactory.getInstance();
+
+    private interface Write {
+        void run() throws IOException;
+    }
+
+    private final SegmentLog log;
     private final DiskState disk;
 
-    LogStore(String path, RaftOptions options, DiskState disk) {
-        super(path, options);
+    LogStore(SegmentLog log, DiskState disk) {
+        this.log = log;
         this.disk = disk;
     }
 
     @Override
     public boolean init(LogStorageOptions options) {
-        if (!super.init(options)) {
-            return false;
+        for (long index = log.firstIndex(); index < log.nextIndex(); index++) {
+            LogEntry entry = requireNonNull(getEntry(index));
+            if (entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION) {
+                options.getConfigurationManager().add(configurationOf(entry));
+                reportConfiguration(entry);
+            }
         }
-        ConfigurationEntry entry = options.getConfigurationManager().getLastConfiguration();
-        while (!entry.isEmpty()) {
-            disk.configurationStored(entry.getId().getIndex(), PeerIds.members(entry.listPeers().stream()));
-            entry = options.getConfigurationManager().get(entry.getId().getIndex() - 1);
-        }
-        disk.logBeginsAt(getFirstLogIndex());
+        disk.logBeginsAt(log.firstIndex());
         disk.logEndsAt(positionOf(getLastLogIndex()));
         return true;
     }
 
     @Override
+    public long getFirstLogIndex() {
+        return log.firstIndex();
+    }
+
+    @Override
+    public long getLastLogIndex() {
+        return log.nextIndex() - 1;
+    }
+
+    @Override
+    public @Nullable LogEntry getEntry(long index) {
+        try {
+            byte[] record = log.read(index);
+            return record == null ? null : CODEC.decoder().decode(record);
+        } catch (IOException e) {
+            throw Halt.because("the log cannot be read", e);
+        }
+    }
+
+    @Override
+    @SuppressWarnings("deprecation") // The library no longer calls it, but its interface still demands it.
+    public long getTerm(long index) {
+        return positionOf(index).term();
+    }
+
+    @Override
+    public boolean appendEntry(LogEntry entry) {
+        return appendEntries(List.of(entry)) == 1;
+    }
+
+    @Override
     public int appendEntries(List<LogEntry> entries) {
-        int count = super.appendEntries(entries);
-        for (LogEntry entry : entries.subList(0, count)) {
-            if (entry.getPeers() != null) {
-                Stream<PeerId> old = entry.getOldPeers() == null ? Stream.of() : entry.getOldPeers().stream();
-                disk.configurationStored(
-                        entry.getId().getIndex(), PeerIds.members(Stream.concat(entry.getPeers().stream(), old)));
-            }
+        long first = entries.get(0).getId().getIndex();
+        if (first != log.nextIndex()) {
+            throw Halt.because("entry " + first + " was appended where " + log.nextIndex() + " belongs", null);
         }
-        if (count > 0) {
-            LogId last = entries.get(count - 1).getId();
-            disk.logEndsAt(new Position(last.getTerm(), last.getIndex()));
-        }
-        return count;
+        write(() -> log.append(entries.stream().map(CODEC.encoder()::encode).toList()));
+        entries.stream()
+                .filter(entry -> entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION)
+                .forEach(this::reportConfiguration);
+        LogId last = entries.get(entries.size() - 1).getId();
+        disk.logEndsAt(new Position(last.getTerm(), last.getIndex()));
+        return entries.size();
     }
 
     @Override
     public boolean truncatePrefix(long firstIndexKept) {
         disk.logBeginsAt(firstIndexKept);
-        return super.truncatePrefix(firstIndexKept);
+        // One more entry stays if there is one, so that a truncation of all the rest still finds where the log ends.
+        return write(() -> log.dropBefore(firstIndexKept > log.nextIndex() ? firstIndexKept : firstIndexKept - 1));
     }
 
     @Override
     public boolean truncateSuffix(long lastIndexKept) {
         // Reported first, or a crash in between would look like a disk that has lost what it acknowledged.
         disk.logEndsAt(positionOf(lastIndexKept));
-        return super.truncateSuffix(lastIndexKept);
+        return write(() -> log.dropFrom(lastIndexKept + 1));
     }
 
-    /** The library's own reset leaves a made-up entry of term 0 behind, which a restart takes for the end of the log. */
     @Override
     public boolean reset(long nextIndex) {
-        return truncateSuffix(0) && truncatePrefix(nextIndex);
+        disk.logEndsAt(Position.NONE);
+        disk.logBeginsAt(nextIndex);
+        return write(() -> log.restartAt(nextIndex));
+    }
+
+    @Override
+    public void shutdown() {
+        write(log::close);
+    }
+
+    private static boolean write(Write write) {
+        try {
+            write.run();
+            return true;
+        } catch (IOException e) {
+            throw Halt.because("the log cannot be written", e);
+        }
     }
 
     private Position positionOf(long index) {
         LogEntry entry = getEntry(index);
         return entry == null ? Position.NONE : new Position(entry.getId().getTerm(), index);
+    }
+
+    private void reportConfiguration(LogEntry entry) {
+        disk.configurationStored(
+                entry.getId().getIndex(), PeerIds.members(configurationOf(entry).listPeers().stream()));
+    }
+
+    private static ConfigurationEntry configurationOf(LogEntry entry) {
+        Configuration old = entry.getOldPeers() == null
+                ? new Configuration()
+                : new Configuration(entry.getOldPeers(), entry.getOldLearners());
+        return new ConfigurationEntry(entry.getId(), new Configuration(entry.getPeers(), entry.getLearners()), old);
     }
 }

@@ -5,14 +5,17 @@ import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import io.fedcat.model.cluster.Member;
+import io.fedcat.server.Halt;
 import io.fedcat.server.disk.DiskState;
+import io.fedcat.server.disk.SegmentLog;
 import io.fedcat.server.gate.Gate;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import org.rocksdb.NativeLibraryLoader;
+import java.nio.file.Path;
 
 /** Gives the library stores that report to {@link DiskState}. */
 final class Stores extends DefaultJRaftServiceFactory {
+    private static final int SEGMENT_BYTES = 32 << 20;
+
     private final Member self;
     private final DiskState disk;
     private final Gate gate;
@@ -26,13 +29,10 @@ final class Stores extends DefaultJRaftServiceFactory {
     @Override
     public LogStorage createLogStorage(String path, RaftOptions options) {
         try {
-            // Left to itself, RocksDB unpacks a new copy into the temporary directory at each start, which a kill
-            // leaks.
-            NativeLibraryLoader.getInstance().loadLibrary(path);
+            return new LogStore(new SegmentLog(Path.of(path), SEGMENT_BYTES), disk);
         } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            throw Halt.because("the log cannot be opened", e);
         }
-        return new LogStore(path, options, disk);
     }
 
     @Override
