@@ -24,7 +24,7 @@ public final class Barrier {
     public static final long PATIENCE_NANOS = MILLISECONDS.toNanos(1200);
 
     /** A round that takes longer may be waiting for a frozen node, so another is started beside it. */
-    private static final long STALL_MS = 25;
+    private static final long STALL_MS = 10;
 
     private static final long RETRY_MS = 3;
 
@@ -135,17 +135,16 @@ public final class Barrier {
         if (leftOut) {
             return;
         }
-        if (machine.appliedIndex() < confirmation.index() && machine.leadership() == null) {
-            inbox.learnCommit(confirmation.leader(), confirmation.term(), confirmation.index());
+        long index = confirmation.committed().index();
+        if (machine.appliedIndex() < index && machine.leadership() == null) {
+            inbox.learnCommit(confirmation.committed());
         }
         synchronized (this) {
             // A round with an index no higher makes the earlier ones pointless, which keeps this queue short.
-            while (!unapplied.isEmpty()
-                    && unapplied.getLast().index >= confirmation.index()
-                    && unapplied.getLast().round < round) {
+            while (!unapplied.isEmpty() && unapplied.getLast().index >= index && unapplied.getLast().round < round) {
                 unapplied.removeLast();
             }
-            unapplied.add(new Confirmed(round, confirmation.index()));
+            unapplied.add(new Confirmed(round, index));
             awaitedIndex = unapplied.getFirst().index;
         }
         applied();

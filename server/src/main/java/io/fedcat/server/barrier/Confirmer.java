@@ -3,6 +3,7 @@ package io.fedcat.server.barrier;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.server.disk.DiskState;
+import io.fedcat.server.disk.Position;
 import io.fedcat.server.gate.Gate;
 import io.fedcat.server.peer.Peers;
 import io.fedcat.server.peer.Verb;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs and answers majority rounds, on the peer loop. The node that wants to read asks the voters itself, and counts its
- * own term among theirs. So a follower needs one round trip, where asking the leader to run the round would take two.
+ * own answer among theirs. So a follower needs one round trip, where asking the leader to run the round would take two.
  */
 public final class Confirmer {
     private static final long TIMEOUT_MS = 1000;
@@ -36,54 +37,78 @@ public final class Confirmer {
     }
 
     public CompletableFuture<byte[]> answer(Member unusedAsker, byte[] unusedQuestion) {
-        return gate.isOpen()
-                ? CompletableFuture.completedFuture(standing().encode())
-                : CompletableFuture.failedFuture(
-                        ErrorCode.UNAVAILABLE.exception("%s is still recovering", self.name()));
+        if (!gate.isOpen()) {
+            return CompletableFuture.failedFuture(
+                    ErrorCode.UNAVAILABLE.exception("%s is still recovering", self.name()));
+        }
+        boolean cleared = gate.isCleared();
+        return CompletableFuture.completedFuture(standing(cleared, disk.view()).encode());
     }
 
-    /** A round among the voters. After one that went well, it asks no more of them than it needs. */
+    /** A round among the voters. If the leader and this node made a majority last time, it asks only the leader. */
     CompletableFuture<Confirmation> confirmAfter(@Nullable Confirmation last) {
+        List<Member> voters = disk.voters();
         boolean leaderSuffices = last != null
-                && last.voters().size() <= 3
-                && !last.leader().equals(self)
-                && last.voters().contains(self.name());
-        return confirm(last != null && leaderSuffices ? List.of(last.leader()) : disk.voters());
+                && voters.size() <= 3
+                && last.leader() != null
+                && !self.name().equals(last.leader());
+        return confirm(
+                last != null && leaderSuffices
+                        ? voters.stream()
+                                .filter(voter -> voter.name().equals(last.leader()))
+                                .toList()
+                        : voters);
     }
 
     /** A round among these nodes and this one. It fails once all have answered or failed without making a majority. */
     public CompletableFuture<Confirmation> confirm(List<Member> nodes) {
         CompletableFuture<Confirmation> result = new CompletableFuture<>();
-        Tally tally = new Tally();
-        if (gate.isOpen()) {
-            tally.add(self, standing()).ifPresent(result::complete);
-        }
+        Tally tally = begin(result);
         List<CompletableFuture<?>> questions = new ArrayList<>(nodes.size());
         for (Member node : nodes) {
             if (!node.equals(self)) {
                 questions.add(peers.call(node, Verb.CONFIRM, QUESTION, TIMEOUT_MS)
                         .thenAccept(answer ->
-                                tally.add(node, Standing.decode(answer)).ifPresent(result::complete)));
+                                tally.add(node.name(), Standing.decode(answer)).ifPresent(result::complete)));
             }
         }
         CompletableFuture.allOf(questions.toArray(CompletableFuture<?>[]::new)).whenComplete((unused, someFailure) -> {
             if (!result.isDone()) {
-                result.completeExceptionally(ErrorCode.UNAVAILABLE.exception("no majority confirmed a leader"));
+                result.completeExceptionally(ErrorCode.UNAVAILABLE.exception("no majority agreed"));
             }
         });
         return result;
     }
 
-    /** The least term counts, since this node may have voted in it before its disk went back. */
-    private Standing standing() {
-        Leadership leadership = machine.leadership();
-        long term = Math.max(disk.term(), gate.leastTerm());
-        if (leadership == null || !leadership.isEstablished() || leadership.term() != term) {
-            return new Standing(term, 0, List.of());
+    /** A tally that holds this node's own answer. */
+    private Tally begin(CompletableFuture<Confirmation> result) {
+        boolean open = gate.isOpen();
+        boolean cleared = gate.isCleared();
+        DiskState.View view = disk.view();
+        Standing own = standing(cleared, view);
+        // Only a voter may reason from its own log: recovering voters ask voters alone, and must not miss that entry.
+        Tally tally = new Tally(
+                view.voters().contains(self) ? own.logEnd() : Position.NONE,
+                names(view.voters()),
+                machine.appliedIndex());
+        if (open) {
+            tally.add(self.name(), own).ifPresent(result::complete);
         }
-        return new Standing(
-                term,
-                leadership.visibleIndex(),
-                leadership.voters().stream().map(Member::name).toList());
+        return tally;
+    }
+
+    /** @param cleared read before {@code view}, which could otherwise be from before the node had caught up */
+    private Standing standing(boolean cleared, DiskState.View view) {
+        // The least term counts, since this node may have voted in it before its disk went back.
+        long term = Math.max(view.term(), gate.leastTerm());
+        Position logEnd = cleared ? view.position() : Position.NONE;
+        Leadership leadership = machine.leadership();
+        return leadership != null && leadership.isEstablished() && leadership.term() == term
+                ? new Standing(term, logEnd, leadership.visibleIndex(), names(leadership.voters()))
+                : new Standing(term, logEnd, 0, List.of());
+    }
+
+    private static List<String> names(List<Member> members) {
+        return members.stream().map(Member::name).toList();
     }
 }

@@ -14,6 +14,9 @@ public final class DiskState {
         void stored(long term, Position position);
     }
 
+    /** The disk at one moment. */
+    public record View(long term, Position position, List<Member> voters) {}
+
     private final Listener listener;
 
     /** The voters that each configuration entry names, by its index. During a change they are the old and the new. */
@@ -31,6 +34,11 @@ public final class DiskState {
         this.listener = listener;
         this.voters = founders;
         configurations.put(0L, founders);
+    }
+
+    /** It shows no write that the listener has yet to hear of. */
+    public synchronized View view() {
+        return new View(term, position, voters);
     }
 
     public long term() {
@@ -72,7 +80,6 @@ public final class DiskState {
 
     public synchronized void configurationStored(long index, List<Member> members) {
         configurations.put(index, members);
-        voters = configurations.lastEntry().getValue();
     }
 
     /** After an append, or a truncation that has removed every later entry. */

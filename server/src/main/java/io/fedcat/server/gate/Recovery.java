@@ -7,7 +7,6 @@ import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.server.barrier.Confirmer;
 import io.fedcat.server.disk.DiskState;
-import io.fedcat.server.disk.Position;
 import io.fedcat.server.peer.Peers;
 import io.fedcat.server.peer.Verb;
 import java.security.SecureRandom;
@@ -148,7 +147,7 @@ public final class Recovery {
     private void openIfNotCountedOn(List<Member> voters) {
         confirmer.confirm(voters).thenAccept(confirmed -> {
             if (!confirmed.voters().contains(config.member().name())) {
-                gate.learn(confirmed.term(), new Position(confirmed.term(), confirmed.index()));
+                gate.learn(confirmed.committed().term(), confirmed.committed());
             }
         });
     }

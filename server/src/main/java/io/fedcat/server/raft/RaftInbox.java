@@ -14,6 +14,7 @@ import com.alipay.sofa.jraft.storage.FileService;
 import com.google.protobuf.Message;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.server.disk.Position;
 import io.fedcat.server.gate.Gate;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.CompletableFuture;
@@ -35,8 +36,11 @@ public final class RaftInbox {
     private final Gate gate;
     private final Member self;
 
-    /** A heartbeat that came too early: this log did not yet hold the entry that it commits. */
-    private @Nullable AppendEntriesRequest earlyNews;
+    /** An append from the latest leader, less its entries. */
+    private AppendEntriesRequest lastHeard = AppendEntriesRequest.getDefaultInstance();
+
+    /** An entry that is known to be committed, but had not reached this log when that became known. */
+    private @Nullable Position earlyNews;
 
     RaftInbox(RaftServerService library, Gate gate, Member self) {
         this.library = library;
@@ -64,29 +68,25 @@ public final class RaftInbox {
     }
 
     /**
-     * Acts on a leader's word that its entry at {@code index} is committed. The library would learn that only from the
-     * next append or heartbeat, and readers would wait for it. So we hand it the heartbeat that the leader could have
-     * sent, which it checks against its log like any other.
+     * Acts on the news that an entry is committed. The library would learn that only from the leader's next append or
+     * heartbeat, and readers would wait for it. So we hand it the heartbeat that the leader of that term could have sent,
+     * which it checks against its log like any other.
      */
-    public void learnCommit(Member leader, long term, long index) {
-        inOrder.execute(() -> deliverNews(AppendEntriesRequest.newBuilder()
-                .setGroupId(Replica.GROUP)
-                .setServerId(PeerIds.of(leader).toString())
-                .setPeerId(PeerIds.of(self).toString())
-                .setTerm(term)
-                .setPrevLogTerm(term)
-                .setPrevLogIndex(index)
-                .setCommittedIndex(index)
-                .build()));
+    public void learnCommit(Position committed) {
+        inOrder.execute(() -> earlyNews = deliver(committed) ? null : committed);
     }
 
-    private void deliverNews(AppendEntriesRequest heartbeat) {
-        if (Checkpoint.passes(gate, heartbeat)) {
-            boolean taken =
-                    library.handleAppendEntriesRequest(heartbeat, null) instanceof AppendEntriesResponse response
-                            && response.getSuccess();
-            earlyNews = taken ? null : heartbeat;
+    private boolean deliver(Position committed) {
+        if (lastHeard.getTerm() != committed.term()) {
+            return false;
         }
+        AppendEntriesRequest heartbeat = lastHeard.toBuilder()
+                .setPrevLogTerm(committed.term())
+                .setPrevLogIndex(committed.index())
+                .setCommittedIndex(committed.index())
+                .build();
+        return library.handleAppendEntriesRequest(heartbeat, null) instanceof AppendEntriesResponse response
+                && response.getSuccess();
     }
 
     /** The response, or null if the library will give it to {@code done} later. */
@@ -96,9 +96,11 @@ public final class RaftInbox {
         }
         if (request instanceof AppendEntriesRequest append) {
             Message response = library.handleAppendEntriesRequest(append, done);
-            if (earlyNews != null
-                    && append.getPrevLogIndex() + append.getEntriesCount() >= earlyNews.getPrevLogIndex()) {
-                deliverNews(earlyNews);
+            if (append.getTerm() > lastHeard.getTerm()) {
+                lastHeard = append.toBuilder().clearEntries().clearData().build();
+            }
+            if (earlyNews != null && append.getPrevLogIndex() + append.getEntriesCount() >= earlyNews.index()) {
+                deliver(earlyNews);
                 earlyNews = null;
             }
             return response;

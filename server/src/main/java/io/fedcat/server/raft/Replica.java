@@ -33,7 +33,7 @@ import java.util.function.Consumer;
 
 /** This node's part in the Raft group. */
 public final class Replica {
-    static final String GROUP = "catalog";
+    private static final String GROUP = "catalog";
 
     /** The library sizes its pools by the machine, but one group keeps only a few threads busy. */
     private static final int LIBRARY_THREADS = 4;

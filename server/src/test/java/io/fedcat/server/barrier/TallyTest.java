@@ -1,0 +1,80 @@
+package io.fedcat.server.barrier;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fedcat.server.disk.Position;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class TallyTest {
+    private static final List<String> THREE = List.of("a", "b", "c");
+    private static final List<String> FIVE = List.of("a", "b", "c", "d", "e");
+    private static final Position END = new Position(4, 10);
+
+    @Test
+    void aFollowerAndItsLeaderAreAMajorityOfThree() {
+        Tally tally = new Tally(END, THREE, 9);
+
+        assertThat(tally.add("b", follower(4, END))).isEmpty();
+        assertThat(tally.add("a", new Standing(4, new Position(4, 12), 11, THREE)))
+                .contains(new Confirmation(new Position(4, 11), "a", THREE));
+    }
+
+    @Test
+    void aDeposedLeaderIsNotBelieved() {
+        Tally tally = new Tally(Position.NONE, THREE, 0);
+        tally.add("a", new Standing(4, END, 10, THREE));
+        tally.add("stranger", follower(4, END));
+
+        assertThat(tally.add("b", follower(5, new Position(5, 11)))).isEmpty();
+    }
+
+    @Test
+    void fiveVotersNeedThree() {
+        Tally tally = new Tally(END, FIVE, 10);
+        tally.add("b", follower(4, END));
+
+        assertThat(tally.add("a", new Standing(4, END, 10, FIVE))).isEmpty();
+        assertThat(tally.add("c", follower(4, END))).isPresent();
+    }
+
+    @Test
+    void equalLogsNeedNoLeaderEvenDuringAnElection() {
+        Tally tally = new Tally(END, THREE, 10);
+        tally.add("b", follower(5, END));
+
+        assertThat(tally.add("c", follower(5, END))).contains(new Confirmation(END, null, THREE));
+    }
+
+    @Test
+    void anEntryThatOnlyTheOtherHoldsMayHaveBeenAcknowledged() {
+        Tally tally = new Tally(END, THREE, 10);
+        tally.add("b", follower(4, END));
+
+        assertThat(tally.add("c", follower(4, new Position(4, 11)))).isEmpty();
+    }
+
+    @Test
+    void aVoterThatIsNotClearedSaysNothingOfTheLog() {
+        Tally tally = new Tally(Position.NONE, THREE, 10);
+        tally.add("b", follower(4, Position.NONE));
+
+        assertThat(tally.add("c", follower(4, Position.NONE))).isEmpty();
+    }
+
+    /** Raft's figure 8: an entry that a majority holds can still be overwritten, unless they held it in its own term. */
+    @Test
+    void anUnappliedEntryIsCommittedOnlyIfAMajorityHoldsItInItsTerm() {
+        Tally late = new Tally(END, THREE, 9);
+        late.add("b", follower(4, END));
+        assertThat(late.add("c", follower(6, END))).isEmpty();
+
+        Tally inTerm = new Tally(END, THREE, 9);
+        inTerm.add("b", follower(4, END));
+        assertThat(inTerm.add("c", follower(4, END))).isPresent();
+    }
+
+    private static Standing follower(long term, Position logEnd) {
+        return new Standing(term, logEnd, 0, List.of());
+    }
+}
