@@ -347,6 +347,16 @@ paths:
         "404": {$ref: "#/components/responses/NotFound"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/stream:
+    get:
+      operationId: openCallStream
+      tags: [cuts]
+      summary: Turn this connection into a call stream, which carries cuts and writes as frames.
+      description: "Send `Connection: upgrade` and `Upgrade: fedcat-stream-1`. call-stream.md specifies the frames."
+      responses:
+        "101": {description: The connection is now a call stream.}
+        "400": {$ref: "#/components/responses/Malformed"}
+
   /v1/clock:
     get:
       operationId: getClock

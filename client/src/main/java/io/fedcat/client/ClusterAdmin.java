@@ -48,22 +48,18 @@ public final class ClusterAdmin {
      * saved commits are lost.
      */
     public CompletableFuture<NodeStatus> vouch(URI node) {
-        return caller.json(
-                Call.write(HttpMethod.POST, "/v1/node/vouch", null, null).onlyAt(node), NodeStatus.class);
+        return caller.json(Call.write(HttpMethod.POST, "/v1/node/vouch").onlyAt(node), NodeStatus.class);
     }
 
     /** Makes a node write a snapshot now. Its log is truncated up to the snapshot before that one. */
     public CompletableFuture<NodeStatus> snapshot(URI node) {
         return caller.json(
-                Call.write(HttpMethod.POST, "/v1/node/snapshot", null, null)
-                        .onlyAt(node)
-                        .taking(SLOW),
-                NodeStatus.class);
+                Call.write(HttpMethod.POST, "/v1/node/snapshot").onlyAt(node).taking(SLOW), NodeStatus.class);
     }
 
     private CompletableFuture<Voters> changeVoters(HttpMethod method, String voter) {
         return caller.json(
-                Call.write(method, "/v1/voters/" + URLEncoder.encode(voter, UTF_8), null, null)
+                Call.write(method, "/v1/voters/" + URLEncoder.encode(voter, UTF_8))
                         .taking(SLOW),
                 Voters.class);
     }

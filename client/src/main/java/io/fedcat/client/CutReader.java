@@ -10,12 +10,12 @@ import io.fedcat.model.codec.CutPart;
 import io.fedcat.model.codec.TableDelta;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.stream.Wanted;
 import io.fedcat.model.table.Cut;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -84,7 +84,9 @@ final class CutReader {
             batch.add(ask);
             ask.tables.forEach(name -> tables.computeIfAbsent(name, this::heldOrBlank));
         }
-        caller.call(Call.cut(uriOf(tables.values())), firstAskedAt).whenComplete((reply, failure) -> {
+        List<Wanted> wanted = new ArrayList<>(tables.size());
+        tables.forEach((name, base) -> wanted.add(new Wanted(name, base.changedAt())));
+        caller.call(Call.cut(wanted), firstAskedAt).whenComplete((reply, failure) -> {
             try {
                 if (failure == null) {
                     deliver(batch, tables, reply);
@@ -105,20 +107,6 @@ final class CutReader {
     private Table heldOrBlank(TableName name) {
         Table table = held.get(name);
         return table != null ? table : TableDelta.blank(name);
-    }
-
-    private static String uriOf(Collection<Table> tables) {
-        StringBuilder uri = new StringBuilder(64).append("/v1/cut");
-        char separator = '?';
-        for (Table table : tables) {
-            uri.append(separator)
-                    .append("table=")
-                    .append(table.name())
-                    .append('@')
-                    .append(table.changedAt());
-            separator = '&';
-        }
-        return uri.toString();
     }
 
     private void deliver(List<Ask> batch, Map<TableName, Table> bases, Reply reply) {

@@ -4,19 +4,16 @@ import io.fedcat.client.transport.Call;
 import io.fedcat.client.transport.Caller;
 import io.fedcat.client.transport.Query;
 import io.fedcat.client.transport.Reply;
-import io.fedcat.model.Headers;
-import io.fedcat.model.Limits;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.CatalogException;
-import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
 import io.fedcat.model.report.Clock;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.Receipt;
 import io.fedcat.model.request.Request;
 import io.fedcat.model.request.RequestId;
-import io.fedcat.model.request.RequestKind;
-import io.vertx.core.http.HttpMethod;
+import io.fedcat.model.request.Submission;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class Writer {
     /** An id made from an older reading would be forgotten that much sooner. */
     private static final long READING_LIFE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    /** Saved, refused and forgotten. Any other status means that the state machine did not decide the request. */
+    private static final Set<Integer> OUTCOME_STATUSES = Set.of(200, 409, 410);
 
     private record Reading(long clockMs, long takenAtNanos) {}
 
@@ -52,12 +52,13 @@ final class Writer {
     }
 
     <R extends Receipt> CompletableFuture<Outcome<R>> submit(RequestId id, Request<R> request) {
-        byte[] body = Json.write(request);
-        if (body.length > Limits.REQUEST_BYTES) {
-            return CompletableFuture.failedFuture(ErrorCode.TOO_LARGE.exception(
-                    "expected at most %d bytes in a request; found %d", Limits.REQUEST_BYTES, body.length));
+        Submission submission;
+        try {
+            submission = Submission.of(id, request);
+        } catch (CatalogException tooLarge) {
+            return CompletableFuture.failedFuture(tooLarge);
         }
-        return caller.call(Call.write(HttpMethod.POST, RequestKind.of(request).path(), id, body))
+        return caller.call(Call.submit(submission))
                 .handle((reply, failure) -> failure == null ? outcomeOf(reply) : unknown(id, failure));
     }
 
@@ -76,12 +77,10 @@ final class Writer {
 
     @SuppressWarnings("unchecked") // Each kind of request has one kind of receipt.
     private <R extends Receipt> Outcome<R> outcomeOf(Reply reply) {
-        // The header comes with every answer of the state machine. Without it, the request never got that far.
-        String clock = reply.headers().get(Headers.CLOCK);
-        if (clock == null) {
+        if (!OUTCOME_STATUSES.contains(reply.status())) {
             throw new CatalogException(reply.problem());
         }
-        note(Long.parseLong(clock));
+        note(reply.hints().clockMs());
         return Json.readReply(reply.body(), Outcome.class);
     }
 

@@ -47,9 +47,11 @@ import io.fedcat.model.request.Request;
 import io.fedcat.model.request.RequestId;
 import io.fedcat.model.request.TakePin;
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.stream.Frames;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.TableName;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -83,11 +85,12 @@ class OpenApiIT {
     }
 
     @Test
-    void everyOperationBehavesAsTheFileSays() {
+    void everyOperationBehavesAsTheFileSays() throws IOException {
         expect(200, Call.post(new TakePin("tour", 0L, "ana", 3_600_000)));
         commitEveryKindOfChange();
         readTheCatalog();
         endClaimsPinsAndTheTable();
+        openACallStream();
         retryInVain();
         operateTheCluster();
         loseTheMajorityAndVouch();
@@ -178,6 +181,12 @@ class OpenApiIT {
                 .until(() -> expect(200, Call.get("/v1/clock")).as(Clock.class).horizon() > 1);
         commit(Events.definition(TABLE, 1));
         expect(410, Call.get(OF_TABLE + "/history?after=0"));
+    }
+
+    private void openACallStream() throws IOException {
+        expect(400, Call.get(Frames.PATH));
+        RawStream.open(cluster.node(0)).close();
+        succeeded.add(contract.operationOf(Call.get(Frames.PATH)));
     }
 
     private void retryInVain() {

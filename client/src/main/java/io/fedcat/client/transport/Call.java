@@ -1,28 +1,32 @@
 package io.fedcat.client.transport;
 
-import io.fedcat.model.codec.CutPart;
-import io.fedcat.model.request.RequestId;
-import io.vertx.core.buffer.Buffer;
+import io.fedcat.model.request.Submission;
+import io.fedcat.model.stream.StreamRequest;
+import io.fedcat.model.stream.Wanted;
 import io.vertx.core.http.HttpMethod;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One HTTP request. It must be safe to send more than once, and to several nodes at a time.
+ * One request. It must be safe to send more than once, and to several nodes at a time.
  *
  * @param extraMs how much longer than usual a healthy node may take over it
  * @param node the only node to ask, just once, if there is one
  */
 public record Call(
-        HttpMethod method,
-        String uri,
-        String accept,
-        @Nullable RequestId id,
-        @Nullable Buffer body,
+        Message message,
+        boolean isWrite,
         long extraMs,
         @Nullable URI node) {
-    static final String JSON = "application/json";
+    /** Cuts and writes go on the call stream. The rest is rare enough for plain HTTP. */
+    public sealed interface Message {}
+
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    record Streamed(StreamRequest.Kind kind, byte[] body) implements Message {}
+
+    record Http(HttpMethod method, String uri) implements Message {}
 
     /** Far above a healthy wait, so that hedging adds no load, and well below an election. */
     private static final long READ_PATIENCE_MS = 100;
@@ -30,32 +34,40 @@ public record Call(
     /** A write waits for disks, and sending it twice costs a log entry. */
     private static final long WRITE_PATIENCE_MS = 250;
 
-    public static Call cut(String uri) {
-        return new Call(HttpMethod.GET, uri, CutPart.MEDIA_TYPE, null, null, 0, null);
+    /** A node answers within 2 s even without a majority, so a longer silence means that the connection is dead. */
+    private static final long SILENCE_MS = 3000;
+
+    public static Call cut(Collection<Wanted> tables) {
+        return new Call(new Streamed(StreamRequest.Kind.CUT, Wanted.encode(tables)), false, 0, null);
+    }
+
+    public static Call submit(Submission submission) {
+        return new Call(new Streamed(StreamRequest.Kind.WRITE, submission.bytes()), true, 0, null);
     }
 
     public static Call read(Query query) {
-        return new Call(HttpMethod.GET, query.toString(), JSON, null, null, 0, null);
+        return new Call(new Http(HttpMethod.GET, query.toString()), false, 0, null);
     }
 
-    public static Call write(HttpMethod method, String path, @Nullable RequestId id, byte @Nullable [] body) {
-        return new Call(method, path, JSON, id, body == null ? null : Buffer.buffer(body), 0, null);
+    public static Call write(HttpMethod method, String path) {
+        return new Call(new Http(method, path), true, 0, null);
     }
 
     public Call taking(Duration extra) {
-        return new Call(method, uri, accept, id, body, extra.toMillis(), node);
+        return new Call(message, isWrite, extra.toMillis(), node);
     }
 
     public Call onlyAt(URI onlyNode) {
-        return new Call(method, uri, accept, id, body, extraMs, onlyNode);
-    }
-
-    boolean isWrite() {
-        return !method.equals(HttpMethod.GET);
+        return new Call(message, isWrite, extraMs, onlyNode);
     }
 
     /** How long one node may stay silent before another is asked as well. */
     long patienceMs() {
-        return extraMs + (isWrite() ? WRITE_PATIENCE_MS : READ_PATIENCE_MS);
+        return extraMs + (isWrite ? WRITE_PATIENCE_MS : READ_PATIENCE_MS);
+    }
+
+    /** How long it may stay silent before the connection is given up. */
+    long silenceMs() {
+        return extraMs + SILENCE_MS;
     }
 }

@@ -60,7 +60,7 @@ final class Exchange {
         if (node != null) {
             last = node;
             asked.add(node);
-            node.send(call, nodes.wantsNews(), result).onComplete((reply, failure) -> answered(node, reply, failure));
+            node.send(call, nodes.wantsNews()).onComplete((reply, failure) -> answered(node, reply, failure));
         }
     }
 

@@ -31,6 +31,11 @@ public final class Loop {
         }
     }
 
+    /** Runs a task once the loop has done what it is doing. Only the loop may call it. */
+    void later(Runnable task) {
+        context.runOnContext(unused -> task.run());
+    }
+
     public ScheduledFuture<?> after(long delayMs, Runnable task) {
         return context.nettyEventLoop().schedule(() -> execute(task), delayMs, MILLISECONDS);
     }

@@ -1,12 +1,10 @@
 package io.fedcat.client.transport;
 
-import io.fedcat.model.Headers;
 import java.net.URI;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -81,13 +79,13 @@ final class Nodes {
             return;
         }
         if (call.isWrite()) {
-            followLeader(node.url(), discover ? reply.headers().get(Headers.LEADER) : null);
+            followLeader(node.url(), discover ? reply.hints().leader() : "");
         } else if (!reader.equals(node.url())) {
             reader = node.url();
             probeDueNanos = System.nanoTime() + ThreadLocalRandom.current().nextLong(PROBE_EVERY_NANOS);
         }
-        String news = wantsNews() ? reply.headers().get(Headers.NODES) : null;
-        if (news != null && !news.isEmpty()) {
+        String news = reply.hints().nodes();
+        if (!news.isEmpty() && wantsNews()) {
             learn(Arrays.stream(news.split(",", -1)).map(URI::create).toList());
         }
     }
@@ -97,8 +95,8 @@ final class Nodes {
     }
 
     /** A hint is tried once. If the leader cannot be reached from here, writes stay with the node that forwards them. */
-    private void followLeader(URI answerer, @Nullable String hint) {
-        if (hint != null && !hint.equals(leaderHint)) {
+    private void followLeader(URI answerer, String hint) {
+        if (!hint.isEmpty() && !hint.equals(leaderHint)) {
             leaderHint = hint;
             writer = URI.create(hint);
         } else {
@@ -124,7 +122,7 @@ final class Nodes {
         }
         probeDueNanos = System.nanoTime() + PROBE_EVERY_NANOS;
         URI probed = home;
-        at(probed).send(PROBE, false, new CompletableFuture<>()).onSuccess(reply -> {
+        at(probed).send(PROBE, false).onSuccess(reply -> {
             if (reply.status() == 200) {
                 reader = probed;
             }

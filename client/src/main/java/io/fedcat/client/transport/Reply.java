@@ -4,11 +4,11 @@ import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
-import io.vertx.core.MultiMap;
+import io.fedcat.model.stream.StreamReply.Hints;
 
 /** A node's answer. */
 @SuppressWarnings("ArrayRecordComponent") // Never compared, and a copy would cost every cut.
-public record Reply(int status, MultiMap headers, byte[] body) {
+public record Reply(int status, Hints hints, byte[] body) {
     public byte[] bodyIfOk() {
         if (status != 200) {
             throw new CatalogException(problem());

@@ -12,6 +12,7 @@ import java.util.function.Function;
 /** Reads what a {@link ByteWriter} wrote. Input that ends early or overstates a length is {@code malformed}. */
 public final class ByteReader {
     private final byte[] bytes;
+    private final int end;
     private int position;
 
     public ByteReader(byte[] bytes) {
@@ -19,13 +20,18 @@ public final class ByteReader {
     }
 
     public ByteReader(byte[] bytes, int position) {
+        this(bytes, position, bytes.length);
+    }
+
+    public ByteReader(byte[] bytes, int position, int end) {
         this.bytes = bytes;
+        this.end = end;
         this.position = position;
     }
 
     public long number() {
         long value = 0;
-        for (int shift = 0; shift < Long.SIZE && position < bytes.length; shift += 7) {
+        for (int shift = 0; shift < Long.SIZE && position < end; shift += 7) {
             byte next = bytes[position++];
             value |= (next & 0x7FL) << shift;
             if (next >= 0) {
@@ -75,8 +81,15 @@ public final class ByteReader {
         return values.get(upTo(values.size() - 1));
     }
 
+    /** All the bytes that are left. */
+    public byte[] rest() {
+        int from = position;
+        position = end;
+        return Arrays.copyOfRange(bytes, from, end);
+    }
+
     public int remaining() {
-        return bytes.length - position;
+        return end - position;
     }
 
     private int length() {

@@ -9,20 +9,15 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 
 /** Where one event loop's requests wait for the {@link Barrier}. It is woken once a round, however many they are. */
 public final class Lobby {
-    /** One request. Exactly one of its methods is called, on the lobby's loop. */
-    public interface Reader {
-        void read(Catalog fresh);
-
-        void fail(Throwable why);
-    }
 
     private static final int MOST_WAITING = 50_000;
     private static final long SWEEP_MS = 50;
 
-    private record Waiting(long ticket, long sinceNanos, Reader reader) {}
+    private record Waiting(long ticket, long sinceNanos, Consumer<Catalog> read, Consumer<Throwable> fail) {}
 
     private final Barrier barrier;
     private final Machine machine;
@@ -42,15 +37,16 @@ public final class Lobby {
         loop.scheduleWithFixedDelay(this::sweep, SWEEP_MS, SWEEP_MS, MILLISECONDS);
     }
 
-    public void enter(Reader reader) {
+    /** Calls {@code read} with a catalog that holds every commit saved before now; or, if that fails, {@code fail}. */
+    public void enter(Consumer<Catalog> read, Consumer<Throwable> fail) {
         if (waiting.size() >= MOST_WAITING) {
-            reader.fail(ErrorCode.OVERLOADED.exception("%d reads are waiting already", waiting.size()));
+            fail.accept(ErrorCode.OVERLOADED.exception("%d reads are waiting already", waiting.size()));
         } else {
             // Before the ticket, so that its round cannot pass unnoticed.
             if (!needsWaking.get()) {
                 needsWaking.set(true);
             }
-            waiting.add(new Waiting(barrier.ticket(), System.nanoTime(), reader));
+            waiting.add(new Waiting(barrier.ticket(), System.nanoTime(), read, fail));
         }
     }
 
@@ -59,11 +55,11 @@ public final class Lobby {
         long passed = barrier.passed();
         Catalog fresh = machine.catalog();
         while (!waiting.isEmpty() && waiting.getFirst().ticket <= passed) {
-            Reader reader = waiting.removeFirst().reader;
+            Waiting request = waiting.removeFirst();
             try {
-                reader.read(fresh);
+                request.read.accept(fresh);
             } catch (RuntimeException e) {
-                reader.fail(e);
+                request.fail.accept(e);
             }
         }
         if (waiting.isEmpty()) {
@@ -75,8 +71,8 @@ public final class Lobby {
         long now = System.nanoTime();
         while (!waiting.isEmpty() && now - waiting.getFirst().sinceNanos > Barrier.PATIENCE_NANOS) {
             waiting.removeFirst()
-                    .reader
-                    .fail(ErrorCode.UNAVAILABLE.exception(
+                    .fail
+                    .accept(ErrorCode.UNAVAILABLE.exception(
                             "this node cannot reach a majority of the voters, or has fallen behind them"));
         }
     }

@@ -9,6 +9,7 @@ import io.fedcat.model.request.RequestKind;
 import io.fedcat.server.Operator;
 import io.fedcat.server.barrier.Lobby;
 import io.fedcat.server.write.VoterChange;
+import io.netty.channel.EventLoop;
 import io.vertx.core.Future;
 import io.vertx.core.VerticleBase;
 import io.vertx.core.buffer.Buffer;
@@ -40,10 +41,12 @@ final class ApiLoop extends VerticleBase {
 
     @Override
     public Future<?> start() {
-        Lobby lobby = new Lobby(((ContextInternal) context).nettyEventLoop(), services.barrier(), services.machine());
+        EventLoop loop = ((ContextInternal) context).nettyEventLoop();
+        Lobby lobby = new Lobby(loop, services.barrier(), services.machine());
         Reads reads = new Reads(context, lobby, services);
         Cuts cuts = new Cuts(reads, metrics);
-        Router router = router(cuts, reads, new Writes(context, services, metrics));
+        Writes writes = new Writes(context, services, metrics);
+        Router router = router(new CallStream.Endpoints(loop, reads, cuts, writes, this::nodeUrls));
         HttpServerOptions options = new HttpServerOptions()
                 .setMaxInitialLineLength(LONGEST_REQUEST_LINE)
                 .setAcceptBacklog(BACKLOG)
@@ -55,13 +58,7 @@ final class ApiLoop extends VerticleBase {
                     if (request.headers().contains(Headers.NODES)) {
                         request.response().putHeader(Headers.NODES, nodeUrls());
                     }
-                    // Nearly all requests are this one, and it needs nothing that the router does.
-                    if (request.method().equals(HttpMethod.GET)
-                            && Route.CUT.path().equals(request.path())) {
-                        new Exchange(request, Map.of()).handleWith(cuts::ofTables);
-                    } else {
-                        router.handle(request);
-                    }
+                    router.handle(request);
                 })
                 .invalidRequestHandler(Exchange::rejectInvalid)
                 // Clients hang up all the time, and their retries are the remedy.
@@ -70,13 +67,13 @@ final class ApiLoop extends VerticleBase {
                 .listen(config.member().httpPort(), config.bindAddress());
     }
 
-    private Router router(Cuts cuts, Reads reads, Writes writes) {
+    private Router router(CallStream.Endpoints endpoints) {
         Router router = Router.router(vertx);
         for (Route route : Route.values()) {
-            add(router, route.method(), route.path(), endpoint(route, cuts, reads, writes));
+            add(router, route.method(), route.path(), endpoint(route, endpoints));
         }
         for (RequestKind kind : RequestKind.values()) {
-            add(router, "POST", kind.path(), exchange -> writes.submit(exchange, kind));
+            add(router, "POST", kind.path(), exchange -> endpoints.writes().submit(exchange, kind));
         }
         router.route()
                 .handler(routing -> Exchange.of(routing)
@@ -94,11 +91,15 @@ final class ApiLoop extends VerticleBase {
         return router;
     }
 
-    private Consumer<Exchange> endpoint(Route route, Cuts cuts, Reads reads, Writes writes) {
+    private Consumer<Exchange> endpoint(Route route, CallStream.Endpoints endpoints) {
+        Reads reads = endpoints.reads();
+        Cuts cuts = endpoints.cuts();
+        Writes writes = endpoints.writes();
         Operator operator = services.operator();
         return switch (route) {
             case CUT -> cuts::ofTables;
             case TABLE_CUT -> cuts::ofTable;
+            case STREAM -> exchange -> CallStream.upgrade(exchange, endpoints);
             case TABLES -> reads::tables;
             case CLAIMS -> reads::claims;
             case HISTORY -> reads::history;

@@ -5,6 +5,7 @@ import io.fedcat.model.Limits;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.codec.CutPart;
 import io.fedcat.model.codec.Json;
+import io.fedcat.model.stream.Wanted;
 import io.fedcat.model.table.Cut;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
@@ -17,18 +18,6 @@ import java.util.function.Function;
 /** Serves cuts. The newest come from an {@link EncodedTables}; older ones are rebuilt from history. */
 final class Cuts {
     private static final CharSequence BINARY = HttpHeaders.createOptimized(CutPart.MEDIA_TYPE);
-
-    /** A table that is asked for, and the version at which the client's copy of it last changed, or 0. */
-    private record Wanted(TableName table, long held) {
-        static Wanted parse(String text) {
-            int at = text.indexOf('@');
-            return at < 0
-                    ? new Wanted(TableName.parse(text), 0)
-                    : new Wanted(
-                            TableName.parse(text.substring(0, at)),
-                            Exchange.parseNumber("a held version", text.substring(at + 1)));
-        }
-    }
 
     private final Reads reads;
     private final Metrics metrics;
@@ -47,9 +36,8 @@ final class Cuts {
         } else {
             reads.whenFresh(
                     exchange,
-                    catalog -> send(
+                    catalog -> sendJson(
                             exchange,
-                            Exchange.JSON,
                             flatten(
                                     catalog.cut(name),
                                     table -> encoded.of(table).json())));
@@ -60,31 +48,41 @@ final class Cuts {
         List<Wanted> wanted = new ArrayList<>(1);
         for (String table :
                 Limits.some("table parameters", exchange.parameters().getAll("table"), Limits.TABLES_PER_CUT)) {
-            wanted.add(Wanted.parse(table));
+            wanted.add(parseWanted(table));
         }
         String pin = exchange.parameters().get("pin");
         if (pin == null && CutPart.MEDIA_TYPE.equals(exchange.request().getHeader(HttpHeaders.ACCEPT))) {
-            reads.whenFresh(exchange, catalog -> send(exchange, BINARY, binary(catalog, wanted)));
+            reads.whenFresh(exchange, catalog -> exchange.send(200, BINARY, Buffer.buffer(binary(catalog, wanted))));
         } else {
             List<TableName> names = wanted.stream().map(Wanted::table).toList();
             reads.answer(exchange, catalog -> pin == null ? catalog.cut(names) : catalog.cutAtPin(pin, names));
         }
     }
 
-    private Buffer binary(Catalog catalog, List<Wanted> wanted) {
+    byte[] binary(Catalog catalog, List<Wanted> wanted) {
         ByteWriter out = new ByteWriter(32)
                 .number(catalog.version())
                 .number(catalog.clock().retentionMs());
         for (Wanted each : wanted) {
-            Table table = catalog.find(each.table);
+            Table table = catalog.find(each.table());
             out.raw(
                     table == null
                             ? EncodedTable.ABSENT
-                            : table.changedAt() == each.held
+                            : table.changedAt() == each.held()
                                     ? EncodedTable.UNCHANGED
-                                    : encoded.of(table).forHolderOf(each.held));
+                                    : encoded.of(table).forHolderOf(each.held()));
         }
-        return Buffer.buffer(out.toArray());
+        metrics.cutServed(out.size());
+        return out.toArray();
+    }
+
+    private static Wanted parseWanted(String text) {
+        int at = text.indexOf('@');
+        return at < 0
+                ? new Wanted(TableName.parse(text), 0)
+                : new Wanted(
+                        TableName.parse(text.substring(0, at)),
+                        Exchange.parseNumber("a held version", text.substring(at + 1)));
     }
 
     /** One table's cut is the table's own JSON object, with the cut's two numbers in front. */
@@ -95,8 +93,8 @@ final class Cuts {
                 .appendBytes(table, 1, table.length - 1);
     }
 
-    private void send(Exchange exchange, CharSequence mediaType, Buffer body) {
+    private void sendJson(Exchange exchange, Buffer body) {
         metrics.cutServed(body.length());
-        exchange.send(200, mediaType, body);
+        exchange.send(200, Exchange.JSON, body);
     }
 }

@@ -116,11 +116,17 @@ final class Exchange {
         }
     }
 
-    void fail(Throwable failure) {
+    /** Logs the failure too, if it is a bug. */
+    static Problem problemOf(Throwable failure) {
         Problem problem = Problem.of(failure);
         if (problem.code() == ErrorCode.INTERNAL) {
-            LOG.error("{} {} failed", request.method(), request.path(), failure);
+            LOG.error("A request failed unexpectedly", failure);
         }
+        return problem;
+    }
+
+    void fail(Throwable failure) {
+        Problem problem = problemOf(failure);
         if (problem.code().httpStatus() == 503 && !request.response().headWritten()) {
             request.response().putHeader("retry-after", "1");
         }

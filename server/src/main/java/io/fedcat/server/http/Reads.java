@@ -43,18 +43,12 @@ final class Reads {
 
     /** Runs {@code reader} on the event loop, with a catalog that includes every commit saved before now. */
     void whenFresh(Exchange exchange, Consumer<Catalog> reader) {
-        operator.requireServing();
-        lobby.enter(new Lobby.Reader() {
-            @Override
-            public void read(Catalog fresh) {
-                reader.accept(fresh);
-            }
+        whenFresh(reader, exchange::fail);
+    }
 
-            @Override
-            public void fail(Throwable why) {
-                exchange.fail(why);
-            }
-        });
+    void whenFresh(Consumer<Catalog> reader, Consumer<Throwable> fail) {
+        operator.requireServing();
+        lobby.enter(reader, fail);
     }
 
     /** Answers with a query's JSON. It runs on a worker thread, so that a long walk through history delays no cut. */

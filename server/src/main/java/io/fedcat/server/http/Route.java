@@ -1,11 +1,13 @@
 package io.fedcat.server.http;
 
 import io.fedcat.model.request.RequestKind;
+import io.fedcat.model.stream.Frames;
 
 /** The routes of the API, besides the writes of {@link RequestKind}. */
 public enum Route {
     CUT("GET", "/v1/cut"),
     TABLE_CUT("GET", "/v1/tables/{table}/cut"),
+    STREAM("GET", Frames.PATH),
     TABLES("GET", "/v1/tables"),
     CLAIMS("GET", "/v1/tables/{table}/claims"),
     HISTORY("GET", "/v1/tables/{table}/history"),

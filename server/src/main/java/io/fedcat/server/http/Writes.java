@@ -10,7 +10,7 @@ import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.RequestId;
 import io.fedcat.model.request.RequestKind;
-import io.fedcat.server.state.Submission;
+import io.fedcat.model.request.Submission;
 import io.fedcat.server.write.Forwarder;
 import io.fedcat.server.write.Verdict;
 import io.fedcat.server.write.VoterChange;
@@ -23,6 +23,7 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 
 /** Takes commits and the other requests, and passes them towards the log. */
 final class Writes {
@@ -50,12 +51,21 @@ final class Writes {
                 : RequestId.random(services.machine().catalog().clock().clockMs());
         exchange.request().response().putHeader(Headers.REQUEST_ID, id.toString());
         body(exchange.request())
-                .compose(body -> body.length <= LARGEST_ON_LOOP
-                        ? Future.succeededFuture(parse(id, kind, body))
-                        : loop.executeBlocking(() -> parse(id, kind, body), false))
-                .compose(submission -> promptly(forwarder().submit(submission, onLoop)))
-                .onSuccess(verdict -> reply(exchange, kind, verdict))
+                .compose(body -> submit(body.length, () -> Submission.of(id, Json.read(body, kind.type()))))
+                .onSuccess(verdict -> reply(exchange, verdict))
                 .onFailure(exchange::fail);
+    }
+
+    Future<Verdict> submit(int bytes, Supplier<Submission> parse) {
+        return bytes <= LARGEST_ON_LOOP
+                ? submit(parse.get())
+                : loop.executeBlocking(parse::get, false).compose(this::submit);
+    }
+
+    /** Empty if this node knows of no leader. */
+    String leaderUrl() {
+        Member leader = services.machine().leader();
+        return leader == null ? "" : "http://" + leader.host() + ":" + leader.httpPort();
     }
 
     void listVoters(Exchange exchange) {
@@ -66,8 +76,9 @@ final class Writes {
         exchange.jsonLater(forwarder().change(change), loop);
     }
 
-    private static Submission parse(RequestId id, RequestKind kind, byte[] body) {
-        return Submission.of(id, Json.read(body, kind.type()));
+    private Future<Verdict> submit(Submission submission) {
+        return promptly(forwarder().submit(submission, onLoop))
+                .onSuccess(verdict -> metrics.decided(RequestKind.of(submission.request()), verdict.httpStatus()));
     }
 
     private Forwarder forwarder() {
@@ -79,13 +90,12 @@ final class Writes {
         return Future.fromCompletionStage(answer, loop).timeout(TIMEOUT_MS, MILLISECONDS);
     }
 
-    private void reply(Exchange exchange, RequestKind kind, Verdict verdict) {
-        metrics.decided(kind, verdict.httpStatus());
+    private void reply(Exchange exchange, Verdict verdict) {
         HttpServerResponse response =
                 exchange.request().response().putHeader(Headers.CLOCK, Long.toString(verdict.clockMs()));
-        Member leader = services.machine().leader();
-        if (leader != null) {
-            response.putHeader(Headers.LEADER, "http://" + leader.host() + ":" + leader.httpPort());
+        String leader = leaderUrl();
+        if (!leader.isEmpty()) {
+            response.putHeader(Headers.LEADER, leader);
         }
         exchange.send(verdict.httpStatus(), Exchange.JSON, Buffer.buffer(verdict.json()));
     }

@@ -3,8 +3,8 @@ package io.fedcat.server.state;
 import io.fedcat.catalog.Command;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.request.Submission;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 
 /** A command as a log entry: a format, a kind, a stamp, then a tick's numbers or a request's id and JSON. */
 public final class Entries {
@@ -25,6 +25,10 @@ public final class Entries {
                 .toArray();
     }
 
+    public static Command command(long stampMs, Submission submission) {
+        return new Command.Submit(stampMs, submission.id(), submission.fingerprint(), submission.request());
+    }
+
     public static Command decode(ByteBuffer entry) {
         byte[] bytes = new byte[entry.remaining()];
         entry.duplicate().get(bytes);
@@ -38,8 +42,7 @@ public final class Entries {
         long stampMs = in.number();
         return tick
                 ? new Command.Tick(stampMs, in.number(), in.number())
-                : Submission.decode(Arrays.copyOfRange(bytes, bytes.length - in.remaining(), bytes.length))
-                        .stamped(stampMs);
+                : command(stampMs, Submission.decode(in.rest()));
     }
 
     private static ByteWriter header(long stampMs, boolean tick, int bodyBytes) {

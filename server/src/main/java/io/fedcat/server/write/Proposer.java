@@ -7,11 +7,11 @@ import io.fedcat.catalog.Step;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.request.Submission;
 import io.fedcat.server.raft.Replica;
 import io.fedcat.server.state.Entries;
 import io.fedcat.server.state.Leadership;
 import io.fedcat.server.state.Machine;
-import io.fedcat.server.state.Submission;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -68,7 +68,7 @@ public final class Proposer {
             return CompletableFuture.failedFuture(full);
         }
         long stampMs = leadership.stampMs();
-        return replica.propose(leadership, submission.stamped(stampMs), Entries.submit(stampMs, submission))
+        return replica.propose(leadership, Entries.command(stampMs, submission), Entries.submit(stampMs, submission))
                 .whenComplete((unused, failure) -> room.release(size));
     }
 

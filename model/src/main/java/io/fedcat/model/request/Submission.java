@@ -1,20 +1,17 @@
-package io.fedcat.server.state;
+package io.fedcat.model.request;
 
-import io.fedcat.catalog.Command;
+import io.fedcat.model.Limits;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.codec.Json;
-import io.fedcat.model.request.Request;
-import io.fedcat.model.request.RequestId;
-import io.fedcat.model.request.RequestKind;
 import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
- * A request on its way to the log. It has been parsed, so no entry can hold one that a replica cannot read.
+ * A request under its id, on its way to the log. It has been parsed, so no entry holds one that a replica cannot read.
  *
  * @param fingerprint of the request alone, to notice an id that is used for two
- * @param bytes the id and the request, as they are forwarded and logged
+ * @param bytes the id, the kind and the JSON, as they are sent, forwarded and logged
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 public record Submission(RequestId id, Request<?> request, int fingerprint, byte[] bytes) {
@@ -24,6 +21,7 @@ public record Submission(RequestId id, Request<?> request, int fingerprint, byte
     public static Submission of(RequestId id, Request<?> request) {
         int kind = KINDS.indexOf(RequestKind.of(request));
         byte[] json = Json.write(request);
+        Limits.atMost("bytes in a request", json.length, Limits.REQUEST_BYTES);
         byte[] bytes = new ByteWriter(json.length + 96)
                 .text(id.toString())
                 .number(kind)
@@ -38,10 +36,6 @@ public record Submission(RequestId id, Request<?> request, int fingerprint, byte
         int kind = in.upTo(KINDS.size() - 1);
         byte[] json = in.bytes();
         return new Submission(id, Json.read(json, KINDS.get(kind).type()), fingerprint(kind, json), bytes);
-    }
-
-    public Command stamped(long stampMs) {
-        return new Command.Submit(stampMs, id, fingerprint, request);
     }
 
     private static int fingerprint(int kind, byte[] json) {

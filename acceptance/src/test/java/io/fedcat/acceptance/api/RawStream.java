@@ -1,0 +1,58 @@
+package io.fedcat.acceptance.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fedcat.local.LocalNode;
+import io.fedcat.model.codec.ByteReader;
+import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.stream.StreamReply;
+import io.fedcat.model.stream.StreamRequest;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.Socket;
+
+/** A call stream on a plain socket, with none of the Java client's manners. */
+final class RawStream implements AutoCloseable {
+    private final Socket socket;
+    private final DataInputStream in;
+
+    private RawStream(Socket socket) throws IOException {
+        this.socket = socket;
+        this.in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+    }
+
+    static RawStream open(LocalNode node) throws IOException {
+        RawStream stream =
+                new RawStream(new Socket(node.member().host(), node.member().httpPort()));
+        stream.socket.setSoTimeout(60_000);
+        stream.send("GET /v1/stream HTTP/1.1\r\nHost: x\r\nConnection: upgrade\r\nUpgrade: fedcat-stream-1\r\n\r\n"
+                .getBytes(UTF_8));
+        StringBuilder head = new StringBuilder();
+        while (head.indexOf("\r\n\r\n") < 0) {
+            head.append((char) stream.in.readByte());
+        }
+        assertThat(head).startsWith("HTTP/1.1 101");
+        return stream;
+    }
+
+    void send(byte[] bytes) throws IOException {
+        socket.getOutputStream().write(bytes);
+    }
+
+    void send(long id, StreamRequest.Kind kind, byte[] body) throws IOException {
+        ByteWriter out = new ByteWriter();
+        new StreamRequest(id, kind, false, body).write(out);
+        send(out.toArray());
+    }
+
+    StreamReply receive() throws IOException {
+        return StreamReply.read(new ByteReader(in.readNBytes(in.readInt())));
+    }
+
+    @Override
+    public void close() throws IOException {
+        socket.close();
+    }
+}

@@ -1,0 +1,127 @@
+package io.fedcat.client.transport;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.stream.Frames;
+import io.fedcat.model.stream.Outbox;
+import io.fedcat.model.stream.StreamReply;
+import io.fedcat.model.stream.StreamRequest;
+import io.vertx.core.Future;
+import io.vertx.core.Promise;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpClientConnection;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.RequestOptions;
+import io.vertx.core.net.NetSocket;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The client's end of a call stream. When it ends, for whatever reason, every call that waits on it fails. */
+final class CallStream {
+    private record Pending(Promise<Reply> reply, long sentAtNanos) {}
+
+    private final Loop loop;
+    private final Future<HttpClientConnection> connection;
+    private final Future<NetSocket> socket;
+    private final long silenceNanos;
+    private final Outbox outbox;
+    private final Frames frames = new Frames(StreamReply.MOST_BYTES);
+
+    /** Oldest first. */
+    private final Map<Long, Pending> pending = new LinkedHashMap<>(4);
+
+    private long lastId;
+    private boolean watching;
+    private boolean ended;
+
+    CallStream(Loop loop, Future<HttpClientConnection> connection, long silenceMs) {
+        this.loop = loop;
+        this.connection = connection;
+        this.silenceNanos = MILLISECONDS.toNanos(silenceMs);
+        this.socket = connection.compose(CallStream::upgrade).map(this::listenTo);
+        this.outbox = new Outbox(
+                loop::later, bytes -> socket.onComplete(open -> open.write(Buffer.buffer(bytes)), this::end));
+    }
+
+    boolean hasEnded() {
+        return ended;
+    }
+
+    Future<Reply> send(Call.Streamed message, boolean askForNodes) {
+        Promise<Reply> reply = Promise.promise();
+        pending.put(++lastId, new Pending(reply, System.nanoTime()));
+        new StreamRequest(lastId, message.kind(), askForNodes, message.body()).write(outbox.next());
+        if (!watching) {
+            watchOldestCall();
+        }
+        return reply.future();
+    }
+
+    void end(Throwable why) {
+        if (ended) {
+            return;
+        }
+        ended = true;
+        socket.onSuccess(NetSocket::close);
+        connection.onSuccess(HttpClientConnection::close);
+        List<Pending> failed = List.copyOf(pending.values());
+        pending.clear();
+        failed.forEach(call -> call.reply.fail(why));
+    }
+
+    private static Future<NetSocket> upgrade(HttpClientConnection connection) {
+        RequestOptions options = new RequestOptions()
+                .setURI(Frames.PATH)
+                .putHeader(HttpHeaders.CONNECTION, HttpHeaders.UPGRADE)
+                .putHeader(HttpHeaders.UPGRADE, Frames.PROTOCOL);
+        return connection
+                .request(options)
+                // Without a handler of its own, the request would log the socket's eventual close as an error.
+                .compose(request -> request.exceptionHandler(unused -> {}).connect())
+                .map(response -> {
+                    if (response.statusCode() != 101) {
+                        throw ErrorCode.UNAVAILABLE.exception(
+                                "expected an upgrade to %s; found status %d. A proxy on the way must pass upgrades on.",
+                                Frames.PROTOCOL, response.statusCode());
+                    }
+                    return response.netSocket();
+                });
+    }
+
+    private NetSocket listenTo(NetSocket open) {
+        return open.handler(this::receive)
+                .exceptionHandler(this::end)
+                .closeHandler(unused -> end(ErrorCode.UNAVAILABLE.exception("it closed the connection")));
+    }
+
+    private void receive(Buffer bytes) {
+        try {
+            frames.feed(bytes.getBytes(), frame -> {
+                StreamReply reply = StreamReply.read(frame);
+                Pending call = pending.remove(reply.id());
+                if (call != null) {
+                    call.reply.complete(new Reply(reply.status(), reply.hints(), reply.body()));
+                }
+            });
+        } catch (CatalogException e) {
+            end(e);
+        }
+    }
+
+    /** One timer serves all calls, and none runs while the stream is idle. */
+    private void watchOldestCall() {
+        watching = !pending.isEmpty();
+        if (watching) {
+            long leftNanos = pending.values().iterator().next().sentAtNanos + silenceNanos - System.nanoTime();
+            if (leftNanos <= 0) {
+                end(ErrorCode.UNAVAILABLE.exception("it stayed silent"));
+            } else {
+                loop.after(NANOSECONDS.toMillis(leftNanos) + 1, this::watchOldestCall);
+            }
+        }
+    }
+}

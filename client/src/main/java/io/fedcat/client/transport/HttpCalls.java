@@ -1,0 +1,82 @@
+package io.fedcat.client.transport;
+
+import io.fedcat.model.Headers;
+import io.fedcat.model.stream.StreamReply.Hints;
+import io.vertx.core.Future;
+import io.vertx.core.Promise;
+import io.vertx.core.http.HttpClientConnection;
+import io.vertx.core.http.HttpClientRequest;
+import io.vertx.core.http.HttpClientResponse;
+import io.vertx.core.http.RequestOptions;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ScheduledFuture;
+import java.util.function.Supplier;
+
+/** Keep-alive HTTP connections to one node. Each carries a request at a time, since some wait long for their answers. */
+final class HttpCalls {
+    private static final int MOST_IDLE = 16;
+
+    private final Loop loop;
+    private final Supplier<Future<HttpClientConnection>> connect;
+    private final Set<HttpClientConnection> open = new HashSet<>();
+    private final Deque<HttpClientConnection> idle = new ArrayDeque<>();
+
+    HttpCalls(Loop loop, Supplier<Future<HttpClientConnection>> connect) {
+        this.loop = loop;
+        this.connect = connect;
+    }
+
+    Future<Reply> send(Call.Http message, boolean askForNodes, long silenceMs) {
+        RequestOptions request =
+                new RequestOptions().setMethod(message.method()).setURI(message.uri());
+        if (askForNodes) {
+            request.putHeader(Headers.NODES, "?");
+        }
+        HttpClientConnection reused = idle.pollLast();
+        return reused != null
+                ? exchange(reused, request, silenceMs)
+                : connect.get().compose(connection -> {
+                    open.add(connection);
+                    connection.closeHandler(unused -> discard(connection));
+                    return exchange(connection, request, silenceMs);
+                });
+    }
+
+    void close() {
+        List.copyOf(open).forEach(HttpClientConnection::close);
+    }
+
+    private Future<Reply> exchange(HttpClientConnection connection, RequestOptions request, long silenceMs) {
+        Promise<Reply> reply = Promise.promise();
+        ScheduledFuture<?> silence = loop.after(silenceMs, () -> reply.tryFail("it stayed silent"));
+        connection
+                .request(request)
+                .compose(HttpClientRequest::send)
+                .compose(response -> response.body()
+                        .map(body -> new Reply(response.statusCode(), hintsOf(response), body.getBytes())))
+                .onComplete(reply::tryComplete, reply::tryFail);
+        return reply.future().andThen(outcome -> {
+            silence.cancel(false);
+            if (outcome.succeeded() && open.contains(connection) && idle.size() < MOST_IDLE) {
+                idle.add(connection);
+            } else {
+                discard(connection);
+                connection.close();
+            }
+        });
+    }
+
+    private static Hints hintsOf(HttpClientResponse response) {
+        return new Hints(0, "", Objects.requireNonNullElse(response.getHeader(Headers.NODES), ""));
+    }
+
+    private void discard(HttpClientConnection connection) {
+        open.remove(connection);
+        idle.remove(connection);
+    }
+}

@@ -1,0 +1,35 @@
+package io.fedcat.model.stream;
+
+import io.fedcat.model.Headers;
+import io.fedcat.model.codec.ByteReader;
+import io.fedcat.model.codec.ByteWriter;
+
+/**
+ * A node's frame. Its status and body are those of the same request over HTTP.
+ *
+ * @param hints what HTTP sends as headers
+ */
+@SuppressWarnings("ArrayRecordComponent") // Never compared.
+public record StreamReply(long id, int status, Hints hints, byte[] body) {
+    public static final int MOST_BYTES = 1 << 29;
+
+    /** The values of the {@link Headers} of the same names; 0 or empty where there is none. */
+    public record Hints(long clockMs, String leader, String nodes) {
+        public static final Hints NONE = new Hints(0, "", "");
+    }
+
+    public static StreamReply read(ByteReader frame) {
+        return new StreamReply(
+                frame.number(),
+                frame.upTo(599),
+                frame.flag() ? new Hints(frame.number(), frame.text(), frame.text()) : Hints.NONE,
+                frame.rest());
+    }
+
+    public void write(ByteWriter out) {
+        boolean hinted = !hints.equals(Hints.NONE);
+        ByteWriter head =
+                new ByteWriter(hinted ? 96 : 32).number(id).number(status).flag(hinted);
+        Frames.write(out, hinted ? head.number(hints.clockMs).text(hints.leader).text(hints.nodes) : head, body);
+    }
+}
