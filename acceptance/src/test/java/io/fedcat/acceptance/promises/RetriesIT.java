@@ -67,9 +67,11 @@ class RetriesIT {
         Commit handOff = Commit.of("mover", events.handOff(mover, 0, 0, 60));
         LocalNode leader = cluster.leader();
         Proxy deaf = TESTBED.closing(Proxy.to(leader.url()));
-        deaf.replies().drop();
         FedcatClient unlucky =
                 TESTBED.client(ClientOptions.of(List.of(deaf.url())).withoutDiscovery());
+        // A connection needs a reply to be set up. Without one the commit would be lost, not its answer.
+        unlucky.cut(events.now().name()).join();
+        deaf.replies().drop();
 
         assertThat(unlucky.submit(id, handOff).join()).isInstanceOfSatisfying(Outcome.Unknown.class, unknown -> {
             assertThat(unknown.id()).isEqualTo(id);
