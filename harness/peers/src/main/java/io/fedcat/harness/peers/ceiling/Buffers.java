@@ -3,7 +3,6 @@ package io.fedcat.harness.peers.ceiling;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.codec.CutPart;
 import io.fedcat.model.table.Table;
-import io.vertx.core.buffer.Buffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +23,7 @@ final class Buffers {
     private static final int MOST_EARLIER = 32;
 
     private final List<Table> newestFirst = new ArrayList<>();
-    private final Map<Long, Buffer> replies = new ConcurrentHashMap<>();
+    private final Map<Long, byte[]> replies = new ConcurrentHashMap<>();
 
     Buffers(Table table, @Nullable Buffers before) {
         newestFirst.add(table);
@@ -37,11 +36,9 @@ final class Buffers {
         return newestFirst.get(0);
     }
 
-    Buffer forHolderOf(long changedAt) {
-        Buffer reply = replies.get(changedAt);
-        return reply != null
-                ? reply
-                : replies.computeIfAbsent(changedAt, held -> Buffer.buffer(HEAD).appendBytes(encode(held)));
+    byte[] forHolderOf(long changedAt) {
+        byte[] reply = replies.get(changedAt);
+        return reply != null ? reply : replies.computeIfAbsent(changedAt, this::encode);
     }
 
     private byte[] encode(long held) {

@@ -3,30 +3,29 @@ package io.fedcat.harness.peers.ceiling;
 import io.fedcat.harness.peers.keyed.Loop;
 import io.fedcat.harness.peers.keyed.Value;
 import io.fedcat.local.net.Port;
-import io.fedcat.model.Headers;
-import io.fedcat.model.codec.CutPart;
+import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.codec.TableDelta;
+import io.fedcat.model.stream.Frames;
+import io.fedcat.model.stream.Outbox;
+import io.fedcat.model.stream.StreamReply;
+import io.fedcat.model.stream.StreamRequest;
+import io.fedcat.model.stream.Wanted;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Future;
 import io.vertx.core.VerticleBase;
 import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.internal.ContextInternal;
+import io.vertx.core.net.NetSocket;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 
-/** A node of the ceiling: {@code PORT URLS}. Its HTTP is set up as fedcat's is. */
+/** A node of the ceiling: {@code PORT URLS}. Its call stream is set up as fedcat's is. */
 public final class CeilingServer extends VerticleBase {
     static final String PUSH_PATH = "/tables/";
-
-    private static final String CUT_PATH = "/v1/cut?";
-    private static final String TABLE_PARAMETER = "table=";
-    private static final CharSequence BINARY = HttpHeaders.createOptimized(CutPart.MEDIA_TYPE);
-    private static final CharSequence NO_STORE = HttpHeaders.createOptimized("no-store");
 
     private final int port;
     private final String urls;
@@ -61,20 +60,8 @@ public final class CeilingServer extends VerticleBase {
 
     private void handle(HttpServerRequest request) {
         String uri = request.uri();
-        if (request.headers().contains(Headers.NODES)) {
-            request.response().putHeader(Headers.NODES, urls);
-        }
-        if (uri.startsWith(CUT_PATH)) {
-            Buffer cut = cutOf(uri, CUT_PATH.length());
-            if (cut == null) {
-                // The node was restarted, and has not been sent the table again yet.
-                request.response().setStatusCode(503).end();
-            } else {
-                request.response()
-                        .putHeader(HttpHeaders.CONTENT_TYPE, BINARY)
-                        .putHeader(HttpHeaders.CACHE_CONTROL, NO_STORE)
-                        .end(cut);
-            }
+        if (uri.equals(Frames.PATH)) {
+            request.toNetSocket().onSuccess(this::serve);
         } else if (uri.startsWith(PUSH_PATH)) {
             request.body().onSuccess(value -> {
                 store(uri.substring(PUSH_PATH.length()), value.getBytes());
@@ -85,21 +72,28 @@ public final class CeilingServer extends VerticleBase {
         }
     }
 
-    /** The reply to the parameters from {@code from} on, each of the form {@code table=NAME@HELD}. */
-    private @Nullable Buffer cutOf(String uri, int from) {
-        int at = uri.indexOf('@', from);
-        int next = uri.indexOf('&', at);
-        Buffers table = tables.get(uri.substring(from + TABLE_PARAMETER.length(), at));
-        Buffer first = table == null
-                ? null
-                : table.forHolderOf(Long.parseLong(uri, at + 1, next < 0 ? uri.length() : next, 10));
-        if (first == null || next < 0) {
-            return first;
+    private void serve(NetSocket socket) {
+        Frames frames = new Frames(StreamRequest.MOST_BYTES);
+        Outbox outbox =
+                new Outbox(((ContextInternal) context).nettyEventLoop(), bytes -> socket.write(Buffer.buffer(bytes)));
+        socket.exceptionHandler(unused -> socket.close())
+                .handler(bytes -> frames.feed(
+                        bytes.getBytes(),
+                        frame -> answer(StreamRequest.read(frame)).write(outbox.next())));
+    }
+
+    private StreamReply answer(StreamRequest request) {
+        StreamReply.Hints hints = request.wantsNodes() ? new StreamReply.Hints(0, "", urls) : StreamReply.Hints.NONE;
+        ByteWriter cut = new ByteWriter(32).raw(Buffers.HEAD);
+        for (Wanted wanted : Wanted.decode(request.body())) {
+            Buffers table = tables.get(wanted.table().toString());
+            if (table == null) {
+                // The node was restarted, and has not been sent the table again yet.
+                return new StreamReply(request.id(), 503, hints, new byte[0]);
+            }
+            cut.raw(table.forHolderOf(wanted.held()));
         }
-        Buffer rest = cutOf(uri, next + 1);
-        return rest == null
-                ? null
-                : first.copy().appendBuffer(rest, Buffers.HEAD.length, rest.length() - Buffers.HEAD.length);
+        return new StreamReply(request.id(), 200, hints, cut.toArray());
     }
 
     private void store(String name, byte[] value) {
