@@ -86,11 +86,8 @@ public final class Confirmer {
         boolean cleared = gate.isCleared();
         DiskState.View view = disk.view();
         Standing own = standing(cleared, view);
-        // Only a voter may reason from its own log: recovering voters ask voters alone, and must not miss that entry.
-        Tally tally = new Tally(
-                view.voters().contains(self) ? own.logEnd() : Position.NONE,
-                names(view.voters()),
-                machine.appliedIndex());
+        boolean settled = machine.appliedIndex() >= own.logEnd().index();
+        Tally tally = new Tally(settled ? own.logEnd() : Position.NONE, names(view.voters()));
         if (open) {
             tally.add(self.name(), own).ifPresent(result::complete);
         }

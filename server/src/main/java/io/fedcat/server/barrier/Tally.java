@@ -10,18 +10,16 @@ import java.util.function.Predicate;
 /** Counts the answers of one round. There are two ways for it to succeed, and it takes whichever comes first. */
 final class Tally {
     private final Map<String, Standing> answers = new HashMap<>(8);
-    private final Position ownEnd;
+    private final Position settled;
     private final List<String> ownVoters;
-    private final boolean ownEndIsApplied;
 
     /**
-     * @param ownEnd where the asker's durable log ended before it asked; {@link Position#NONE} if it cannot vouch for that
+     * @param settled where the asker's log ends, if it has applied all of it; otherwise {@link Position#NONE}
      * @param ownVoters the voters according to that log
      */
-    Tally(Position ownEnd, List<String> ownVoters, long appliedIndex) {
-        this.ownEnd = ownEnd;
+    Tally(Position settled, List<String> ownVoters) {
+        this.settled = settled;
         this.ownVoters = ownVoters;
-        this.ownEndIsApplied = appliedIndex >= ownEnd.index();
     }
 
     Optional<Confirmation> add(String voter, Standing answer) {
@@ -45,16 +43,16 @@ final class Tally {
     }
 
     /**
-     * A majority's logs end exactly where the asker's does. Whatever is committed is on a majority, so there is nothing
-     * beyond that entry, whoever leads or if nobody does. The entry itself is committed if the asker has applied it, or if
-     * that majority holds it while still in its term, which is all that its leader would have waited for.
+     * A majority's logs end at the last entry that the asker has applied. Whatever is committed is on a majority, so there
+     * is nothing beyond it, whoever leads or if nobody does.
+     *
+     * <p>An entry that is not applied yet will not do, even when a majority holds it and so it must be committed. Serving
+     * it would put this node ahead of what the leader knows, and the next read {@link #byLeader} would go back.
      */
     private Optional<Confirmation> byLogs() {
-        boolean agreed = ownEnd.index() > 0
-                && isMajority(
-                        ownVoters,
-                        voter -> voter.logEnd().equals(ownEnd) && (ownEndIsApplied || voter.term() == ownEnd.term()));
-        return agreed ? Optional.of(new Confirmation(ownEnd, null, ownVoters)) : Optional.empty();
+        boolean agreed = settled.index() > 0
+                && isMajority(ownVoters, voter -> voter.logEnd().equals(settled));
+        return agreed ? Optional.of(new Confirmation(settled, null, ownVoters)) : Optional.empty();
     }
 
     private boolean isMajority(List<String> voters, Predicate<Standing> agrees) {

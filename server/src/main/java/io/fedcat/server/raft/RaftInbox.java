@@ -68,7 +68,7 @@ public final class RaftInbox {
     }
 
     /**
-     * Acts on the news that an entry is committed. The library would learn that only from the leader's next append or
+     * Acts on a leader's word that an entry is committed. The library would learn that only from the leader's next append or
      * heartbeat, and readers would wait for it. So we hand it the heartbeat that the leader of that term could have sent,
      * which it checks against its log like any other.
      */

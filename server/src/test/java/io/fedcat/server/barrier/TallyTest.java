@@ -13,7 +13,7 @@ class TallyTest {
 
     @Test
     void aFollowerAndItsLeaderAreAMajorityOfThree() {
-        Tally tally = new Tally(END, THREE, 9);
+        Tally tally = new Tally(Position.NONE, THREE);
 
         assertThat(tally.add("b", follower(4, END))).isEmpty();
         assertThat(tally.add("a", new Standing(4, new Position(4, 12), 11, THREE)))
@@ -22,7 +22,7 @@ class TallyTest {
 
     @Test
     void aDeposedLeaderIsNotBelieved() {
-        Tally tally = new Tally(Position.NONE, THREE, 0);
+        Tally tally = new Tally(Position.NONE, THREE);
         tally.add("a", new Standing(4, END, 10, THREE));
         tally.add("stranger", follower(4, END));
 
@@ -31,7 +31,7 @@ class TallyTest {
 
     @Test
     void fiveVotersNeedThree() {
-        Tally tally = new Tally(END, FIVE, 10);
+        Tally tally = new Tally(END, FIVE);
         tally.add("b", follower(4, END));
 
         assertThat(tally.add("a", new Standing(4, END, 10, FIVE))).isEmpty();
@@ -40,7 +40,7 @@ class TallyTest {
 
     @Test
     void equalLogsNeedNoLeaderEvenDuringAnElection() {
-        Tally tally = new Tally(END, THREE, 10);
+        Tally tally = new Tally(END, THREE);
         tally.add("b", follower(5, END));
 
         assertThat(tally.add("c", follower(5, END))).contains(new Confirmation(END, null, THREE));
@@ -48,7 +48,7 @@ class TallyTest {
 
     @Test
     void anEntryThatOnlyTheOtherHoldsMayHaveBeenAcknowledged() {
-        Tally tally = new Tally(END, THREE, 10);
+        Tally tally = new Tally(END, THREE);
         tally.add("b", follower(4, END));
 
         assertThat(tally.add("c", follower(4, new Position(4, 11)))).isEmpty();
@@ -56,22 +56,10 @@ class TallyTest {
 
     @Test
     void aVoterThatIsNotClearedSaysNothingOfTheLog() {
-        Tally tally = new Tally(Position.NONE, THREE, 10);
+        Tally tally = new Tally(Position.NONE, THREE);
         tally.add("b", follower(4, Position.NONE));
 
         assertThat(tally.add("c", follower(4, Position.NONE))).isEmpty();
-    }
-
-    /** Raft's figure 8: an entry that a majority holds can still be overwritten, unless they held it in its own term. */
-    @Test
-    void anUnappliedEntryIsCommittedOnlyIfAMajorityHoldsItInItsTerm() {
-        Tally late = new Tally(END, THREE, 9);
-        late.add("b", follower(4, END));
-        assertThat(late.add("c", follower(6, END))).isEmpty();
-
-        Tally inTerm = new Tally(END, THREE, 9);
-        inTerm.add("b", follower(4, END));
-        assertThat(inTerm.add("c", follower(4, END))).isPresent();
     }
 
     private static Standing follower(long term, Position logEnd) {
