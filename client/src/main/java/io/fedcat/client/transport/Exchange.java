@@ -29,6 +29,7 @@ final class Exchange {
     private final Consumer<Exchange> onEnd;
 
     private final List<NodeConnections> asked = new ArrayList<>(2);
+    private @Nullable NodeConnections first;
     private @Nullable NodeConnections last;
     private @Nullable ScheduledFuture<?> timer;
     private int failures;
@@ -58,6 +59,7 @@ final class Exchange {
         advanceAfter(call.patienceMs());
         NodeConnections node = nodes.next(call, last, asked);
         if (node != null) {
+            first = first == null ? node : first;
             last = node;
             asked.add(node);
             node.send(call, nodes.wantsNews()).onComplete((reply, failure) -> answered(node, reply, failure));
@@ -75,7 +77,7 @@ final class Exchange {
             return;
         }
         if (failure == null && !reply.asksForRetry()) {
-            nodes.answered(node, call, reply);
+            nodes.answered(node, node.equals(first), call, reply);
             end();
             result.complete(reply);
             return;

@@ -32,6 +32,7 @@ final class Nodes {
     private URI reader;
     private URI writer;
     private String leaderHint = "";
+    private long hintDueNanos = System.nanoTime();
     private boolean hadNews;
     private long newsDueNanos = System.nanoTime();
     private long probeDueNanos = System.nanoTime();
@@ -74,13 +75,14 @@ final class Nodes {
         return discover && System.nanoTime() - newsDueNanos >= 0;
     }
 
-    void answered(NodeConnections node, Call call, Reply reply) {
+    /** @param first whether it was the first node that the call was sent to */
+    void answered(NodeConnections node, boolean first, Call call, Reply reply) {
         if (call.node() != null) {
             return;
         }
         if (call.isWrite()) {
-            followLeader(node.url(), discover ? reply.hints().leader() : "");
-        } else if (!reader.equals(node.url())) {
+            followLeader(node.url(), first, discover ? reply.hints().leader() : "");
+        } else if (!first && !reader.equals(node.url())) {
             reader = node.url();
             probeDueNanos = System.nanoTime() + ThreadLocalRandom.current().nextLong(PROBE_EVERY_NANOS);
         }
@@ -94,12 +96,13 @@ final class Nodes {
         connections.values().forEach(NodeConnections::close);
     }
 
-    /** A hint is tried once. If the leader cannot be reached from here, writes stay with the node that forwards them. */
-    private void followLeader(URI answerer, String hint) {
-        if (!hint.isEmpty() && !hint.equals(leaderHint)) {
+    /** If the leader cannot be reached from here, writes stay with a node that forwards them, and try it again later. */
+    private void followLeader(URI answerer, boolean first, String hint) {
+        if (!hint.isEmpty() && (!hint.equals(leaderHint) || System.nanoTime() - hintDueNanos >= 0)) {
             leaderHint = hint;
+            hintDueNanos = System.nanoTime() + NEWS_EVERY_NANOS;
             writer = URI.create(hint);
-        } else {
+        } else if (!first) {
             writer = answerer;
         }
     }
