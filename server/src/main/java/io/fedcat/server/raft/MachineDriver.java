@@ -41,6 +41,8 @@ final class MachineDriver extends StateMachineAdapter {
     /** Large entries bring a snapshot on early, so that they cannot fill the disk or make a restart slow. */
     private static final long BYTES_PER_ENTRY = 1024;
 
+    private static final long SMALL_SNAPSHOT_BYTES = 16 << 20;
+
     private final Machine machine;
     private final Node node;
     private final DiskState disk;
@@ -50,6 +52,7 @@ final class MachineDriver extends StateMachineAdapter {
 
     private long entriesSinceSnapshot;
     private long bytesSinceSnapshot;
+    private volatile long snapshotBytes;
 
     MachineDriver(Machine machine, Node node, DiskState disk, long snapshotEvery) {
         this.machine = machine;
@@ -67,11 +70,17 @@ final class MachineDriver extends StateMachineAdapter {
         } catch (Throwable e) {
             throw Halt.because("entry " + entries.getIndex() + " of the log cannot be applied", e);
         }
-        if (entriesSinceSnapshot >= snapshotEvery || bytesSinceSnapshot >= snapshotEvery * BYTES_PER_ENTRY) {
+        if (isSnapshotDue()) {
             entriesSinceSnapshot = 0;
             bytesSinceSnapshot = 0;
             snapshotThread.execute(() -> node.snapshot(unused -> {}));
         }
+    }
+
+    /** A large snapshot waits until the log has grown by as much, so that its cost for each entry stays the same. */
+    private boolean isSnapshotDue() {
+        return (entriesSinceSnapshot >= snapshotEvery || bytesSinceSnapshot >= snapshotEvery * BYTES_PER_ENTRY)
+                && (snapshotBytes <= SMALL_SNAPSHOT_BYTES || bytesSinceSnapshot >= snapshotBytes);
     }
 
     private void apply(Iterator entry) {
@@ -95,6 +104,7 @@ final class MachineDriver extends StateMachineAdapter {
                     CatalogSnapshot.write(catalog, out);
                 }
                 DataDirectory.sync(file);
+                snapshotBytes = Files.size(file);
             } catch (IOException e) {
                 throw Halt.because("the snapshot " + file + " cannot be written", e);
             }
@@ -108,6 +118,7 @@ final class MachineDriver extends StateMachineAdapter {
         Path file = Path.of(reader.getPath(), SNAPSHOT_FILE);
         try (InputStream in = new BufferedInputStream(Files.newInputStream(file), 1 << 16)) {
             SnapshotMeta meta = reader.load();
+            snapshotBytes = Files.size(file);
             machine.restore(meta.getLastIncludedIndex(), CatalogSnapshot.read(in));
             Stream<PeerId> peers = Stream.concat(meta.getPeersList().stream(), meta.getOldPeersList().stream())
                     .map(PeerId::parsePeer);
