@@ -122,6 +122,14 @@ class VerifyIT {
     }
 
     @Test
+    void lanesCanBeCountedFromTheirFirstRow() {
+        handOff(2, 4, 5);
+
+        assertThat(faults()).contains("gap: 3 rows");
+        assertThat(verify("--from-first-row").out()).contains("gap: 1 row", "[4, 5)");
+    }
+
+    @Test
     void aMissingFileIsNamed() throws IOException {
         handOff(0, 6, 6);
         Path file = theFile(".parquet");

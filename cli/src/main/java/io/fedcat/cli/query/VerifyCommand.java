@@ -44,12 +44,20 @@ public final class VerifyCommand extends CatalogCommand implements Runnable {
             description = "No correction has ever deleted a row of it, so every absent row is a fault.")
     boolean noDeletions;
 
+    @Option(
+            names = "--from-first-row",
+            description = "Its log was attached with a start, so the positions before a lane's first row are no gap.")
+    boolean fromFirstRow;
+
     @Override
     public void run() {
         CutSource cuts = version == null ? CutSource.newest(catalog()) : CutSource.at(catalog(), version);
         try (HeldCut held = cuts.take(List.of(table));
                 Stores stores = new Stores()) {
-            Verification found = Verifier.verify(stores, held.cut().table());
+            Verification found = Verifier.verify(
+                    stores,
+                    held.cut().table(),
+                    fromFirstRow ? Verifier.LanesBegin.AT_THEIR_FIRST_ROW : Verifier.LanesBegin.AT_ZERO);
             boolean passed = noDeletions ? found.findings().isEmpty() : !found.hasFaults();
             Report report =
                     new Report(table, held.cut().version(), passed, found.rows(), found.affected(), found.findings());

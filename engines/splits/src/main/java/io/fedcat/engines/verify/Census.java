@@ -28,13 +28,15 @@ final class Census {
     }
 
     private final Table table;
+    private final Verifier.LanesBegin lanesBegin;
     private final Map<Lane, Runs> seen = new HashMap<>();
     private final Map<String, Long> rows = new LinkedHashMap<>();
     private final Map<Kind, List<Finding>> listed = new EnumMap<>(Kind.class);
     private final Map<Kind, Long> affected = new EnumMap<>(Kind.class);
 
-    Census(Table table) {
+    Census(Table table, Verifier.LanesBegin lanesBegin) {
         this.table = table;
+        this.lanesBegin = lanesBegin;
         table.sources().forEach(source -> rows.put(source.name(), 0L));
     }
 
@@ -82,7 +84,9 @@ final class Census {
             for (int number = 0; number < source.lanes().count(); number++) {
                 Lane lane = new Lane(source.name(), number);
                 for (Run hole : runsOf(lane).holesBelow(source.lanes().end().get(number))) {
-                    holes.put(lane.describe(hole) + " have no row", hole.to() - hole.from());
+                    if (hole.from() > 0 || lanesBegin == Verifier.LanesBegin.AT_ZERO) {
+                        holes.put(lane.describe(hole) + " have no row", hole.to() - hole.from());
+                    }
                 }
             }
         });

@@ -26,21 +26,33 @@ import java.util.stream.Stream;
  * every value of a table, and accounts for each row by its {@link Origin}.
  */
 public final class Verifier {
+    /** Where the table's lanes began, which a cut does not say. */
+    public enum LanesBegin {
+        AT_ZERO,
+        /** For a log that was attached with a {@code start}. Rows lost before the first that remains go unnoticed. */
+        AT_THEIR_FIRST_ROW
+    }
+
     private final Stores stores;
     private final TableScan scan;
     private final Census census;
 
-    private Verifier(Stores stores, Table table) {
+    private Verifier(Stores stores, Table table, LanesBegin lanesBegin) {
         this.stores = stores;
         this.scan = TableScan.of(table);
-        this.census = new Census(table);
+        this.census = new Census(table, lanesBegin);
     }
 
     /** Reads the table on all cores. A split that cannot be read is a finding, and the others are read all the same. */
-    public static Verification verify(Stores stores, Table table) {
-        Verifier verifier = new Verifier(stores, table);
+    public static Verification verify(Stores stores, Table table, LanesBegin lanesBegin) {
+        Verifier verifier = new Verifier(stores, table, lanesBegin);
         verifier.list().parallelStream().forEach(verifier::read);
         return verifier.census.conclude();
+    }
+
+    /** For a table whose lanes began at 0, as they do unless told otherwise. */
+    public static Verification verify(Stores stores, Table table) {
+        return verify(stores, table, LanesBegin.AT_ZERO);
     }
 
     private List<Split> list() {

@@ -1,0 +1,71 @@
+# How a cut becomes SQL
+
+## The problem
+
+A query must read one cut however often it names a table, open only the files that it needs, stream its result, and
+fail rather than return fewer rows. DuckDB's Java driver lets us add table functions, but no catalog, and it tells a
+function which columns are wanted but nothing of filters.
+
+All timings here were measured on a shared 32-core machine with a load of 50 to 70. They are medians of nine runs with
+four threads, and only their proportions mean much.
+
+## One database to a query
+
+DuckDB's own parser lists the tables (`json_serialize_sql`). We take one cut of them all, open an empty in-memory
+database, and define each table as a view: `read_parquet` by field id for its files, and a table function for its lanes.
+
+A long-lived database whose views are replaced was the other way. We did not build it. Concurrent queries would need
+names of their own, and the planning below changes a setting of the whole database. A new database costs 35 to 46 ms a
+query, measured with `SELECT 1`. In return a query cannot see another's cut, and closing it frees everything.
+
+Earlier research chose the table function over the appender and Arrow: it was twice as fast as the appender, and unlike
+an Arrow stream it can be scanned twice.
+
+## Skipping files
+
+DuckDB skips row groups by itself, but only once it has opened each file. To skip files we need the query's filters
+before we write the view.
+
+Reading them from the syntax tree would mean doing a planner's work on joins, aliases and expressions such as
+`now() - INTERVAL 1 DAY`, where a mistake loses rows. So the query is planned twice. First it is planned against empty
+tables, with only the optimisers that move filters, and we read what reached each scan (`json_serialize_plan`). Both
+plans share a transaction, so they agree on `now()`.
+
+| Table | Query | fedcat | An open DuckDB, given every file |
+|---|---|---|---|
+| 10 million rows in 2,000 files | one id | 74 ms | 113 ms |
+| | group by | 328 ms | 206 ms |
+| 40 million rows in 80 files | one id | 73 ms | 11 ms |
+| | group by | 195 ms | 156 ms |
+
+So we add 40 to 120 ms to a query, and skipping pays from somewhere between 80 and 2,000 files that are in the page cache.
+We have not measured it on a cold disk or at 200,000 files.
+
+The price is that a plan's JSON is not a stable interface. Between 1.5.6 and 2.0.0 the filters' names changed, and so
+did what their keys count. An unknown filter skips nothing. A misread key could skip too much, so `PruningIT` takes away
+the files that each query should not need, and compares its answer with DuckDB's own on the same rows.
+
+## Errors in a stream
+
+We assumed that the driver reports errors. A query that ran out of memory failed with "Invalid result set", so we tried
+each way of reading a stream, 10 or 25 times each:
+
+| Driver | Read through | Error before the first row | Error after it |
+|---|---|---|---|
+| 1.5.6.0 | `ResultSet` | reported | **taken for the end of the rows** |
+| 1.5.6.0 and 2.0.0.1 | chunks | reported | **taken for the end of the rows** |
+| 2.0.0.1 | `ResultSet` | reported, without its message | reported |
+
+Only the last never returns fewer rows, so we use it, and `StreamingIT` holds any later driver to that. What our own
+scans throw is kept on the Java side. For DuckDB's errors we run the query again on the same cut, under
+`EXPLAIN ANALYZE` and without streaming, to learn the message. So a query that fails before its first row takes twice
+as long to fail. This should go once the driver is mended.
+
+## Smaller traps
+
+- DuckDB takes every path for a pattern. Asked for `x[1].parquet`, it read `x1.parquet`. Paths are escaped, and the tests'
+  stores lie under a directory named `it's [a]`.
+- A Parquet file without field ids reads as all nulls, with no error. Attaching refuses such files.
+- A plan that holds the constant NaN is not valid JSON.
+- We guessed that 192 MiB would do for two threads. One column of 1 kB strings asked for 128 MiB at once, so each thread
+  gets 256 MiB.

@@ -1,0 +1,31 @@
+# What fedcat verify can prove
+
+## The problem
+
+The catalog cannot see into files. A faulty mover that copies too little or too much makes a commit that passes every
+rule. `verify` has to find that from one cut alone, since history ends at the horizon.
+
+## Options
+
+None of these was measured. They differ in what they can find.
+
+- **Compare counts.** A gap and a duplicate cancel out. `VerifyIT` plants that very case.
+- **Look for repeated keys.** Nothing makes keys unique, a table may have none, and a key shows no gap.
+- **Account for origins.** Every row keeps the lane and position at which it entered the table, through hand-offs,
+  corrections and compaction. We chose this.
+
+Origins are kept as runs. Rows mostly stay in order, so memory follows the number of splits and faults, and not the
+number of rows.
+
+## What it cannot prove
+
+We had expected every hole in the origins to be a gap. But a correction may delete a row, and once that row's range has
+left the row store, nothing records that it did.
+
+Failing on every hole would fail each healthy table that has had a deletion. Ignoring holes in any table with a row
+store would hide real gaps. So every hole is listed, and holes are a fault when they outnumber the rows that entered a
+row store and are no longer in it. That bound raises no false alarm, but it is weak in an old table. `--no-deletions`
+is for owners who know better.
+
+To close this, a hand-off from a row store would have to carry the origins of its deleted rows into the file store.
+That changes two store interfaces and the file format, and we have not done it.
