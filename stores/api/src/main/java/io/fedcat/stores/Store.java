@@ -16,7 +16,7 @@ import io.fedcat.model.retention.Retention;
 public interface Store extends AutoCloseable {
     /**
      * Frees what no retained version of the table uses, and nothing that another table uses. The retention may be of
-     * any age: an old one only frees less. One that does not mention this store frees nothing.
+     * any age: an old one frees less, or fails. One that does not mention this store frees nothing.
      *
      * @return about how many bytes were freed
      */

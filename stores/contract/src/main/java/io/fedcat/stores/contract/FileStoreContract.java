@@ -118,9 +118,18 @@ public abstract class FileStoreContract extends StoreContract {
                         new DataFile.Range("fig", "pear"),
                         3,
                         new DataFile.Range(-3L, 9L)));
-        Fixture remapped = events.drop("weight").map("note", "3", LaneVector.EMPTY);
-        assertThat(list(bounds(null, manifest), remapped.only("note")).get(0).ranges())
-                .isEmpty();
+    }
+
+    @Test
+    void aColumnThatIsMappedToAFieldOfAnotherTypeHasNoRange() {
+        events = events.add(3, "weight", "int");
+        FileBounds written = bounds(null, write(1, List.of(Row.of(Origin.UNKNOWN, 0, 5L, "pear", 7))));
+        Fixture mapped = events.drop("weight").map("note", "3", LaneVector.EMPTY);
+        Fixture remapped = events.drop("weight").remap("note", "3");
+        FileBounds folded = bounds(files.fold(2, remapped.all(), written));
+
+        assertThat(list(written, mapped.only("note")).get(0).ranges()).isEmpty();
+        assertThat(list(folded, remapped.only("note")).get(0).ranges()).isEmpty();
     }
 
     @Test

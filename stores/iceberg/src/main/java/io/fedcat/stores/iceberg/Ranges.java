@@ -32,10 +32,10 @@ final class Ranges {
             FileField field = fields.get(i);
             Optional<ColumnType> stored =
                     Optional.ofNullable(written.findType(field.id())).flatMap(IcebergTypes::toColumnType);
-            // After a remap the field may be of another type, whose bounds would mislead.
+            // Bounds of another type would mislead. After a remap, a manifest may not even say what type they have.
             boolean comparable = stored.filter(type -> type.equals(field.type()) || type.widensTo(field.type()))
                     .isPresent();
-            if (comparable && IcebergTypes.hasRange(field.type())) {
+            if (comparable && !projection.fields().get(i).exposed() && IcebergTypes.hasRange(field.type())) {
                 columns.add(new Bounded(projection.columns().get(i), field.id(), IcebergTypes.of(field.type())));
             }
         }

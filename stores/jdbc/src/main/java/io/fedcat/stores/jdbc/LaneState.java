@@ -47,9 +47,8 @@ record LaneState(
         }
         long committed = Math.max(revision - 1, keptRevision);
         if (next.base() < committed) {
-            throw new FencedException(
-                    "lane %d has committed revision %d, so it refuses to go on from %d. A source that is attached again needs a new name."
-                            .formatted(next.lane(), committed, next.base()));
+            throw new FencedException("lane %d has committed revision %d, so it refuses to go on from %d"
+                    .formatted(next.lane(), committed, next.base()));
         }
         if (next.base() > revision) {
             throw new MissingDataException("expected revision %d in lane %d; found none after %d"

@@ -32,7 +32,7 @@ public final class ParquetReader implements RowReader {
         this.fields = FileField.of(projection);
         this.columns = projection.size();
         try {
-            this.database = Sql.connect();
+            this.database = Sql.connectStreaming();
         } catch (SQLException e) {
             throw new StoreException("could not start DuckDB", e);
         }

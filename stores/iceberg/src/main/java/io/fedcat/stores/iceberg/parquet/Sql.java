@@ -16,12 +16,21 @@ final class Sql {
 
     /** A database for one job, which gives back all its memory when it is closed. Callers bring their own threads. */
     static DuckDBConnection connect() throws SQLException {
+        return connect(false);
+    }
+
+    /** Only for long results: when it streams, the driver loses the text of an error that comes before the first row. */
+    static DuckDBConnection connectStreaming() throws SQLException {
+        return connect(true);
+    }
+
+    private static DuckDBConnection connect(boolean streaming) throws SQLException {
         Properties settings = new Properties();
         settings.setProperty("threads", "1");
         settings.setProperty("temp_directory", "");
         settings.setProperty("autoinstall_known_extensions", "false");
         settings.setProperty("autoload_known_extensions", "false");
-        settings.setProperty(DuckDBDriver.JDBC_STREAM_RESULTS, "true");
+        settings.setProperty(DuckDBDriver.JDBC_STREAM_RESULTS, Boolean.toString(streaming));
         return DriverManager.getConnection("jdbc:duckdb:", settings).unwrap(DuckDBConnection.class);
     }
 

@@ -11,10 +11,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The SQLite database of one lane, which a frozen process cannot block.
  *
- * <p>SQLite has no server that could end another process's transaction. So whoever has waited too long for a
- * lock leaves it behind: it seals the database, copies what has been committed, and goes on in the copy, which is the
- * next <b>generation</b>. A transaction counts only if its generation is still unsealed after it has committed, since
- * then every copy will have it. Any other runs again in the next generation, where a stale writer meets the newer token.
+ * <p>SQLite has no server that could end another process's transaction. So whoever has waited too long for a lock leaves
+ * it behind: it seals the database, copies it, and goes on in the copy, which is the next <b>generation</b>. A
+ * transaction counts only if its generation is still unsealed after it has committed, since then every copy will have
+ * it. Any other runs again in the next generation, where a stale writer meets the newer token.
  */
 public final class LaneDatabase implements AutoCloseable {
     private final Path directory;

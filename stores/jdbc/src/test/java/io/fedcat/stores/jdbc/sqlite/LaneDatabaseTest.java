@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -106,6 +107,28 @@ class LaneDatabaseTest {
     }
 
     @Test
+    void aCopyThatRacesWritesAndCheckpointsHasWholeTransactions(@TempDir Path copy) throws IOException {
+        try (LaneDatabase lane = open();
+                LaneDatabase copied = new LaneDatabase(copy, connection -> {})) {
+            lane.write(connection -> run(connection, """
+                    WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 4000)
+                    INSERT INTO words SELECT printf('%02000d', 0) FROM n"""));
+            CompletableFuture<Void> writer = CompletableFuture.runAsync(() -> {
+                for (int round = 0; round < 10; round++) {
+                    lane.write(connection -> run(connection, "UPDATE words SET word = printf('%02000d', word + 1)"));
+                    lane.shrink();
+                }
+            });
+            for (int generation = 1; !writer.isDone(); generation++) {
+                SqliteFile.copy(directory.resolve("1.db"), copy.resolve(generation + ".db"));
+                assertThat(words(copied, "count(DISTINCT word)")).isEqualTo("1");
+                copied.shrink();
+            }
+            writer.join();
+        }
+    }
+
+    @Test
     void deletedRowsGiveTheirSpaceBackAlsoInACopy() throws IOException {
         try (LaneDatabase lane = open()) {
             lane.write(connection -> run(connection, "INSERT INTO words VALUES (randomblob(10000000))"));
@@ -126,9 +149,13 @@ class LaneDatabaseTest {
     }
 
     private static String words(LaneDatabase lane) {
+        return words(lane, "group_concat(word)");
+    }
+
+    private static String words(LaneDatabase lane, String aggregate) {
         return lane.read(connection -> {
             try (Statement sql = connection.createStatement();
-                    ResultSet result = sql.executeQuery("SELECT group_concat(word) FROM words")) {
+                    ResultSet result = sql.executeQuery("SELECT " + aggregate + " FROM words")) {
                 return result.getString(1);
             }
         });
