@@ -1,0 +1,36 @@
+# Two tables at one location
+
+## The problem
+
+The catalog never opens a location, so it cannot tell that two tables name the same one. A collector sees only its own
+table's retention. To it, the other table's files are orphans, and the other's log records are behind the horizon.
+A table that is dropped and created again is the same case, while cuts of the old one are still pinned.
+
+## Options
+
+These were weighed by reasoning alone.
+
+| Design | Verdict |
+|---|---|
+| The catalog refuses a location that is in use | It would compare text, and a trailing slash or a link gets past that. |
+| A marker in the store names its one owner | A second table cannot read the same log, which is a reasonable wish. The marker also needs an atomic create, which not every object store has. |
+| Each table has its own part of the store | Chosen for rows and files. |
+| Each table has a hold on the store | Chosen for the log, whose records really are shared. |
+
+Row stores and file stores put a table's data under its id, which is never reused. So a collector cannot even see another
+table's data, or the files of an attached table's owner, whatever their names look like.
+
+A log is trimmed to the lowest hold of any table. A table gets its hold before it can publish anything.
+
+A retention can be old by the time that it is used. For files that is harmless, since later tokens have not ended in it. A
+row store could drop a column that was added since, or apply a dropped table's bounds to its successor. So a lane ignores a
+retention from before the schema that it was last written under.
+
+## What it costs
+
+A dropped table's data, and its hold, stay until someone deletes them. We prefer that to guessing.
+
+One case could not be closed in the store. A row store that is detached and attached again starts at revision 0, in the same
+place as rows that pinned cuts still read. The catalog therefore refuses to use a row store's name twice in one table.
+
+Two catalogs at one location are not guarded against. A cut does not say which catalog it is from.
