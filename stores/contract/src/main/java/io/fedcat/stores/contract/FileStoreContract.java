@@ -124,12 +124,11 @@ public abstract class FileStoreContract extends StoreContract {
     void aColumnThatIsMappedToAFieldOfAnotherTypeHasNoRange() {
         events = events.add(3, "weight", "int");
         FileBounds written = bounds(null, write(1, List.of(Row.of(Origin.UNKNOWN, 0, 5L, "pear", 7))));
-        Fixture mapped = events.drop("weight").map("note", "3", LaneVector.EMPTY);
-        Fixture remapped = events.drop("weight").remap("note", "3");
+        Fixture remapped = events.drop("weight").map("note", "3", LaneVector.EMPTY);
         FileBounds folded = bounds(files.fold(2, remapped.all(), written));
 
-        assertThat(list(written, mapped.only("note")).get(0).ranges()).isEmpty();
-        assertThat(list(folded, remapped.only("note")).get(0).ranges()).isEmpty();
+        assertThat(list(written, remapped.only("note")).get(0).ranges()).isEmpty();
+        assertThat(list(folded, remapped.all()).get(0).ranges()).containsOnlyKeys(1);
     }
 
     @Test

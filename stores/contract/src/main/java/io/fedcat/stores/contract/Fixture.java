@@ -72,13 +72,10 @@ public record Fixture(Table table) {
         return with(columns, source().mapping());
     }
 
-    /** Maps a column as adding it, or attaching the source, could have. */
     public Fixture map(String name, String field, LaneVector from) {
-        return with(name, new Field(table.schema().column(name).id(), field, nextSchemaId(), false, from));
-    }
-
-    public Fixture remap(String name, String field) {
-        return with(name, new Field(table.schema().column(name).id(), field, nextSchemaId(), true, LaneVector.EMPTY));
+        List<Field> mapping = new ArrayList<>(source().mapping());
+        mapping.set(indexOf(name), new Field(table.schema().column(name).id(), field, nextSchemaId(), true, from));
+        return with(table.schema().columns(), mapping);
     }
 
     /** What is retained of a log or row store, read at the version that made this schema. */
@@ -119,12 +116,6 @@ public record Fixture(Table table) {
         columns.add(column);
         mapping.add(new Field(column.id(), field, nextSchemaId(), false, LaneVector.EMPTY));
         return with(columns, mapping);
-    }
-
-    private Fixture with(String name, Field field) {
-        List<Field> mapping = new ArrayList<>(source().mapping());
-        mapping.set(indexOf(name), field);
-        return with(table.schema().columns(), mapping);
     }
 
     private Fixture with(List<Column> columns, List<Field> mapping) {

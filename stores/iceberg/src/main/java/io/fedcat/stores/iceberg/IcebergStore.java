@@ -22,6 +22,7 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.ManifestWriter;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.io.OutputFile;
 import org.apache.iceberg.io.SupportsPrefixOperations;
@@ -62,18 +63,15 @@ final class IcebergStore implements FileStore {
 
     @Override
     public Stream<io.fedcat.stores.DataFile> list(FileBounds bounds, Projection columns) {
-        Stream<Listing> folded =
-                Stream.ofNullable(bounds.snapshot()).flatMap(pointer -> load(pointer).listings().stream());
-        return Stream.concat(folded, loose(bounds)).flatMap(listing -> {
-            Ranges ranges = new Ranges(columns, listing.schema());
-            return listing
-                    .files(file -> new io.fedcat.stores.DataFile(
-                            layout.resolve(file.location()),
-                            file.recordCount(),
-                            file.fileSizeInBytes(),
-                            ranges.of(file)))
-                    .stream();
-        });
+        Stream<io.fedcat.stores.DataFile> folded = Stream.ofNullable(bounds.snapshot())
+                .map(this::load)
+                .flatMap(stored -> {
+                    Ranges ranges = new Ranges(columns, stored.table().schemas());
+                    return stored.listings().stream().flatMap(listing -> describe(listing, ranges));
+                });
+        return Stream.concat(
+                folded,
+                loose(bounds).flatMap(listing -> describe(listing, new Ranges(columns, List.of(listing.schema())))));
     }
 
     @Override
@@ -86,8 +84,9 @@ final class IcebergStore implements FileStore {
         List<DataFile> files = loose(bounds)
                 .flatMap(listing -> listing.files(DataFile::copy).stream())
                 .toList();
+        List<Schema> schemas = loose(bounds).map(Listing::schema).toList();
         StoredSnapshot base = bounds.snapshot() == null ? null : load(bounds.snapshot());
-        return attempt("fold", () -> next(token, columns, base).adding(files));
+        return attempt("fold", () -> next(token, columns, base).adding(files, schemas));
     }
 
     @Override
@@ -116,6 +115,13 @@ final class IcebergStore implements FileStore {
     @Override
     public void close() {
         io.close();
+    }
+
+    private Stream<io.fedcat.stores.DataFile> describe(Listing listing, Ranges ranges) {
+        return listing
+                .files(file -> new io.fedcat.stores.DataFile(
+                        layout.resolve(file.location()), file.recordCount(), file.fileSizeInBytes(), ranges.of(file)))
+                .stream();
     }
 
     private StoredSnapshot load(Snapshot pointer) {

@@ -60,7 +60,11 @@ final class NextSnapshot implements TableOperations {
                 .build();
     }
 
-    Snapshot adding(List<DataFile> files) {
+    /** @param schemas those that the files were written under, which {@link Ranges} will need */
+    Snapshot adding(List<DataFile> files, List<Schema> schemas) {
+        TableMetadata.Builder table = TableMetadata.buildFrom(current);
+        schemas.forEach(table::addSchema);
+        current = table.build();
         AppendFiles append = table().newAppend();
         files.forEach(file -> append.appendFile(inThisTable(file)));
         return save(append);

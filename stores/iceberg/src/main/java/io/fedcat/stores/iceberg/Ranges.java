@@ -1,7 +1,6 @@
 package io.fedcat.stores.iceberg;
 
 import io.fedcat.model.schema.Column;
-import io.fedcat.model.schema.ColumnType;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.iceberg.parquet.FileField;
 import io.fedcat.stores.iceberg.parquet.IcebergTypes;
@@ -11,12 +10,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Type;
 
-/** Reads the bounds that one manifest keeps of its files' fields as ranges of the table's columns. */
+/** Reads the bounds that manifests keep of their files' fields as ranges of the table's columns. */
 final class Ranges {
     private final List<Bounded> columns = new ArrayList<>();
 
@@ -26,19 +24,24 @@ final class Ranges {
         }
     }
 
-    Ranges(Projection projection, Schema written) {
+    /** @param written every schema that the files may have been written under */
+    Ranges(Projection projection, List<Schema> written) {
         List<FileField> fields = FileField.of(projection);
         for (int i = 0; i < projection.size(); i++) {
             FileField field = fields.get(i);
-            Optional<ColumnType> stored =
-                    Optional.ofNullable(written.findType(field.id())).flatMap(IcebergTypes::toColumnType);
-            // Bounds of another type would mislead. After a remap, a manifest may not even say what type they have.
-            boolean comparable = stored.filter(type -> type.equals(field.type()) || type.widensTo(field.type()))
-                    .isPresent();
-            if (comparable && !projection.fields().get(i).exposed() && IcebergTypes.hasRange(field.type())) {
+            if (IcebergTypes.hasRange(field.type()) && written.stream().allMatch(schema -> agrees(schema, field))) {
                 columns.add(new Bounded(projection.columns().get(i), field.id(), IcebergTypes.of(field.type())));
             }
         }
+    }
+
+    /** A column can be mapped to a field that once had another type, whose bounds would mislead. */
+    private static boolean agrees(Schema schema, FileField field) {
+        Type stored = schema.findType(field.id());
+        return stored == null
+                || IcebergTypes.toColumnType(stored)
+                        .filter(type -> type.equals(field.type()) || type.widensTo(field.type()))
+                        .isPresent();
     }
 
     Map<Integer, DataFile.Range> of(org.apache.iceberg.DataFile file) {
