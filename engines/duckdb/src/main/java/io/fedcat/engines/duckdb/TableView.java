@@ -64,9 +64,8 @@ final class TableView {
                 .mapToObj(
                         i -> fieldAs(mapping.fields().get(i), mapping.columns().get(i)))
                 .collect(joining(", "));
-        // DuckDB would otherwise take a directory named like a=b for a column.
         return Optional.of(
-                "FROM read_parquet([%s], schema = MAP {%s}, hive_partitioning = false)".formatted(paths, schema));
+                "FROM read_parquet([%s], schema = MAP {%s})".formatted(paths, schema));
     }
 
     /** Reads a field by its id, widens it to the column's type, and gives null for a file that lacks it. */

@@ -25,12 +25,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Against a real node, whose cuts are pinned for two seconds instead of ten minutes. */
+/** Against a real node, whose cuts are pinned for four seconds instead of ten minutes. */
 @Timeout(180)
 class PinKeeperIT {
     private static final TableName TABLE = TableName.parse("a.b");
     private static final List<TableName> TABLES = List.of(TABLE);
-    private static final Duration RETENTION = Duration.ofSeconds(2);
+    private static final Duration RETENTION = Duration.ofSeconds(4);
     private static final Duration PATIENCE = Duration.ofSeconds(90);
 
     @TempDir
