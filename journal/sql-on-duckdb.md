@@ -61,6 +61,13 @@ scans throw is kept on the Java side. For DuckDB's errors we run the query again
 `EXPLAIN ANALYZE` and without streaming, to learn the message. So a query that fails before its first row takes twice
 as long to fail. This should go once the driver is mended.
 
+## Order in a stream
+
+We turned `preserve_insertion_order` off, to let plain scans stream from all threads, and took it that `ORDER BY` would
+still hold. Every test passed, since each sorted a few rows. A trial with 3.2 million rows came back out of order: on
+four threads the sorted column stepped back 485 to 710 times with the setting off, and never with it on. So it stays on,
+and `StreamingIT` now sorts a million rows.
+
 ## Smaller traps
 
 - DuckDB takes every path for a pattern. Asked for `x[1].parquet`, it read `x1.parquet`. Paths are escaped, and the tests'

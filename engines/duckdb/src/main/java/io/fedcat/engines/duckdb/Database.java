@@ -45,9 +45,9 @@ final class Database implements AutoCloseable {
                         .toString());
         settings.setProperty("autoinstall_known_extensions", "false");
         settings.setProperty("autoload_known_extensions", "false");
-        // These three keep memory from growing with the table.
+        // These two keep memory from growing with the table. Leave preserve_insertion_order on: without it, a stream
+        // ignores even ORDER BY.
         settings.setProperty(DuckDBDriver.JDBC_STREAM_RESULTS, "true");
-        settings.setProperty("preserve_insertion_order", "false");
         settings.setProperty("enable_external_file_cache", "false");
         try {
             Database database = new Database(DriverManager.getConnection("jdbc:duckdb:", settings));

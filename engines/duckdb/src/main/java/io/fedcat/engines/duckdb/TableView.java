@@ -64,8 +64,7 @@ final class TableView {
                 .mapToObj(
                         i -> fieldAs(mapping.fields().get(i), mapping.columns().get(i)))
                 .collect(joining(", "));
-        return Optional.of(
-                "FROM read_parquet([%s], schema = MAP {%s})".formatted(paths, schema));
+        return Optional.of("FROM read_parquet([%s], schema = MAP {%s})".formatted(paths, schema));
     }
 
     /** Reads a field by its id, widens it to the column's type, and gives null for a file that lacks it. */

@@ -14,6 +14,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -54,6 +55,20 @@ class StreamingIT {
                     .as("the first row comes before the last is read")
                     .isNotNull();
             assertThatThrownBy(result::toList).isInstanceOf(MisfitException.class);
+        }
+    }
+
+    @Test
+    void aLongResultKeepsItsOrderOnManyThreads() {
+        long count = 1_000_000;
+        String shuffled =
+                "SELECT range * 7919 %% %1$d AS n, md5(n::varchar) FROM range(%1$d) ORDER BY n".formatted(count);
+
+        try (QueryResult result = CATALOG.engine().query(shuffled, CATALOG.newest())) {
+            long inPlace = LongStream.range(0, count)
+                    .filter(n -> requireNonNull(result.next()).get(0) instanceof Long found && found == n)
+                    .count();
+            assertThat(inPlace).isEqualTo(count);
         }
     }
 
