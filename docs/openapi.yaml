@@ -86,6 +86,7 @@ paths:
             type: array
             minItems: 1
             maxItems: 128
+            uniqueItems: true
             items: {type: string, pattern: '^[A-Za-z_]\w{0,127}\.[A-Za-z_]\w{0,127}(@\d+)?$'}
           example: [tidewater.shipment_events, tidewater.ports]
         - $ref: "#/components/parameters/Pin"

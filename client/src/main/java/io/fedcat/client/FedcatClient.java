@@ -80,7 +80,7 @@ public final class FedcatClient implements AutoCloseable {
     public CompletableFuture<PinnedCut> cutAtPin(String pin, List<TableName> tables) {
         long askedAt = System.nanoTime();
         Query query = new Query("/v1/cut").with("pin", pin);
-        tables.forEach(table -> query.with("table", table));
+        tables.stream().distinct().forEach(table -> query.with("table", table));
         return caller.get(query, Cut.class).thenApply(cut -> new PinnedCut(cut, askedAt));
     }
 

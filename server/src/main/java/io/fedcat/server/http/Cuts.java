@@ -5,6 +5,7 @@ import io.fedcat.model.Limits;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.codec.CutPart;
 import io.fedcat.model.codec.Json;
+import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.stream.Wanted;
 import io.fedcat.model.table.Cut;
 import io.fedcat.model.table.Table;
@@ -12,7 +13,9 @@ import io.fedcat.model.table.TableName;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 
 /** Serves cuts. The newest come from an {@link EncodedTables}; older ones are rebuilt from history. */
@@ -54,12 +57,14 @@ final class Cuts {
         if (pin == null && CutPart.MEDIA_TYPE.equals(exchange.request().getHeader(HttpHeaders.ACCEPT))) {
             reads.whenFresh(exchange, catalog -> exchange.send(200, BINARY, Buffer.buffer(binary(catalog, wanted))));
         } else {
+            requireDistinct(wanted);
             List<TableName> names = wanted.stream().map(Wanted::table).toList();
             reads.answer(exchange, catalog -> pin == null ? catalog.cut(names) : catalog.cutAtPin(pin, names));
         }
     }
 
     byte[] binary(Catalog catalog, List<Wanted> wanted) {
+        requireDistinct(wanted);
         ByteWriter out = new ByteWriter(32)
                 .number(catalog.version())
                 .number(catalog.clock().retentionMs());
@@ -83,6 +88,19 @@ final class Cuts {
                 : new Wanted(
                         TableName.parse(text.substring(0, at)),
                         Exchange.parseNumber("a held version", text.substring(at + 1)));
+    }
+
+    /** Otherwise a short request could ask for the largest table 128 times, and exhaust the node's memory. */
+    private static void requireDistinct(List<Wanted> wanted) {
+        if (wanted.size() == 1) {
+            return;
+        }
+        Set<TableName> seen = new HashSet<>();
+        for (Wanted each : wanted) {
+            if (!seen.add(each.table())) {
+                throw ErrorCode.MALFORMED.exception("expected each table once; found %s twice", each.table());
+            }
+        }
     }
 
     /** One table's cut is the table's own JSON object, with the cut's two numbers in front. */
