@@ -91,6 +91,13 @@ public final class RaftInbox {
 
     /** The response, or null if the library will give it to {@code done} later. */
     private @Nullable Message handle(Message request, RpcRequestClosure done) {
+        if (request instanceof AppendEntriesRequest append && append.getTerm() < gate.leastTerm()) {
+            // Unless it hears of the later term, this leader stays, and this node can never follow it.
+            return AppendEntriesResponse.newBuilder()
+                    .setSuccess(false)
+                    .setTerm(gate.leastTerm())
+                    .build();
+        }
         if (!Checkpoint.passes(gate, request)) {
             throw ErrorCode.UNAVAILABLE.exception("%s is still recovering", self.name());
         }
