@@ -43,9 +43,12 @@ final class MachineDriver extends StateMachineAdapter {
 
     private static final long SMALL_SNAPSHOT_BYTES = 16 << 20;
 
+    private static final int MOST_SNAPSHOTS_PUT_OFF = 20;
+
     private final Machine machine;
     private final Node node;
     private final DiskState disk;
+    private final RaftOutbox outbox;
     private final long snapshotEvery;
     private final Executor snapshotThread =
             Executors.newSingleThreadExecutor(new DefaultThreadFactory("fedcat-snapshot", true));
@@ -54,10 +57,11 @@ final class MachineDriver extends StateMachineAdapter {
     private long bytesSinceSnapshot;
     private volatile long snapshotBytes;
 
-    MachineDriver(Machine machine, Node node, DiskState disk, long snapshotEvery) {
+    MachineDriver(Machine machine, Node node, DiskState disk, RaftOutbox outbox, long snapshotEvery) {
         this.machine = machine;
         this.node = node;
         this.disk = disk;
+        this.outbox = outbox;
         this.snapshotEvery = snapshotEvery;
     }
 
@@ -70,7 +74,7 @@ final class MachineDriver extends StateMachineAdapter {
         } catch (Throwable e) {
             throw Halt.because("entry " + entries.getIndex() + " of the log cannot be applied", e);
         }
-        if (isSnapshotDue()) {
+        if (isSnapshotDue() && !isLogNeeded()) {
             entriesSinceSnapshot = 0;
             bytesSinceSnapshot = 0;
             snapshotThread.execute(() -> node.snapshot(unused -> {}));
@@ -81,6 +85,14 @@ final class MachineDriver extends StateMachineAdapter {
     private boolean isSnapshotDue() {
         return (entriesSinceSnapshot >= snapshotEvery || bytesSinceSnapshot >= snapshotEvery * BYTES_PER_ENTRY)
                 && (snapshotBytes <= SMALL_SNAPSHOT_BYTES || bytesSinceSnapshot >= snapshotBytes);
+    }
+
+    /**
+     * A follower that is installing a snapshot will need the log after it. If that were truncated meanwhile, it would be
+     * sent the next snapshot, and the next, for as long as the load lasts. But a frozen one must not fill our disk.
+     */
+    private boolean isLogNeeded() {
+        return outbox.isSendingSnapshot() && entriesSinceSnapshot < MOST_SNAPSHOTS_PUT_OFF * snapshotEvery;
     }
 
     private void apply(Iterator entry) {

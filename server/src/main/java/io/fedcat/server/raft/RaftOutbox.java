@@ -1,6 +1,7 @@
 package io.fedcat.server.raft;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.util.Endpoint;
 import com.google.protobuf.Message;
 import io.fedcat.model.error.ErrorCode;
@@ -12,6 +13,7 @@ import io.fedcat.server.peer.Verb;
 import io.fedcat.server.state.Leadership;
 import io.fedcat.server.state.Machine;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Sends the library's requests that the gate lets through, and notes what they give away. */
 final class RaftOutbox {
@@ -19,6 +21,7 @@ final class RaftOutbox {
     private final Gate gate;
     private final DiskState disk;
     private final Machine machine;
+    private final AtomicInteger snapshotsUnderWay = new AtomicInteger();
 
     RaftOutbox(Peers peers, Gate gate, DiskState disk, Machine machine) {
         this.peers = peers;
@@ -34,7 +37,7 @@ final class RaftOutbox {
         if (request instanceof AppendEntriesRequest append) {
             note(append);
         }
-        return peers.call(
+        CompletableFuture<Message> reply = peers.call(
                         PeerIds.name(to),
                         PeerIds.host(to),
                         to.getPort(),
@@ -42,6 +45,16 @@ final class RaftOutbox {
                         RaftCodec.encode(request),
                         timeoutMs)
                 .thenApply(RaftCodec::decode);
+        if (request instanceof InstallSnapshotRequest) {
+            snapshotsUnderWay.incrementAndGet();
+            reply.whenComplete((unused, failure) -> snapshotsUnderWay.decrementAndGet());
+        }
+        return reply;
+    }
+
+    /** Whether a follower is copying or loading this node's snapshot. */
+    boolean isSendingSnapshot() {
+        return snapshotsUnderWay.get() > 0;
     }
 
     private void note(AppendEntriesRequest append) {

@@ -55,8 +55,9 @@ public final class Replica {
         PeerId self = PeerIds.of(config.member());
         Node node = RaftServiceFactory.createRaftNode(GROUP, self);
         Machine machine = new Machine(config);
-        NodeOptions options = new RaftClient.Options(new RaftOutbox(peers, gate, disk, machine));
-        options.setFsm(new MachineDriver(machine, node, disk, config.snapshotEvery()));
+        RaftOutbox outbox = new RaftOutbox(peers, gate, disk, machine);
+        NodeOptions options = new RaftClient.Options(outbox);
+        options.setFsm(new MachineDriver(machine, node, disk, outbox, config.snapshotEvery()));
         options.setServiceFactory(new Stores(config.member(), disk, gate));
         options.setInitialConf(PeerIds.configuration(directory.founders()));
         options.setLogUri(directory.subdirectory("log").toString());
