@@ -50,7 +50,11 @@ final class Server {
         Barrier barrier = new Barrier(config.member(), peers.loop(), confirmer, replica);
         Proposer proposer = new Proposer(config, replica);
         Forwarder forwarder = new Forwarder(
-                config.member(), peers, replica.machine(), proposer, new Membership(configFile, replica, proposer));
+                config.member(),
+                peers,
+                replica.machine(),
+                proposer,
+                new Membership(configFile, replica, proposer, recovery));
 
         gate.start(disk.term(), disk.position(), disk.voters().isEmpty());
         peers.listen(Map.of(

@@ -57,6 +57,20 @@ public final class Recovery {
         return CompletableFuture.completedFuture(report().encode());
     }
 
+    /** Completes once another node is cleared and its log names it as a voter. Fails if it stops answering. */
+    public CompletableFuture<Void> awaitClearedVoter(Member voter) {
+        if (voter.equals(config.member())) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return peers.call(voter, Verb.REPORT, new byte[0], QUERY_TIMEOUT_MS)
+                .thenApply(Report::decode)
+                .thenComposeAsync(
+                        report -> report.cleared() && report.voters().contains(voter)
+                                ? CompletableFuture.completedFuture(null)
+                                : awaitClearedVoter(voter),
+                        CompletableFuture.delayedExecutor(PAUSE_MS, MILLISECONDS, peers.loop()));
+    }
+
     /** Opens the gate on what the nodes that can be reached hold, and returns the voters according to them. */
     public CompletableFuture<List<Member>> vouch() {
         return CompletableFuture.supplyAsync(
@@ -105,7 +119,7 @@ public final class Recovery {
     }
 
     private Report report() {
-        return new Report(startId, disk.term(), disk.positionInUse(), disk.voters());
+        return new Report(startId, disk.term(), disk.positionInUse(), disk.voters(), gate.isCleared());
     }
 
     private void round() {

@@ -12,19 +12,22 @@ import java.util.List;
  *
  * @param startId drawn at each start of the process
  */
-record Report(long startId, long term, Position position, List<Member> voters) {
+record Report(long startId, long term, Position position, List<Member> voters, boolean cleared) {
     /** The better log knows the voters better. An empty disk knows none. */
     static final Comparator<Report> BY_KNOWLEDGE = Comparator.comparing(Report::position)
             .thenComparing(report -> report.voters().size());
 
     static Report decode(byte[] bytes) {
         ByteReader in = new ByteReader(bytes);
-        return new Report(in.number(), in.number(), Position.read(in), in.list(each -> Member.parse(each.text())));
+        return new Report(
+                in.number(), in.number(), Position.read(in), in.list(each -> Member.parse(each.text())), in.flag());
     }
 
     byte[] encode() {
         ByteWriter out = new ByteWriter().number(startId).number(term);
         position.write(out);
-        return out.list(voters, (each, voter) -> each.text(voter.toString())).toArray();
+        return out.list(voters, (each, voter) -> each.text(voter.toString()))
+                .flag(cleared)
+                .toArray();
     }
 }

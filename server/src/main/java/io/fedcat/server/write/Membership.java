@@ -6,6 +6,7 @@ import io.fedcat.model.cluster.Member;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.server.ConfigFile;
 import io.fedcat.server.barrier.Barrier;
+import io.fedcat.server.gate.Recovery;
 import io.fedcat.server.raft.Replica;
 import io.fedcat.server.state.Leadership;
 import java.io.IOException;
@@ -19,11 +20,13 @@ public final class Membership {
     private final Path configFile;
     private final Replica replica;
     private final Proposer proposer;
+    private final Recovery recovery;
 
-    public Membership(Path configFile, Replica replica, Proposer proposer) {
+    public Membership(Path configFile, Replica replica, Proposer proposer, Recovery recovery) {
         this.configFile = configFile;
         this.replica = replica;
         this.proposer = proposer;
+        this.recovery = recovery;
     }
 
     CompletableFuture<List<Member>> change(VoterChange change) {
@@ -32,11 +35,24 @@ public final class Membership {
             return CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.exception("the leader has changed"));
         }
         // The tick proves that this node still leads, also when there turns out to be nothing to change.
-        return proposer.tick().orTimeout(Barrier.PATIENCE_NANOS, NANOSECONDS).thenComposeAsync(unused -> {
-            List<Member> before = leadership.voters();
-            List<Member> after = change.applyTo(before);
-            return after.equals(before) ? CompletableFuture.completedFuture(before) : replace(before, after);
-        });
+        return proposer.tick()
+                .orTimeout(Barrier.PATIENCE_NANOS, NANOSECONDS)
+                .thenComposeAsync(unused -> {
+                    List<Member> before = leadership.voters();
+                    List<Member> after = change.applyTo(before);
+                    return after.equals(before) ? CompletableFuture.completedFuture(before) : replace(before, after);
+                })
+                .thenCompose(voters -> awaitNewcomer(change).thenApply(unused -> voters));
+    }
+
+    /**
+     * To the library, a node that is a thousand entries behind has caught up. But it casts no vote until it is cleared,
+     * so an operator who went on to remove another voter could be left without a majority.
+     */
+    private CompletableFuture<Void> awaitNewcomer(VoterChange change) {
+        return change.add() == null
+                ? CompletableFuture.completedFuture(null)
+                : recovery.awaitClearedVoter(change.add());
     }
 
     /** Only its configuration can tell a node that was restored to the days when it was alone that it no longer is. */
