@@ -169,6 +169,7 @@ class BadInputIT {
     @CsvSource(delimiter = '|', textBlock = """
             GET | /v1/tables/events/cut                                          | events
             GET | /v1/cut                                                        | table
+            GET | /v1/cut?table=a.b&table=a.b                                    | twice
             GET | /v1/cut?table=a.b@soon                                         | soon
             GET | /v1/tables?limit=0                                             | 1000
             GET | /v1/tables?limit=many                                          | many

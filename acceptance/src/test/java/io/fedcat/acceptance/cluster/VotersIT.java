@@ -4,6 +4,7 @@ import static io.fedcat.acceptance.support.Checks.assertFails;
 import static io.fedcat.acceptance.support.Checks.assertServesNothing;
 import static io.fedcat.acceptance.support.Checks.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fedcat.acceptance.support.Events;
 import io.fedcat.acceptance.support.Http;
@@ -12,6 +13,7 @@ import io.fedcat.acceptance.support.Traffic;
 import io.fedcat.client.ClusterAdmin;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.local.LocalNode;
+import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeStatus;
 import io.fedcat.model.cluster.Voters;
 import io.fedcat.model.error.ErrorCode;
@@ -33,6 +35,12 @@ class VotersIT {
         ClusterAdmin admin = testbed.client(cluster).cluster();
         LocalNode founder = cluster.node(0);
         assertFails(admin.removeVoter(founder.name()), ErrorCode.BAD_MEMBERSHIP);
+
+        assertThatThrownBy(admin.addVoter(Member.parse("unlisted@127.0.0.1:1:2"))::join)
+                .hasMessageContainingAll(
+                        ErrorCode.BAD_MEMBERSHIP.label(),
+                        "peers",
+                        founder.configFile().toString());
 
         LocalNode second = cluster.addNode();
         LocalNode third = cluster.addNode();
@@ -87,6 +95,7 @@ class VotersIT {
         traffic.readFrom(fresh);
 
         admin.addVoter(fresh.member()).join();
+        assertThat(fresh.status().orElseThrow().waitingFor()).isNull();
         Voters voters = admin.removeVoter(cluster.node(0).name()).join();
 
         assertVoters(voters, cluster.nodes().subList(1, 4));
@@ -121,6 +130,20 @@ class VotersIT {
         voters.remove(0).kill();
         traffic.awaitProgress(voters);
         traffic.finish();
+    }
+
+    @Test
+    void aChangeThatWouldCostTheMajorityOrAddsANodeThatIsDownIsRefused() {
+        LocalCluster cluster = testbed.cluster(3);
+        ClusterAdmin admin = testbed.client(cluster).cluster();
+        LocalNode absent = cluster.addNode();
+        absent.kill();
+        cluster.node(0).kill();
+
+        assertFails(admin.addVoter(absent.member()), ErrorCode.BAD_MEMBERSHIP);
+        assertFails(admin.removeVoter(cluster.node(1).name()), ErrorCode.BAD_MEMBERSHIP);
+
+        assertVoters(admin.voters().join(), cluster.nodes().subList(0, 3));
     }
 
     private static void assertVoters(Voters voters, List<LocalNode> expected) {
