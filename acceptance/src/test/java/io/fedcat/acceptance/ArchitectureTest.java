@@ -69,7 +69,6 @@ class ArchitectureTest {
                 .that(inModules(Stream.of(module)))
                 .should()
                 .dependOnClassesThat(resideInAnyPackage("io.fedcat..").and(not(inModules(allowed))))
-                .allowEmptyShould(true)
                 .check(CLASSES);
     }
 
