@@ -110,18 +110,24 @@ class LaneDatabaseTest {
     void aCopyThatRacesWritesAndCheckpointsHasWholeTransactions(@TempDir Path copy) throws IOException {
         try (LaneDatabase lane = open();
                 LaneDatabase copied = new LaneDatabase(copy, connection -> {})) {
-            lane.write(connection -> run(connection, """
-                    WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 4000)
-                    INSERT INTO words SELECT printf('%02000d', 0) FROM n"""));
+            // Counters at both ends of a file that takes a while to copy. A table of one page would be at the front.
+            lane.write(connection -> run(connection, "CREATE TABLE padding AS SELECT zeroblob(30000000)"));
+            lane.write(connection -> run(connection, "CREATE TABLE last AS SELECT 0 AS word, zeroblob(3000)"));
+            lane.write(connection -> run(connection, "INSERT INTO last SELECT * FROM last"));
+            lane.write(connection -> run(connection, "INSERT INTO words VALUES (0)"));
+            lane.shrink();
             CompletableFuture<Void> writer = CompletableFuture.runAsync(() -> {
-                for (int round = 0; round < 10; round++) {
-                    lane.write(connection -> run(connection, "UPDATE words SET word = printf('%02000d', word + 1)"));
+                for (int round = 0; round < 200; round++) {
+                    lane.write(connection -> {
+                        run(connection, "UPDATE words SET word = word + 1");
+                        run(connection, "UPDATE last SET word = word + 1");
+                    });
                     lane.shrink();
                 }
             });
             for (int generation = 1; !writer.isDone(); generation++) {
                 SqliteFile.copy(directory.resolve("1.db"), copy.resolve(generation + ".db"));
-                assertThat(words(copied, "count(DISTINCT word)")).isEqualTo("1");
+                assertThat(words(copied, "word - (SELECT word FROM last)")).isEqualTo("0");
                 copied.shrink();
             }
             writer.join();
@@ -152,10 +158,10 @@ class LaneDatabaseTest {
         return words(lane, "group_concat(word)");
     }
 
-    private static String words(LaneDatabase lane, String aggregate) {
+    private static String words(LaneDatabase lane, String expression) {
         return lane.read(connection -> {
             try (Statement sql = connection.createStatement();
-                    ResultSet result = sql.executeQuery("SELECT " + aggregate + " FROM words")) {
+                    ResultSet result = sql.executeQuery("SELECT " + expression + " FROM words")) {
                 return result.getString(1);
             }
         });
