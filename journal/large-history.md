@@ -28,24 +28,25 @@ It takes about three minutes. The metadata is real, with counts and bounds for 1
 files themselves are empty. It builds the history, then folds 256 manifests 110 times, which adds 28,160 files. Compaction and
 collection come after that, with the last 20 versions retained.
 
-One run, on a 32-core machine whose load average reached 66:
+One run, on a 32-core machine whose load average was about 70:
 
 | | 1,000 files (0.2 TB) | 200,000 files (40 TB) |
 |---|---|---|
-| The table in a cut, as JSON | 1,594 bytes | 1,594 bytes |
-| The same in binary | 410 bytes | 410 bytes |
-| Fold 256 manifests, median | 141 ms | 164 ms |
-| The slowest fold | 1,123 ms | 1,142 ms |
-| List every file with its ranges | 169 ms | 1,720 ms |
-| Compact two small files | 322 ms | 1,068 ms |
-| Collect, deleting about 90 folds' manifests | 4,866 ms | 9,051 ms |
-| Collect again, with nothing to delete | 1,218 ms | 3,035 ms |
+| The table in a cut, as JSON | 1,595 bytes | 1,595 bytes |
+| The same in binary | 411 bytes | 411 bytes |
+| Fold 256 manifests, median | 199 ms | 202 ms |
+| The slowest fold | 1,071 ms | 1,070 ms |
+| List every file with its ranges | 171 ms | 2,072 ms |
+| Compact two small files | 446 ms | 1,364 ms |
+| Collect, deleting about 90 folds' manifests | 5,156 ms | 9,482 ms |
+| Collect again, with nothing to delete | 1,974 ms | 3,663 ms |
 
-The cut is the same size, and the slowest fold takes 4% of its 30 seconds. That table has only its file store, with everything
-folded. Each manifest that waits for a fold adds its path, about 60 characters.
+The cut is the same size (the random snapshot id can move it by a byte or two), and the slowest fold takes 4% of
+its 30 seconds. That table has only its file store, with everything folded.
+Each manifest that waits for a fold adds its path, about 60 characters.
 
 ## What does grow
 
 Listing, choosing files to compact and collecting all read every manifest. For the folder and the collector that is a few seconds
-a pass. For a query it is 1.7 s before the first file can be ruled out, because our files are not partitioned, and so no manifest
+a pass. For a query it is 2 s before the first file can be ruled out, because our files are not partitioned, and so no manifest
 can be skipped. Manifests never change, so a long-lived engine could cache them. None does yet.
