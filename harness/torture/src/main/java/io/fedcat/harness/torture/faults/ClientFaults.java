@@ -3,6 +3,7 @@ package io.fedcat.harness.torture.faults;
 import io.fedcat.harness.torture.wire.Wire;
 import io.fedcat.harness.torture.workload.Dice;
 import io.fedcat.harness.torture.workload.Tables;
+import io.fedcat.harness.torture.workload.rows.Hold;
 import io.fedcat.harness.torture.workload.rows.WorkerProcess;
 import java.util.List;
 import java.util.Optional;
@@ -36,7 +37,9 @@ record ClientFaults(Wire wire, Tables tables, List<WorkerProcess> workers) {
     }
 
     private String recreate(WorkerProcess worker, Episode episode) {
-        String frozen = freeze(worker, episode, hold(worker));
+        // On thawing, this mover has rows of the old table in its hands, and finds the new table's row store.
+        String staging = worker.holdMover(Hold.BEFORE_STAGING) ? ", before staging rows" : "";
+        String frozen = freeze(worker, episode, staging + hold(worker));
         boolean saved = wire.cut("recreator", tables.real(), episode.random())
                 .flatMap(cut -> wire.writes().submit("recreator", tables.recreation(cut.table()), episode.random()))
                 .isPresent();
@@ -44,7 +47,7 @@ record ClientFaults(Wire wire, Tables tables, List<WorkerProcess> workers) {
     }
 
     private static String hold(WorkerProcess worker) {
-        return worker.holdMover() ? ", between a copy and its commit" : ", which had nothing to move";
+        return worker.holdMover(Hold.AFTER_COPY) ? ", between a copy and its commit" : ", which had nothing to move";
     }
 
     private static String kill(WorkerProcess worker, Episode episode, String where) {

@@ -25,7 +25,6 @@ import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.collect.Collector;
 import io.fedcat.workers.correct.Correction;
 import io.fedcat.workers.correct.Corrector;
-import io.fedcat.workers.event.Listener;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.fold.Folder;
 import io.fedcat.workers.move.Mover;
@@ -38,19 +37,20 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * A process with one worker of every kind. Its arguments are the catalog's URLs, the table and its own name. It ends
  * when its input does, so it cannot outlive the run.
  */
 public final class WorkerMain {
-    /** On its input: stop the next mover between its copy and its commit, until the next line. */
-    static final String HOLD = "hold";
+    /** On its input, in place of a {@link Hold}: lets all movers go on. */
+    static final String GO = "go";
 
-    /** On its output: a mover has stopped there. */
+    /** On its output: a mover is being held. */
     static final String HELD = "held";
 
     private static final Duration CLAIM_TTL = Duration.ofMillis(1500);
@@ -58,8 +58,8 @@ public final class WorkerMain {
     private static final long FILE_BYTES = 256 << 10;
     private static final int OLDEST_ROWS = 50;
 
-    private final AtomicBoolean holdNext = new AtomicBoolean();
-    private final Semaphore resume = new Semaphore(0);
+    private final Set<Hold> wanted = ConcurrentHashMap.newKeySet();
+    private volatile CompletableFuture<Void> resumed = new CompletableFuture<>();
 
     private WorkerMain() {}
 
@@ -73,19 +73,20 @@ public final class WorkerMain {
         FedcatClient client =
                 FedcatClient.connect(ClientOptions.parse(arguments[0]).withoutDiscovery());
         WorkerContext context = WorkerContext.of(client, new Stores(), TableName.parse(arguments[1]), arguments[2])
-                .withClaimTtl(CLAIM_TTL)
-                .withListener(Listener.logging().andThen(event -> main.holdAt(event.step())));
-        workers(context).forEach(Worker::start);
+                .withClaimTtl(CLAIM_TTL);
+        main.workers(context).forEach(Worker::start);
         new Thread(() -> keepCorrecting(context), "corrector").start();
         main.obey(new BufferedReader(new InputStreamReader(System.in, UTF_8)));
         Runtime.getRuntime().halt(0);
     }
 
-    private static List<Worker> workers(WorkerContext context) {
+    private List<Worker> workers(WorkerContext plain) {
+        WorkerContext context = holding(plain, Step.COPIED, Hold.AFTER_COPY);
+        WorkerContext intoRows = holding(context, Step.COPYING, Hold.BEFORE_STAGING);
         return List.of(
                 new Publisher(context, Tables.LOG, Publisher.DEFAULT_EVERY),
                 new Mover(
-                        context, Route.of(Tables.LOG, Tables.ROWS).every(EVERY).lanesPerHandOff(2)),
+                        intoRows, Route.of(Tables.LOG, Tables.ROWS).every(EVERY).lanesPerHandOff(2)),
                 new Mover(
                         context, Route.of(Tables.LOG, Tables.FILES).every(EVERY).lanesPerHandOff(2)),
                 new Mover(
@@ -97,19 +98,24 @@ public final class WorkerMain {
 
     private void obey(BufferedReader orders) throws IOException {
         for (String order = orders.readLine(); order != null; order = orders.readLine()) {
-            resume.drainPermits();
-            holdNext.set(order.equals(HOLD));
-            if (!order.equals(HOLD)) {
-                resume.release();
+            if (order.equals(GO)) {
+                wanted.clear();
+                resumed.complete(null);
+                resumed = new CompletableFuture<>();
+            } else {
+                wanted.add(Hold.valueOf(order));
             }
         }
     }
 
-    private void holdAt(Step step) {
-        if (step == Step.COPIED && holdNext.getAndSet(false)) {
-            System.out.println(HELD);
-            resume.acquireUninterruptibly();
-        }
+    private WorkerContext holding(WorkerContext context, Step step, Hold hold) {
+        return context.withListener(context.listener().andThen(event -> {
+            CompletableFuture<Void> go = resumed;
+            if (event.step() == step && wanted.remove(hold)) {
+                System.out.println(HELD);
+                go.join();
+            }
+        }));
     }
 
     private static void keepCorrecting(WorkerContext context) {

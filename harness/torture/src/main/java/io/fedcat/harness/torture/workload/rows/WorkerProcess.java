@@ -49,10 +49,10 @@ public final class WorkerProcess implements AutoCloseable {
         process = launch();
     }
 
-    /** Waits a while for a mover to have copied but not committed, and holds it there. Says whether one did. */
-    public boolean holdMover() {
+    /** Waits a while for a mover to get to that point, and holds it there until the next thaw. Says whether one did. */
+    public boolean holdMover(Hold hold) {
         held.drainPermits();
-        tell(WorkerMain.HOLD);
+        tell(hold.name());
         return Pace.until(HOLD_PATIENCE, held::tryAcquire);
     }
 
@@ -65,7 +65,7 @@ public final class WorkerProcess implements AutoCloseable {
     }
 
     public void thaw() {
-        tell("go");
+        tell(WorkerMain.GO);
         Signals.thaw(process.pid());
     }
 
