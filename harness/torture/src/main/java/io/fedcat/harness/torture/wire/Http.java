@@ -5,14 +5,19 @@ import io.fedcat.harness.torture.history.Recorder;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
+import io.fedcat.model.stream.Frames;
+import io.vertx.core.Future;
 import io.vertx.core.MultiMap;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.HttpClientAgent;
+import io.vertx.core.http.HttpClientResponse;
+import io.vertx.core.http.HttpConnectOptions;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
+import io.vertx.core.net.NetSocket;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -26,6 +31,10 @@ public final class Http implements AutoCloseable {
     private static final int CONNECTIONS_PER_NODE = 1024;
 
     record Reply(Call call, MultiMap headers, Buffer body) {
+        static Reply none(Call call) {
+            return new Reply(call, MultiMap.caseInsensitiveMultiMap(), Buffer.buffer());
+        }
+
         <T> T as(Class<T> type) {
             return Json.readReply(body.getBytes(), type);
         }
@@ -56,6 +65,27 @@ public final class Http implements AutoCloseable {
         return vertx;
     }
 
+    long now() {
+        return recorder.now();
+    }
+
+    /** Opens a call stream; see docs/call-stream.md. */
+    Future<NetSocket> stream(Node node) {
+        RequestOptions upgrade = new RequestOptions()
+                .setURI(Frames.PATH)
+                .putHeader("connection", "upgrade")
+                .putHeader("upgrade", Frames.PROTOCOL);
+        return client.connect(new HttpConnectOptions()
+                        .setHost(node.url().getHost())
+                        .setPort(node.url().getPort()))
+                .compose(connection -> {
+                    connection.exceptionHandler(broken -> {});
+                    return connection.request(upgrade);
+                })
+                .compose(request -> request.exceptionHandler(broken -> {}).connect())
+                .map(HttpClientResponse::netSocket);
+    }
+
     CompletableFuture<Reply> get(String caller, Node node, String uri) {
         return send(caller, node, new RequestOptions().setURI(uri), Buffer.buffer());
     }
@@ -71,8 +101,7 @@ public final class Http implements AutoCloseable {
                 .compose(open -> open.send(body)
                         .compose(head -> head.body()
                                 .map(bytes -> new Reply(ended.apply(head.statusCode()), head.headers(), bytes))))
-                .otherwise(failure ->
-                        new Reply(ended.apply(Call.NO_REPLY), MultiMap.caseInsensitiveMultiMap(), Buffer.buffer()))
+                .otherwise(failure -> Reply.none(ended.apply(Call.NO_REPLY)))
                 .onSuccess(reply::complete));
         return reply;
     }

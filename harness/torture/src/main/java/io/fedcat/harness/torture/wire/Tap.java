@@ -6,6 +6,7 @@ import io.fedcat.harness.torture.history.Call;
 import io.fedcat.model.Headers;
 import io.fedcat.model.request.RequestId;
 import io.fedcat.model.request.RequestKind;
+import io.fedcat.model.stream.Frames;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
@@ -37,7 +38,7 @@ public final class Tap {
         Tap tap = new Tap(http, writes, node);
         int port = http.vertx()
                 .createHttpServer()
-                .requestHandler(request -> request.body().onSuccess(body -> tap.pass(request, body)))
+                .requestHandler(tap::accept)
                 .exceptionHandler(callerDied -> {})
                 .listen(0, HOST)
                 .await()
@@ -45,8 +46,16 @@ public final class Tap {
         return URI.create("http://" + HOST + ":" + port);
     }
 
-    private void pass(HttpServerRequest request, Buffer body) {
+    private void accept(HttpServerRequest request) {
         request.connection().exceptionHandler(callerDied -> {});
+        if (Frames.PATH.equals(request.path())) {
+            request.toNetSocket().onSuccess(caller -> StreamTap.relay(caller, node, http, writes));
+        } else {
+            request.body().onSuccess(body -> pass(request, body));
+        }
+    }
+
+    private void pass(HttpServerRequest request, Buffer body) {
         Optional<RequestKind> kind = Arrays.stream(RequestKind.values())
                 .filter(each ->
                         request.method().equals(HttpMethod.POST) && each.path().equals(request.path()))

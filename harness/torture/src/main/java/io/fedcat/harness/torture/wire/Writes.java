@@ -126,9 +126,14 @@ public final class Writes {
         return losingReplies && ThreadLocalRandom.current().nextBoolean();
     }
 
-    CompletableFuture<Http.Reply> post(String client, Node node, Letter letter) {
+    /** Notes an attempt, which must later be {@link #record recorded}. */
+    void begin(Letter letter) {
         expect(letter);
         unrecorded.incrementAndGet();
+    }
+
+    CompletableFuture<Http.Reply> post(String client, Node node, Letter letter) {
+        begin(letter);
         RequestOptions request = new RequestOptions()
                 .setMethod(HttpMethod.POST)
                 .setURI(letter.kind().path())
