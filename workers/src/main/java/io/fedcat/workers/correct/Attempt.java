@@ -24,15 +24,21 @@ final class Attempt {
     /** A correction, with the lanes that had its key when they were searched. */
     private record Located(Correction correction, List<Integer> lanes) {}
 
+    private final Table table;
     private final RowStore store;
     private final List<Located> located;
 
     /** Searches all lanes. That takes no claim, so that only the lanes with something to correct are held up. */
     Attempt(List<Correction> corrections, Table table, Source source, RowStore store) {
+        this.table = table;
         this.store = store;
         this.located = corrections.stream()
                 .map(correction -> new Located(correction, lanesWith(correction, table, source, store)))
                 .toList();
+    }
+
+    Table table() {
+        return table;
     }
 
     SortedSet<Integer> lanes() {

@@ -72,7 +72,7 @@ public final class Corrector {
     }
 
     private Optional<Problem> commit(Attempt attempt, Runnable onceClaimed, List<Correction> missed) {
-        try (RowWriter writer = RowWriter.await(context, source, attempt.lanes())) {
+        try (RowWriter writer = RowWriter.await(context, attempt.table(), source, attempt.lanes())) {
             onceClaimed.run();
             return attempt.commit(writer, missed);
         }

@@ -100,7 +100,7 @@ public final class Ingester {
             return Optional.empty();
         }
         Projection columns = Projection.all(table, target);
-        try (RowWriter writer = RowWriter.await(context, source, rowsByLane.keySet())) {
+        try (RowWriter writer = RowWriter.await(context, table, source, rowsByLane.keySet())) {
             List<LaneRange> staged = new ArrayList<>();
             rowsByLane.forEach((lane, rows) -> staged.add(writer.append(lane, born(writer, lane, rows), columns)));
             String what = batch.rows().size() + " new rows";

@@ -41,7 +41,7 @@ final class IntoRows implements Target {
             return copy.commit(new Destination.Nowhere(), route.to());
         }
         Projection columns = Projection.all(copy.table(), copy.table().source(route.to()));
-        try (RowWriter writer = RowWriter.await(context, route.to(), rowsByLane.keySet())) {
+        try (RowWriter writer = RowWriter.await(context, copy.table(), route.to(), rowsByLane.keySet())) {
             List<LaneRange> staged = new ArrayList<>();
             rowsByLane.forEach((lane, rows) -> staged.add(writer.append(lane, rows, columns)));
             return copy.commit(new Destination.ToRows(route.to(), writer.turn().token(), staged), route.to());

@@ -36,19 +36,29 @@ public final class RowWriter implements AutoCloseable {
     private final Source source;
     private final RowStore store;
 
-    private RowWriter(WorkerContext context, Turn turn, String source) {
+    private RowWriter(WorkerContext context, Turn turn, Table seen, String source) {
         this.turn = turn;
         this.table = turn.table();
+        // Claims go by name. Staging another table's rows would leave its fields in this one's store.
+        if (table.id() != seen.id()) {
+            throw new FencedException("expected the table %s with id %d; found that it was dropped and created again"
+                    .formatted(seen.name(), seen.id()));
+        }
         this.source = table.source(source);
         this.store = context.stores().rows(table, this.source);
     }
 
-    /** Waits for the write claim on these lanes, and then reads their bounds. */
-    public static RowWriter await(WorkerContext context, String source, Collection<Integer> lanes) {
+    /**
+     * Waits for the write claim on these lanes, and then reads their bounds.
+     *
+     * @param seen the table that the work was prepared for
+     * @throws FencedException if another table has taken its name since
+     */
+    public static RowWriter await(WorkerContext context, Table seen, String source, Collection<Integer> lanes) {
         LaneSet laneSet = LaneSet.of(lanes.stream().mapToInt(Integer::intValue).toArray());
         Turn turn = Turn.await(context, source, ClaimKind.WRITE, laneSet);
         try {
-            return new RowWriter(context, turn, source);
+            return new RowWriter(context, turn, seen, source);
         } catch (RuntimeException e) {
             turn.close();
             throw e;
