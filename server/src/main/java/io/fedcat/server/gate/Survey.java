@@ -22,8 +22,12 @@ record Survey(Member self, List<Member> peers, Report own, Map<Member, Report> a
         return best().voters();
     }
 
+    /** An outsider's log does not count. It may hold an entry that no voter has, and it can never lead to spread it. */
     Position bestPosition() {
-        return best().position();
+        return answers.entrySet().stream()
+                .filter(answer -> voters().contains(answer.getKey()))
+                .map(answer -> answer.getValue().position())
+                .reduce(own.position(), Position::max);
     }
 
     long highestTerm() {
