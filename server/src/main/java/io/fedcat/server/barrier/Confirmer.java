@@ -5,7 +5,7 @@ import io.fedcat.model.error.ErrorCode;
 import io.fedcat.server.disk.DiskState;
 import io.fedcat.server.disk.Position;
 import io.fedcat.server.gate.Gate;
-import io.fedcat.server.peer.Peers;
+import io.fedcat.server.peer.Network;
 import io.fedcat.server.peer.Verb;
 import io.fedcat.server.state.Leadership;
 import io.fedcat.server.state.Machine;
@@ -23,12 +23,12 @@ public final class Confirmer {
     private static final byte[] QUESTION = {};
 
     private final Member self;
-    private final Peers peers;
+    private final Network peers;
     private final Gate gate;
     private final DiskState disk;
     private final Machine machine;
 
-    public Confirmer(Member self, Peers peers, Gate gate, DiskState disk, Machine machine) {
+    public Confirmer(Member self, Network peers, Gate gate, DiskState disk, Machine machine) {
         this.self = self;
         this.peers = peers;
         this.gate = gate;

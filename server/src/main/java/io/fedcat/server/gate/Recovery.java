@@ -7,7 +7,7 @@ import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.server.barrier.Confirmer;
 import io.fedcat.server.disk.DiskState;
-import io.fedcat.server.peer.Peers;
+import io.fedcat.server.peer.Network;
 import io.fedcat.server.peer.Verb;
 import java.security.SecureRandom;
 import java.util.HashMap;
@@ -31,7 +31,7 @@ public final class Recovery {
 
     private final long startId = new SecureRandom().nextLong();
     private final NodeConfig config;
-    private final Peers peers;
+    private final Network peers;
     private final Gate gate;
     private final DiskState disk;
     private final Confirmer confirmer;
@@ -39,7 +39,7 @@ public final class Recovery {
     private volatile Survey last;
     private long warnAtNanos = System.nanoTime() + QUIET_NANOS;
 
-    public Recovery(NodeConfig config, Peers peers, Gate gate, DiskState disk, Confirmer confirmer) {
+    public Recovery(NodeConfig config, Network peers, Gate gate, DiskState disk, Confirmer confirmer) {
         this.config = config;
         this.peers = peers;
         this.gate = gate;

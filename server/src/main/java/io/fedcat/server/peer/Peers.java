@@ -3,7 +3,6 @@ package io.fedcat.server.peer;
 import io.fedcat.model.Limits;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeConfig;
-import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
@@ -33,7 +32,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** This node's end of the peer network. All its work, handlers and replies included, runs on one thread: the peer loop. */
-public final class Peers {
+public final class Peers implements Network {
     /** Answers a request. It runs on the peer loop, so it must not block. */
     public interface Handler {
         CompletableFuture<byte[]> handle(Member from, byte[] request);
@@ -61,6 +60,7 @@ public final class Peers {
         config.routes().forEach((name, route) -> routes.put(name, parseRoute(route)));
     }
 
+    @Override
     public EventLoop loop() {
         return loop;
     }
@@ -94,7 +94,7 @@ public final class Peers {
         }
     }
 
-    /** Never blocks. The future fails with a {@link CatalogException}: the peer's own, or {@code unavailable}. */
+    @Override
     public CompletableFuture<byte[]> call(Member peer, Verb verb, byte[] request, long timeoutMs) {
         return call(peer.name(), peer.host(), peer.peerPort(), verb, request, timeoutMs);
     }

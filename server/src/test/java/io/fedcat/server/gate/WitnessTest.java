@@ -1,0 +1,59 @@
+package io.fedcat.server.gate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.condition.OS.LINUX;
+
+import io.fedcat.server.disk.Position;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.io.TempDir;
+
+@EnabledOnOs(value = LINUX, disabledReason = "A witness needs the kernel's boot id.")
+class WitnessTest {
+    private static final Position HIGH = new Position(7, 90);
+    private static final Position LOW = new Position(6, 95);
+
+    private Path file;
+
+    @BeforeEach
+    void promise(@TempDir Path directory) throws IOException {
+        file = directory.resolve("witness");
+        Witness.at(file).raise(8, HIGH, HIGH);
+    }
+
+    @Test
+    void onlyWhatWasAcknowledgedCanFall() throws IOException {
+        Witness.at(file).raise(3, LOW, LOW);
+
+        assertThat(Witness.at(file).read()).contains(new Witness.Promises(8, HIGH, LOW));
+    }
+
+    @Test
+    void aDamagedWitnessIsAbsent() throws IOException {
+        byte[] whole = Files.readAllBytes(file);
+        for (int i = 0; i < whole.length; i++) {
+            byte[] damaged = whole.clone();
+            damaged[i] ^= 1;
+
+            assertThat(Witness.at(Files.write(file, damaged)).read()).isEmpty();
+        }
+    }
+
+    @Test
+    void aWitnessFromAnotherBootIsAbsent() throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        int checksumAt = bytes.length - Integer.BYTES;
+        bytes[1] = 'x'; // The first character of the boot id.
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes, 0, checksumAt);
+        ByteBuffer.wrap(bytes).putInt(checksumAt, (int) checksum.getValue());
+
+        assertThat(Witness.at(Files.write(file, bytes)).read()).isEmpty();
+    }
+}

@@ -1,0 +1,95 @@
+package io.fedcat.server.peer;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fedcat.model.cluster.Member;
+import io.fedcat.model.cluster.NodeConfig;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The gate's first clause: a reply reaches only the process and the request that asked. */
+@Timeout(60)
+class PeersTest {
+    private static final long PATIENCE_MS = 60_000;
+    private static final Member CANDIDATE = Member.parse("candidate@127.0.0.1:1:2");
+    private static final byte[] YES = {1};
+    private static final byte[] NO = {0};
+
+    private final BlockingQueue<CompletableFuture<byte[]>> unanswered = new LinkedBlockingQueue<>();
+    private final List<Peers> started = new ArrayList<>();
+    private Member voter;
+
+    @BeforeEach
+    void listen() throws IOException {
+        try (ServerSocket free = new ServerSocket(0)) {
+            voter = Member.parse("voter@127.0.0.1:1:" + free.getLocalPort());
+        }
+        start(voter, "ours").listen(Map.of(Verb.RAFT, (from, request) -> {
+            CompletableFuture<byte[]> reply = new CompletableFuture<>();
+            unanswered.add(reply);
+            return reply;
+        }));
+    }
+
+    @AfterEach
+    void stop() {
+        started.forEach(peers -> peers.loop().shutdownGracefully(0, 0, SECONDS));
+    }
+
+    @Test
+    void aVoteForAnEarlierProcessDoesNotReachTheNext() throws InterruptedException {
+        ask(start(CANDIDATE, "ours"));
+        CompletableFuture<byte[]> toEarlier = unanswered.take();
+        CompletableFuture<byte[]> heard = ask(start(CANDIDATE, "ours"));
+        CompletableFuture<byte[]> toNext = unanswered.take();
+
+        toEarlier.complete(YES);
+        toNext.complete(NO);
+
+        assertThat(heard.join()).isEqualTo(NO);
+    }
+
+    @Test
+    void repliesInAnotherOrderFindTheirOwnRequests() throws InterruptedException {
+        Peers candidate = start(CANDIDATE, "ours");
+        CompletableFuture<byte[]> first = ask(candidate);
+        CompletableFuture<byte[]> second = ask(candidate);
+        CompletableFuture<byte[]> toFirst = unanswered.take();
+
+        unanswered.take().complete(NO);
+        assertThat(second.join()).isEqualTo(NO);
+        toFirst.complete(YES);
+
+        assertThat(first.join()).isEqualTo(YES);
+    }
+
+    @Test
+    void aNodeOfAnotherClusterIsNotHeard() {
+        assertThat(ask(start(CANDIDATE, "theirs")))
+                .failsWithin(30, SECONDS)
+                .withThrowableThat()
+                .withMessageContaining("cannot reach voter");
+        assertThat(unanswered).isEmpty();
+    }
+
+    private CompletableFuture<byte[]> ask(Peers candidate) {
+        return candidate.call(voter, Verb.RAFT, new byte[0], PATIENCE_MS);
+    }
+
+    private Peers start(Member member, String cluster) {
+        Peers peers = new Peers(new NodeConfig(cluster, member, "", List.of(), null, null, Map.of(), 0, 0, 0, 0));
+        started.add(peers);
+        return peers;
+    }
+}

@@ -1,0 +1,134 @@
+package io.fedcat.server.simulation;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.fedcat.model.cluster.Member;
+import io.fedcat.model.cluster.NodeConfig;
+import io.fedcat.server.barrier.Confirmation;
+import io.fedcat.server.barrier.Confirmer;
+import io.fedcat.server.disk.DiskState;
+import io.fedcat.server.gate.Gate;
+import io.fedcat.server.gate.Recovery;
+import io.fedcat.server.gate.Witness;
+import io.fedcat.server.peer.Network;
+import io.fedcat.server.peer.Verb;
+import io.fedcat.server.state.Machine;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import org.jspecify.annotations.Nullable;
+
+/** One process of a node, from its start to its death. It wires the real parts together as the server does. */
+final class Incarnation implements Network {
+    /** A client's read, which must show all that had been shown when it began. */
+    static final class Read {
+        private final long shownBefore;
+        private @Nullable Confirmation confirmation;
+        private boolean served;
+
+        private Read(long shownBefore) {
+            this.shownBefore = shownBefore;
+        }
+
+        boolean isServed() {
+            return served;
+        }
+
+        boolean neededNoLeader() {
+            return confirmation != null && confirmation.leader() == null;
+        }
+    }
+
+    final Member self;
+    final Gate gate;
+    final DiskState disk;
+    final Machine machine;
+    final Recovery recovery;
+    final Raft raft;
+
+    private final Confirmer confirmer;
+    private final Wire wire;
+    private final Ledger ledger;
+    private final List<Read> reads = new ArrayList<>();
+
+    /** Only for its event loop, whose clock stands still until it is moved. */
+    private final EmbeddedChannel loop = new EmbeddedChannel();
+
+    Incarnation(NodeConfig config, List<Disk> disks, Wire wire, Ledger ledger) throws IOException {
+        this.self = config.member();
+        this.wire = wire;
+        this.ledger = ledger;
+        loop.freezeTime();
+        gate = new Gate(Witness.at(config.witnessFile()));
+        disk = new DiskState(disks.get(disks.size() - 1).founders(), gate);
+        machine = new Machine(config);
+        raft = new Raft(this, new Storage(disks, disk), wire, ledger);
+        confirmer = new Confirmer(self, this, gate, disk, machine);
+        recovery = new Recovery(config, this, gate, disk, confirmer);
+        gate.start(disk.term(), disk.position(), disk.voters().isEmpty());
+        recovery.start();
+    }
+
+    /** Lets the pause pass after which recovery sends its next round of queries. */
+    void waitAWhile() {
+        loop.advanceTimeBy(1, SECONDS);
+        loop.runPendingTasks();
+    }
+
+    Read read() {
+        Read read = new Read(ledger.shown());
+        if (gate.isCleared()) {
+            confirmer.confirm(disk.voters()).thenAccept(confirmation -> {
+                read.confirmation = confirmation;
+                reads.add(read);
+            });
+        }
+        return read;
+    }
+
+    /** Does what the barrier does with each confirmed round. */
+    void serveReads() {
+        for (Read read : reads) {
+            Confirmation confirmation = read.confirmation;
+            if (confirmation == null || !confirmation.voters().contains(self.name())) {
+                continue;
+            }
+            ledger.declaredCommitted(confirmation.committed());
+            raft.learnCommit(confirmation.committed());
+            if (machine.appliedIndex() >= confirmation.committed().index()) {
+                ledger.served(machine.appliedIndex(), read.shownBefore);
+                read.served = true;
+            }
+        }
+        reads.removeIf(Read::isServed);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> call(Member peer, Verb verb, byte[] request, long timeoutMs) {
+        CompletableFuture<byte[]> reply = new CompletableFuture<>();
+        wire.call(
+                Wire.Kind.valueOf(verb.name()),
+                this,
+                peer,
+                other -> other.answer(self, verb, request),
+                reply::complete,
+                () -> reply.completeExceptionally(new CancellationException()));
+        return reply;
+    }
+
+    private Optional<byte[]> answer(Member asker, Verb verb, byte[] request) {
+        CompletableFuture<byte[]> answer =
+                verb == Verb.REPORT ? recovery.answer(asker, request) : confirmer.answer(asker, request);
+        return answer.isCompletedExceptionally() ? Optional.empty() : Optional.of(answer.join());
+    }
+
+    @Override
+    public ScheduledExecutorService loop() {
+        return loop.eventLoop();
+    }
+}

@@ -1,0 +1,61 @@
+package io.fedcat.server.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Comparator;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Seeded walks, judged by the {@link Ledger} at every step. For more of them, pass {@code -Dwalks=N}. */
+class RandomWalksTest {
+    private static final int WALKS = Integer.getInteger("walks", 500);
+
+    @ParameterizedTest(name = "{0} founders")
+    @ValueSource(ints = {1, 2, 3, 4, 5})
+    void noPromiseBreaksAndServiceResumes(int founders, @TempDir Path witnesses) {
+        long reads = 0;
+        long leaderlessReads = 0;
+        long badDisks = 0;
+        long voterChanges = 0;
+        for (long seed = 0; seed < WALKS; seed++) {
+            Walk walk = new Walk(seed, founders, witnesses);
+            try {
+                walk.run();
+                assertResumes(walk.cluster, seed % 3 == 0);
+            } catch (AssertionError | RuntimeException e) {
+                throw new AssertionError("With seed " + seed + ": " + e.getMessage() + walk.cluster, e);
+            }
+            reads += walk.reads.stream().filter(Incarnation.Read::isServed).count();
+            leaderlessReads += walk.reads.stream()
+                    .filter(read -> read.isServed() && read.neededNoLeader())
+                    .count();
+            badDisks += walk.badDisks;
+            voterChanges += walk.voterChanges;
+        }
+        // Walks in which nothing happens would prove nothing.
+        assertThat(new long[] {reads, leaderlessReads, badDisks, voterChanges}).doesNotContain(0);
+    }
+
+    private static void assertResumes(Cluster cluster, boolean afterAPowerLoss) {
+        if (afterAPowerLoss) {
+            cluster.nodes.forEach(Node::powerOff);
+        }
+        cluster.nodes.stream().filter(node -> !node.isUp()).forEach(Node::start);
+        if (!cluster.resumes()) {
+            // The one stall that is meant: the best log is on a voter that knows that it once had a better one.
+            Node best = Collections.max(
+                    cluster.nodes,
+                    Comparator.comparing(node -> node.disk().log().end()));
+            assertThat(best.gate().knowsOfLoss())
+                    .as("service resumes, or waits for an operator")
+                    .isTrue();
+            best.process().recovery.vouch();
+            assertThat(cluster.resumes())
+                    .as("service resumes once the operator has vouched")
+                    .isTrue();
+        }
+    }
+}

@@ -1,0 +1,52 @@
+package io.fedcat.server.simulation;
+
+import io.fedcat.model.cluster.Member;
+import io.fedcat.server.disk.DiskState;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Writes to a simulated disk, and reports each write as the real stores do. */
+final class Storage {
+    /** Every state that the disk has been in, the present one last. */
+    private final List<Disk> disks;
+
+    private final DiskState state;
+
+    Storage(List<Disk> disks, DiskState state) {
+        this.disks = disks;
+        this.state = state;
+        reportEntriesAfter(0);
+        state.termStored(now().term());
+    }
+
+    Disk now() {
+        return disks.get(disks.size() - 1);
+    }
+
+    void store(long term, @Nullable Member vote) {
+        disks.add(now().with(term, vote));
+        state.termStored(term);
+    }
+
+    void store(Log log) {
+        int shared = log.sharedWith(now().log());
+        if (shared < now().log().size()) {
+            state.logEndsAt(log.upTo(shared).end());
+            disks.add(now().with(log.upTo(shared)));
+        }
+        if (shared < log.size()) {
+            disks.add(now().with(log));
+            reportEntriesAfter(shared);
+        }
+    }
+
+    private void reportEntriesAfter(int known) {
+        Log log = now().log();
+        for (int index = known + 1; index <= log.size(); index++) {
+            if (log.at(index).configures()) {
+                state.configurationStored(index, log.at(index).voters().all());
+            }
+        }
+        state.logEndsAt(log.end());
+    }
+}

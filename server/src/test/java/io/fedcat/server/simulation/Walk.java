@@ -1,0 +1,186 @@
+package io.fedcat.server.simulation;
+
+import io.fedcat.model.cluster.Member;
+import io.fedcat.server.simulation.Entry.Voters;
+import io.fedcat.server.simulation.Wire.Message;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** One run of random events. The seed also draws how likely each kind is, so that runs differ in character. */
+final class Walk {
+    private static final int STEPS = 1500;
+
+    final Cluster cluster;
+    final List<Incarnation.Read> reads = new ArrayList<>();
+    int badDisks;
+    int voterChanges;
+
+    private final SplittableRandom random;
+    private final List<Consumer<Node>> events = new ArrayList<>();
+
+    /** Nodes whose messages are held up for now. */
+    private final Set<Member> slow = new HashSet<>();
+
+    /** The voters as of the last change to have finished everywhere. */
+    private List<Member> settled;
+
+    private boolean changing;
+
+    Walk(long seed, int voters, Path witnesses) {
+        random = new SplittableRandom(seed);
+        cluster = new Cluster(voters, Math.max(1, 3 - voters), witnesses);
+        settled = cluster.nodes.get(0).disk().founders();
+        allow(100, 300, node -> cluster.wire.deliver(this::isChosen));
+        allow(0, 15, node -> cluster.wire.lose(this::isChosen));
+        allow(0, 10, this::slowDown);
+        allow(20, 60, this::start);
+        allow(0, 8, this::crash);
+        allow(0, 8, this::goBack);
+        allowIfUp(60, 120, node -> node.process().waitAWhile());
+        allowIfUp(60, 150, cluster::serve);
+        allowIfUp(20, 60, node -> reads.add(node.process().read()));
+        allowIfUp(10, 40, this::campaign);
+        allowLeaders(10, 30, node -> node.raft().write());
+        allowLeaders(10, 50, node -> node.raft().sync());
+        allowLeaders(10, 50, node -> node.raft().apply());
+        allowLeaders(30, 80, this::replicate);
+        allowLeaders(0, seed % 2 == 0 ? 0 : 20, this::changeVoters);
+    }
+
+    void run() {
+        for (int step = 0; step < STEPS; step++) {
+            pick(events).accept(pick(cluster.nodes));
+            settle();
+        }
+    }
+
+    private void allow(int least, int most, Consumer<Node> event) {
+        events.addAll(Collections.nCopies(random.nextInt(least, most + 1), event));
+    }
+
+    private void allowIfUp(int least, int most, Consumer<Node> event) {
+        allow(least, most, node -> {
+            if (node.isUp()) {
+                event.accept(node);
+            }
+        });
+    }
+
+    private void allowLeaders(int least, int most, Consumer<Node> event) {
+        allow(least, most, any -> cluster.nodes.stream().filter(Node::leads).forEach(event));
+    }
+
+    private boolean isChosen(Message message) {
+        return !slow.contains(message.from()) && !slow.contains(message.to()) && random.nextBoolean();
+    }
+
+    private void slowDown(Node node) {
+        slow.clear();
+        if (random.nextBoolean()) {
+            slow.add(node.member);
+            slow.add(pick(List.of(node, pick(cluster.nodes))).member);
+        }
+    }
+
+    private void start(Node node) {
+        if (!node.isUp()) {
+            node.start();
+        }
+    }
+
+    private Node crash(Node node) {
+        return random.nextBoolean() ? node.kill() : node.powerOff();
+    }
+
+    /** Within what is promised: a minority of the voters at most, and not during a change of them. */
+    private void goBack(Node node) {
+        if (changing || !settled.contains(node.member) || !isMinority(Scene.with(bad(), node), settled)) {
+            return;
+        }
+        List<Disk> backups = node.backups();
+        int age = Math.min(random.nextInt(1 << random.nextInt(1, 6)), backups.size() - 1);
+        crash(node).restore(random.nextInt(5) == 0 ? Disk.EMPTY : backups.get(backups.size() - 1 - age));
+        badDisks++;
+    }
+
+    /** Mostly when no leader is heard from, or hardly anything would ever be committed. */
+    private void campaign(Node node) {
+        boolean led =
+                cluster.leader().filter(leader -> !slow.contains(leader.member)).isPresent();
+        if (random.nextInt(led ? 30 : 2) == 0) {
+            node.raft().campaign();
+        }
+    }
+
+    private void replicate(Node node) {
+        if (random.nextInt(3) > 0) {
+            node.raft().replicate();
+        } else {
+            node.raft()
+                    .replicate(
+                            pick(cluster.nodes).member,
+                            Math.max(0, node.raft().log().size() - random.nextInt(3)));
+        }
+    }
+
+    private void changeVoters(Node leader) {
+        Node other = pick(cluster.nodes);
+        List<Member> next = settled.contains(other.member)
+                ? settled.stream().filter(voter -> !voter.equals(other.member)).toList()
+                : Stream.concat(settled.stream(), Stream.of(other.member))
+                        .sorted(Comparator.comparing(Member::name))
+                        .toList();
+        // A new voter must first have caught up.
+        boolean ready = settled.contains(other.member)
+                || (other.isUp()
+                        && other.gate().isCleared()
+                        && other.disk().log().size() > 0);
+        // Going down to one voter can stall: see "What it does not cover" in journal/old-disks.md.
+        if (!changing
+                && ready
+                && next.size() > 1
+                && bad().isEmpty()
+                && leader.raft().voters().equals(Voters.of(settled))) {
+            leader.raft().changeVoters(next);
+            changing = leader.raft().voters().isJoint();
+        }
+    }
+
+    /** A change is over once it is committed and its leader has moved on. Then the operator erases a removed voter. */
+    private void settle() {
+        Log committed = cluster.ledger.committed();
+        if (!changing || committed.size() == 0) {
+            return;
+        }
+        Voters voters = committed.at(committed.size()).voters();
+        if (!voters.isJoint() && !voters.current().equals(settled)) {
+            settled.stream()
+                    .filter(voter -> !voters.current().contains(voter))
+                    .map(cluster::node)
+                    .forEach(Node::erase);
+            settled = voters.current();
+            changing = false;
+            voterChanges++;
+        }
+    }
+
+    private List<Node> bad() {
+        return cluster.nodes.stream().filter(Node::hasBadDisk).toList();
+    }
+
+    private static boolean isMinority(List<Node> nodes, List<Member> voters) {
+        return 2 * nodes.stream().distinct().count() < voters.size();
+    }
+
+    private <T> T pick(List<T> choices) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+}
