@@ -23,6 +23,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -116,11 +118,16 @@ class CorrectorIT extends OnOneTable {
     @Test
     void aCorrectionJustBeforeTheSealMovesWithItsRow() {
         shipments.ingest(ROWS, 10);
-        Listener correctBeforeTheSeal =
-                new Steps().once(Step.CLAIMED, claimed -> shipments.correct(setStatus(3, "lost")));
+        Steps steps = new Steps();
+        // A mover last asks the time after it has read its bounds, and before it seals.
+        InstantSource correctingClock = () -> {
+            shipments.correct(setStatus(3, "at " + System.nanoTime()));
+            return Instant.now().plusSeconds(60);
+        };
 
-        eventually(new Mover(shipments.context("mover", correctBeforeTheSeal), route(ROWS, FILES))::round);
+        new Mover(shipments.context("mover", steps), route(ROWS, FILES), correctingClock).round();
 
+        assertThat(steps.refusals()).isEmpty();
         assertThat(shipments.positionsIn(ROWS)).isZero();
         shipments.assertExact();
     }
@@ -173,7 +180,7 @@ class CorrectorIT extends OnOneTable {
 
         new Inbox(shipments.context("corrector", new Steps()), ROWS, inbox).drain();
 
-        assertThat(inbox.resolve("rejected/1.jsonl.error")).content().contains("'weight'", "heavy");
+        assertThat(inbox.resolve("rejected/1.jsonl.error")).content().contains("in correction 2", "'weight'", "heavy");
         assertThat(inbox.resolve("done/2.jsonl.missed")).content().contains("99");
         shipments.expect(Map.of("id", 3L, "weight", 3));
         shipments.assertExact();

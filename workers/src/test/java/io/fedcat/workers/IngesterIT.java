@@ -77,4 +77,17 @@ class IngesterIT extends OnOneTable {
                     .hasMessageContainingAll("claim_held", "nightly-job");
         }
     }
+
+    @Test
+    void rowsThatReachTheLogButCannotBePublishedAreNotToBeSentAgain() {
+        Ingester ingester = new Ingester(shipments.context("ingest").withPatience(Duration.ofMillis(200)), LOG);
+        try (Turn idle = Turn.await(shipments.context("idle"), LOG, ClaimKind.WRITE, LaneSet.NONE)) {
+            assertThatThrownBy(() -> ingester.write(shipments.expectNew(5)))
+                    .hasMessageContaining("do not ingest them again");
+        }
+
+        assertThat(ingester.ingested()).isEqualTo(5);
+        shipments.ingest(LOG, 1);
+        shipments.assertExact();
+    }
 }

@@ -1,7 +1,9 @@
 package io.fedcat.workers.correct;
 
 import io.fedcat.model.change.Correct;
+import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.Problem;
+import io.fedcat.model.schema.Schema;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.RowStore;
@@ -32,8 +34,13 @@ final class Attempt {
     Attempt(List<Correction> corrections, Table table, Source source, RowStore store) {
         this.table = table;
         this.store = store;
-        this.located = corrections.stream()
-                .map(correction -> new Located(correction, lanesWith(correction, table, source, store)))
+        Projection columns = Projection.all(table, source);
+        List<List<Object>> keys = IntStream.range(0, corrections.size())
+                .mapToObj(i -> keyOf(corrections.get(i), i + 1, table.schema()))
+                .toList();
+        this.located = IntStream.range(0, corrections.size())
+                .parallel()
+                .mapToObj(i -> new Located(corrections.get(i), lanesWith(keys.get(i), source, columns, store)))
                 .toList();
     }
 
@@ -76,9 +83,15 @@ final class Attempt {
         return writer.turn().commit(changes, rows, what);
     }
 
-    private static List<Integer> lanesWith(Correction correction, Table table, Source source, RowStore store) {
-        Projection columns = Projection.all(table, source);
-        List<Object> key = Edit.of(correction, table.schema()).key();
+    private static List<Object> keyOf(Correction correction, int number, Schema schema) {
+        try {
+            return Edit.of(correction, schema).key();
+        } catch (CatalogException e) {
+            throw e.code().exception("in correction %d: %s", number, e.problem().message());
+        }
+    }
+
+    private static List<Integer> lanesWith(List<Object> key, Source source, Projection columns, RowStore store) {
         return IntStream.range(0, source.lanes().count())
                 .filter(lane ->
                         !store.find(Lanes.visible(source, lane), columns, key).isEmpty())

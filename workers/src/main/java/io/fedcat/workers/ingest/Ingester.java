@@ -2,6 +2,7 @@ package io.fedcat.workers.ingest;
 
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.Publish;
+import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
 import io.fedcat.model.table.Source;
@@ -17,6 +18,7 @@ import io.fedcat.workers.publish.Publisher;
 import io.fedcat.workers.turn.Catalog;
 import io.fedcat.workers.turn.Patience;
 import io.fedcat.workers.turn.RowWriter;
+import io.fedcat.workers.turn.UnknownOutcomeException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -43,22 +45,28 @@ public final class Ingester {
      * lane by lane, so a failure may leave some of them there, to be published later.
      *
      * @param rows values by column name
-     * @throws io.fedcat.model.error.CatalogException if a row does not fit the schema, and then none was written
+     * @throws CatalogException if a row does not fit the schema, and then none was written
      */
     public void write(List<? extends Map<String, ?>> rows) {
         Table table = catalog.table();
         Batch batch = new Batch(rows, ingested + 1);
         switch (table.source(source).kind()) {
-            case LOG -> awaitPublished(append(batch, table));
-            case ROWS -> RowWriter.untilSaved(context, () -> insert(batch, catalog.table()));
+            case LOG -> {
+                Map<Integer, Long> ends = append(batch, table);
+                ingested += rows.size();
+                awaitPublished(ends);
+            }
+            case ROWS -> {
+                RowWriter.untilSaved(context, () -> insert(batch, catalog.table()));
+                ingested += rows.size();
+            }
             case FILES ->
                 throw ErrorCode.WRONG_SOURCE_KIND.exception(
                         "expected a log or a row store to ingest into; '%s' is a file store", source);
         }
-        ingested += rows.size();
     }
 
-    /** How many rows the writes that have returned were given. */
+    /** How many rows are known to have been written, also after a failure. */
     public long ingested() {
         return ingested;
     }
@@ -85,11 +93,18 @@ public final class Ingester {
                 Source log = catalog.table().source(source);
                 ends.entrySet().removeIf(end -> log.lanes().end().get(end.getKey()) >= end.getValue());
             } while (!ends.isEmpty() && patience.pause());
+        } catch (CatalogException | UnknownOutcomeException e) {
+            throw unpublished(String.valueOf(e.getMessage()));
         }
         if (!ends.isEmpty()) {
-            throw ErrorCode.CLAIM_HELD.exception(
-                    "the rows are in '%s', but the holder of its write claim has not published them yet", source);
+            throw unpublished("the holder of its write claim does not publish them");
         }
+    }
+
+    private CatalogException unpublished(String why) {
+        return ErrorCode.UNAVAILABLE.exception(
+                "the rows are in '%s', so do not ingest them again. They will show once they are published (%s)",
+                source, why);
     }
 
     private Optional<Problem> insert(Batch batch, Table table) {
