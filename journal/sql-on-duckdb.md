@@ -7,7 +7,7 @@ fail rather than return fewer rows. DuckDB's Java driver lets us add table funct
 function which columns are wanted but nothing of filters.
 
 All timings here were measured on a shared 32-core machine with a load of 50 to 70. They are medians of nine runs with
-four threads, and only their proportions mean much.
+four threads, taken before the change under "Order in a stream", and only their proportions mean much.
 
 ## One database to a query
 
@@ -67,6 +67,9 @@ We turned `preserve_insertion_order` off, to let plain scans stream from all thr
 still hold. Every test passed, since each sorted a few rows. A trial with 3.2 million rows came back out of order: on
 four threads the sorted column stepped back 485 to 710 times with the setting off, and never with it on. So it stays on,
 and `StreamingIT` now sorts a million rows.
+
+Memory stays flat all the same. Streaming 4 million rows from files, the process peaked at 472 MiB, and streaming 40
+million at 492 MiB. Both are single runs, with a Java heap of 512 MiB.
 
 ## Smaller traps
 

@@ -34,10 +34,10 @@ On a shared machine, with other work on the same cores:
 
 | | Seconds | Queries | Hand-offs |
 |---|---|---|---|
-| 32 cores | 54 | 94 | 252 |
-| 2 cores | 65 | 64 | 267 |
+| 32 cores, two runs | 54, 54 | 94, 93 | 252, 252 |
+| 2 cores, two runs | 65, 72 | 64, 66 | 267, 288 |
 
-On two cores a victim took 6 to 9 seconds to start and copy. Starting them all beforehand would hide that, at the price
+In the first run on two cores a victim took 6 to 9 seconds to start and copy. Starting them all beforehand would hide that, at the price
 of three more idle JVMs. The run is short enough without.
 
 ## Leaving nothing behind

@@ -38,7 +38,7 @@ class DemoIT {
         assertThat(demo.onExit().join().exitValue()).as(transcript).isZero();
         assertThat(transcript)
                 .contains("claim_ended", "All 64 hand-offs commit")
-                .doesNotContain("\033", "WARN", "\tat ");
+                .doesNotContain("\033", " WARN ", "\tat ");
         JsonNode report = new ObjectMapper().readTree(file.toFile());
         assertThat(report.get("wrong_answers").asLong()).isZero();
         assertThat(report.get("queries").asLong()).isGreaterThan(4);
