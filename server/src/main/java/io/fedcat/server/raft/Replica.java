@@ -82,7 +82,7 @@ public final class Replica {
         raft.setEnableLogEntryChecksum(true);
         raft.setMaxElectionDelayMs(electionTimeoutMs / 2);
         raft.setMaxByteCountPerRpc(1 << 20);
-        raft.setOpenStatistics(false);
+        raft.setApplyBatch(256);
     }
 
     public Machine machine() {
