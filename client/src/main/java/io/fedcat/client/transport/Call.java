@@ -28,12 +28,6 @@ public record Call(
 
     record Http(HttpMethod method, String uri) implements Message {}
 
-    /** Far above a healthy wait, so that hedging adds no load, and well below an election. */
-    private static final long READ_PATIENCE_MS = 100;
-
-    /** A write waits for disks, and sending it twice costs a log entry. */
-    private static final long WRITE_PATIENCE_MS = 250;
-
     /** A node answers within 2 s even without a majority, so a longer silence means that the connection is dead. */
     private static final long SILENCE_MS = 3000;
 
@@ -61,12 +55,7 @@ public record Call(
         return new Call(message, isWrite, extraMs, onlyNode);
     }
 
-    /** How long one node may stay silent before another is asked as well. */
-    long patienceMs() {
-        return extraMs + (isWrite ? WRITE_PATIENCE_MS : READ_PATIENCE_MS);
-    }
-
-    /** How long it may stay silent before the connection is given up. */
+    /** How long a node may stay silent before the connection is given up. */
     long silenceMs() {
         return extraMs + SILENCE_MS;
     }

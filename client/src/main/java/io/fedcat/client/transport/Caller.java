@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 public final class Caller {
     private final Loop loop;
     private final Nodes nodes;
+    private final Patience patience = new Patience();
     private final long timeoutNanos;
     private final Set<Exchange> underWay = new HashSet<>(4);
     private boolean closed;
@@ -46,7 +47,7 @@ public final class Caller {
                 return;
             }
             long deadline = startedAtNanos + timeoutNanos + MILLISECONDS.toNanos(call.extraMs());
-            Exchange exchange = new Exchange(loop, nodes, call, deadline, reply, underWay::remove);
+            Exchange exchange = new Exchange(loop, nodes, patience, call, deadline, reply, underWay::remove);
             underWay.add(exchange);
             exchange.advance();
         });

@@ -23,7 +23,9 @@ final class Exchange {
 
     private final Loop loop;
     private final Nodes nodes;
+    private final Patience patience;
     private final Call call;
+    private final long startedAtNanos = System.nanoTime();
     private final long deadlineNanos;
     private final CompletableFuture<Reply> result;
     private final Consumer<Exchange> onEnd;
@@ -38,12 +40,14 @@ final class Exchange {
     Exchange(
             Loop loop,
             Nodes nodes,
+            Patience patience,
             Call call,
             long deadlineNanos,
             CompletableFuture<Reply> result,
             Consumer<Exchange> onEnd) {
         this.loop = loop;
         this.nodes = nodes;
+        this.patience = patience;
         this.call = call;
         this.deadlineNanos = deadlineNanos;
         this.result = result;
@@ -56,7 +60,7 @@ final class Exchange {
             giveUp();
             return;
         }
-        advanceAfter(call.patienceMs());
+        advanceAfter(patience.forCall(call));
         NodeConnections node = nodes.next(call, last, asked);
         if (node != null) {
             first = first == null ? node : first;
@@ -78,6 +82,9 @@ final class Exchange {
         }
         if (failure == null && !reply.asksForRetry()) {
             nodes.answered(node, node.equals(first), call, reply);
+            if (failures == 0 && node.equals(first)) {
+                patience.answered(call, System.nanoTime() - startedAtNanos);
+            }
             end();
             result.complete(reply);
             return;
