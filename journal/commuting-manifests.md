@@ -25,8 +25,8 @@ waits a random time of up to 100 ms, doubled after each refusal.
 
 Folding the manifests afterwards took 115 ms for 64 and 226 ms for 256.
 
-This is one run, with all movers as threads of one JVM, on a shared machine of 32 cores with other work that kept its load above 60. Committing at the
-same moment is the swap's worst case, and a local disk its best: on an object store each lost round costs several requests more.
+This is one run, with all movers as threads of one JVM, on a shared and overloaded machine of 32 cores. Committing
+at the same moment is the swap's worst case, and a local disk its best: on an object store each lost round costs several requests more.
 
 ```sh
 ./mvnw verify -Dquick -pl workers -am -Dtest=none -Dsurefire.failIfNoSpecifiedTests=false \

@@ -38,6 +38,9 @@ same answer from the cut and the store. Three movers shared 144 hand-offs as 45,
 - **A fence does not make a retry right.** A frozen corrector's commit is refused, and it tries again under a new claim. By
   then its successor may have applied that file and later ones, which the retry would overwrite. So the inbox checks, once it
   has the claim, that its file is still waiting. Without the check, both cases of `FrozenWorkerIT.aFencedCorrectorsRowsNeverShow` fail.
+- **Claims go by the table's name.** A mover that had read one table could take its second claim on a new table of that name,
+  and stage rows there. The commit was refused, but the old columns stayed in the new store. `fedcat torture` found it, and
+  `RowWriter` now checks the table's id.
 - **Stopping by interrupt** would close the file channels that the process's other workers use. Workers stop between rounds.
 
 ## Can the tests fail?

@@ -17,8 +17,7 @@ public final class Running implements AutoCloseable {
 
     Running(Worker worker) {
         this.worker = worker;
-        this.ended = CompletableFuture.runAsync(
-                this::run, task -> new Thread(task, worker.context().name()).start());
+        this.ended = CompletableFuture.runAsync(this::run, task -> new Thread(task, worker.context.name()).start());
     }
 
     /** Completes once the worker has stopped: after {@link #close}, or exceptionally after an {@link Error}. */
@@ -53,7 +52,7 @@ public final class Running implements AutoCloseable {
         try {
             return worker.round() ? Duration.ZERO : worker.pause();
         } catch (RuntimeException e) {
-            worker.context().reportFailure(e);
+            worker.context.reportFailure(e);
             return PAUSE_AFTER_FAILURE;
         }
     }

@@ -6,21 +6,29 @@ import java.time.Duration;
  * Does one job for one table, a round at a time. A worker keeps nothing that a successor needs, so it may be killed or
  * frozen at any line, and any number of the same kind may run at once.
  */
-public interface Worker extends AutoCloseable {
-    WorkerContext context();
+public abstract class Worker implements AutoCloseable {
+    protected final WorkerContext context;
+    private final Duration pause;
+
+    protected Worker(WorkerContext context, Duration pause) {
+        this.context = context;
+        this.pause = pause;
+    }
 
     /**
      * Does one piece of work, if there is any. A round that throws has done no harm.
      *
      * @return whether more may be waiting, so that the next round should follow at once
      */
-    boolean round();
+    public abstract boolean round();
 
     /** How long to wait after a round that left nothing to do. */
-    Duration pause();
+    public final Duration pause() {
+        return pause;
+    }
 
     /** Does rounds until none is left to do. */
-    default void drain() {
+    public final void drain() {
         boolean more = true;
         while (more) {
             more = round();
@@ -28,11 +36,11 @@ public interface Worker extends AutoCloseable {
     }
 
     /** Does rounds on a new thread, until the result is closed. */
-    default Running start() {
+    public final Running start() {
         return new Running(this);
     }
 
     /** Gives up whatever is held between rounds, so that a successor need not wait. */
     @Override
-    default void close() {}
+    public void close() {}
 }

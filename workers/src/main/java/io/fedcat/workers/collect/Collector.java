@@ -14,27 +14,14 @@ import java.time.Duration;
  * Frees what no version from the horizon on needs: moved records, old revisions, dropped columns, replaced files and
  * orphans. It needs no claim, because what a retention lets go is never needed again, however late it is acted on.
  */
-public final class Collector implements Worker {
+public final class Collector extends Worker {
     public static final Duration DEFAULT_EVERY = Duration.ofSeconds(30);
 
-    private final WorkerContext context;
     private final Catalog catalog;
-    private final Duration every;
 
     public Collector(WorkerContext context, Duration every) {
-        this.context = context;
+        super(context, every);
         this.catalog = new Catalog(context);
-        this.every = every;
-    }
-
-    @Override
-    public WorkerContext context() {
-        return context;
-    }
-
-    @Override
-    public Duration pause() {
-        return every;
     }
 
     @Override

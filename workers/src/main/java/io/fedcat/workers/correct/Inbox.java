@@ -26,29 +26,18 @@ import java.util.stream.Stream;
  * names and each as one commit, and moves them to {@code done} or {@code rejected}. One that dies between the two
  * leaves the file to be applied again, which changes nothing. A file must appear whole, and under a new name.
  */
-public final class Inbox implements Worker {
+public final class Inbox extends Worker {
     private static final Duration PAUSE = Duration.ofMillis(200);
     private static final Set<ErrorCode> FAULTS_OF_THE_FILE =
             EnumSet.of(ErrorCode.MALFORMED, ErrorCode.TOO_LARGE, ErrorCode.UNKNOWN_COLUMN);
 
-    private final WorkerContext context;
     private final Corrector corrector;
     private final Path directory;
 
     public Inbox(WorkerContext context, String source, Path directory) {
-        this.context = context;
+        super(context, PAUSE);
         this.corrector = new Corrector(context, source);
         this.directory = directory;
-    }
-
-    @Override
-    public WorkerContext context() {
-        return context;
-    }
-
-    @Override
-    public Duration pause() {
-        return PAUSE;
     }
 
     @Override

@@ -23,14 +23,12 @@ import org.jspecify.annotations.Nullable;
  * Keeps a file store's cut small and its files large. A round takes the listed manifests into the snapshot, and then
  * rewrites one group of small files. Movers go on adding manifests meanwhile.
  */
-public final class Folder implements Worker {
+public final class Folder extends Worker {
     public static final Duration DEFAULT_EVERY = Duration.ofSeconds(10);
     public static final long DEFAULT_TARGET_BYTES = 128L << 20;
 
-    private final WorkerContext context;
     private final Catalog catalog;
     private final String source;
-    private final Duration every;
     private final long targetBytes;
 
     /** The last snapshot that had nothing worth compacting. Remembering it spares an idle table the claims. */
@@ -38,21 +36,10 @@ public final class Folder implements Worker {
 
     /** @param targetBytes the size of file to compact towards; 0 to leave files as they are */
     public Folder(WorkerContext context, String source, Duration every, long targetBytes) {
-        this.context = context;
+        super(context, every);
         this.catalog = new Catalog(context);
         this.source = source;
-        this.every = every;
         this.targetBytes = targetBytes;
-    }
-
-    @Override
-    public WorkerContext context() {
-        return context;
-    }
-
-    @Override
-    public Duration pause() {
-        return every;
     }
 
     @Override

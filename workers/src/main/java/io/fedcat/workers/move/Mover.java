@@ -27,7 +27,7 @@ import java.util.Optional;
  * moving, hands it off and releases it. So work spreads over however many movers are alive, in proportion to their
  * speed, and one that dies or freezes delays only the block that it held, until that claim expires.
  */
-public final class Mover implements Worker {
+public final class Mover extends Worker {
     /** A few seconds of copying, which is how long a correction to one of these rows waits to be told that it has left. */
     private static final long MOST_SEALED = 500_000;
 
@@ -35,7 +35,6 @@ public final class Mover implements Worker {
     private static final long SHORTEST_PAUSE_MS = 20;
     private static final long LONGEST_PAUSE_MS = 1000;
 
-    private final WorkerContext context;
     private final Catalog catalog;
     private final Route route;
     private final Schedule schedule;
@@ -46,21 +45,10 @@ public final class Mover implements Worker {
 
     /** @param clock tells the rows' ages. It decides only when they move, so a wrong one can lose or double none. */
     public Mover(WorkerContext context, Route route, InstantSource clock) {
-        this.context = context;
+        super(context, pauseFor(route));
         this.catalog = new Catalog(context);
         this.route = route;
         this.schedule = new Schedule(route, context.stores(), clock);
-    }
-
-    @Override
-    public WorkerContext context() {
-        return context;
-    }
-
-    @Override
-    public Duration pause() {
-        long ms = route.every().toMillis() / LOOKS_PER_INTERVAL;
-        return Duration.ofMillis(Math.max(SHORTEST_PAUSE_MS, Math.min(ms, LONGEST_PAUSE_MS)));
     }
 
     @Override
@@ -83,6 +71,11 @@ public final class Mover implements Worker {
                 Patience.giveWay();
             }
         }
+    }
+
+    private static Duration pauseFor(Route route) {
+        long ms = route.every().toMillis() / LOOKS_PER_INTERVAL;
+        return Duration.ofMillis(Math.max(SHORTEST_PAUSE_MS, Math.min(ms, LONGEST_PAUSE_MS)));
     }
 
     private Optional<LaneSet> freeAndDue(Table table) {

@@ -22,30 +22,17 @@ import org.jspecify.annotations.Nullable;
  * Makes what producers have appended to a log visible, all lanes in one commit. It writes to no store, so it can keep
  * its claim from round to round. A second publisher stands by until that claim ends.
  */
-public final class Publisher implements Worker {
+public final class Publisher extends Worker {
     public static final Duration DEFAULT_EVERY = Duration.ofMillis(100);
 
-    private final WorkerContext context;
     private final Catalog catalog;
     private final String source;
-    private final Duration every;
     private @Nullable Turn turn;
 
     public Publisher(WorkerContext context, String source, Duration every) {
-        this.context = context;
+        super(context, every);
         this.catalog = new Catalog(context);
         this.source = source;
-        this.every = every;
-    }
-
-    @Override
-    public WorkerContext context() {
-        return context;
-    }
-
-    @Override
-    public Duration pause() {
-        return every;
     }
 
     @Override
