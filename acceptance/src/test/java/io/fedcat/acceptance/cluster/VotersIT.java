@@ -146,6 +146,27 @@ class VotersIT {
         assertVoters(admin.voters().join(), cluster.nodes().subList(0, 3));
     }
 
+    @Test
+    void aVoterThatMissedAReplacementElectsTheNewcomer() {
+        LocalCluster cluster = testbed.cluster(3);
+        Traffic traffic = testbed.traffic(cluster);
+        ClusterAdmin admin = testbed.client(cluster).cluster();
+        LocalNode absent = cluster.node(2);
+        absent.kill();
+        LocalNode fresh = cluster.addNode();
+        traffic.readFrom(fresh);
+        admin.addVoter(fresh.member()).join();
+        admin.removeVoter(cluster.node(0).name()).join();
+        traffic.awaitProgress(cluster.node(1), fresh);
+
+        cluster.node(0).kill();
+        cluster.node(1).kill();
+        absent.start();
+
+        traffic.awaitProgress(absent, fresh);
+        traffic.finish();
+    }
+
     private static void assertVoters(Voters voters, List<LocalNode> expected) {
         assertThat(voters.voters())
                 .containsExactlyInAnyOrderElementsOf(

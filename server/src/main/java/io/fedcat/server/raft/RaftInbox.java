@@ -9,13 +9,16 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.storage.FileService;
 import com.google.protobuf.Message;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.server.disk.DiskState;
 import io.fedcat.server.disk.Position;
 import io.fedcat.server.gate.Gate;
+import io.fedcat.server.state.Machine;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -34,6 +37,8 @@ public final class RaftInbox {
 
     private final RaftServerService library;
     private final Gate gate;
+    private final DiskState disk;
+    private final Machine machine;
     private final Member self;
 
     /** An append from the latest leader, less its entries. */
@@ -42,9 +47,11 @@ public final class RaftInbox {
     /** An entry that is known to be committed, but had not reached this log when that became known. */
     private @Nullable Position earlyNews;
 
-    RaftInbox(RaftServerService library, Gate gate, Member self) {
+    RaftInbox(RaftServerService library, Gate gate, DiskState disk, Machine machine, Member self) {
         this.library = library;
         this.gate = gate;
+        this.disk = disk;
+        this.machine = machine;
         this.self = self;
     }
 
@@ -113,7 +120,7 @@ public final class RaftInbox {
             return response;
         }
         if (request instanceof RequestVoteRequest vote) {
-            return vote.getPreVote() ? library.handlePreVoteRequest(vote) : library.handleRequestVoteRequest(vote);
+            return vote.getPreVote() ? preVote(vote) : library.handleRequestVoteRequest(vote);
         }
         if (request instanceof InstallSnapshotRequest install) {
             return library.handleInstallSnapshot(install, done);
@@ -122,6 +129,20 @@ public final class RaftInbox {
             return library.handleTimeoutNowRequest(timeoutNow, done);
         }
         return FileService.getInstance().handleGetFile((GetFileRequest) request, done);
+    }
+
+    /**
+     * The library refuses a candidate that its own log does not name. But a voter that slept through a change may be
+     * needed to elect the newcomer, and only a leader could tell it of the change. A pre-vote promises nothing.
+     */
+    private Message preVote(RequestVoteRequest request) {
+        Message response = library.handlePreVoteRequest(request);
+        Position candidate = new Position(request.getLastLogTerm(), request.getLastLogIndex());
+        return response instanceof RequestVoteResponse answer
+                        && machine.leader() == null
+                        && disk.position().isBehind(candidate)
+                ? answer.toBuilder().setGranted(true).build()
+                : response;
     }
 
     private record ReplyTo(CompletableFuture<byte[]> reply) implements RpcContext {

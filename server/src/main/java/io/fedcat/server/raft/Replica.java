@@ -69,7 +69,8 @@ public final class Replica {
             throw new IOException("The log or the snapshot in " + config.dataDir()
                     + " is damaged. Empty the directory; the node will catch up from the others.");
         }
-        return new Replica(node, machine, new RaftInbox((RaftServerService) node, gate, config.member()));
+        return new Replica(
+                node, machine, new RaftInbox((RaftServerService) node, gate, disk, machine, config.member()));
     }
 
     private static void tune(NodeOptions options, int electionTimeoutMs) {
