@@ -26,6 +26,30 @@ class InputFormatTest {
     }
 
     @Test
+    void csvKeepsTheSpacesThatARowBeginsWith() {
+        assertThat(read(InputFormat.CSV, "a,b\r\n  x, y\r\n\r\n ,z"))
+                .containsExactly(Map.of("a", "  x", "b", " y"), Map.of("a", " ", "b", "z"));
+    }
+
+    @Test
+    void aBlankLineIsANullIfThereIsOneColumn() {
+        assertThat(read(InputFormat.CSV, "a\nx\n\ny\n"))
+                .<Object>extracting(row -> row.get("a"))
+                .containsExactly("x", null, "y");
+    }
+
+    @Test
+    void anArrayInTheFirstLineDoesNotHideTheOthers() {
+        assertThatThrownBy(() -> read(InputFormat.JSON_LINES, "[{}]\n[{}]\n{}")).hasMessageContaining("in line 1");
+    }
+
+    @Test
+    void aShortCsvRowIsAnErrorThatNamesItsLine() {
+        assertThatThrownBy(() -> read(InputFormat.CSV, "a,b\n1,2\n\n3\n4,5\n"))
+                .hasMessageContaining("in line 4: expected 2 fields; found 1");
+    }
+
+    @Test
     void aJsonNumberKeepsAllItsDigits() {
         assertThat(read(InputFormat.JSON_LINES, "{\"a\": 0.12345678901234567890123}\n\n{}\n"))
                 .containsExactly(Map.of("a", new BigDecimal("0.12345678901234567890123")), Map.of());
@@ -39,7 +63,7 @@ class InputFormatTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"a,b\n1,2,3\n", "a,b\n1\n", "a,a\n1,2\n"})
+    @ValueSource(strings = {"a,b\n1,2,3\n", "a,b\n1\n", "a,a\n1,2\n", "a,\n1,2\n"})
     void csvThatWouldLoseOrShiftAValueIsAnError(String text) {
         assertThatThrownBy(() -> read(InputFormat.CSV, text)).isInstanceOf(CatalogException.class);
     }

@@ -33,8 +33,7 @@ public record Correction(
     /** Reads a batch, as JSON lines. */
     public static List<Correction> readAll(InputStream input) {
         // One too many is enough to have the batch refused.
-        return InputFormat.JSON_LINES
-                .read(input, Correction.class)
+        return InputFormat.jsonLines(input, Correction.class)
                 .limit(Corrector.MOST_CORRECTIONS + 1)
                 .toList();
     }

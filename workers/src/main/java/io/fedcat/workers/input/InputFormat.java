@@ -10,12 +10,13 @@ import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.dataformat.csv.CsvMapper;
 import com.fasterxml.jackson.dataformat.csv.CsvParser;
-import com.fasterxml.jackson.dataformat.csv.CsvSchema;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -30,79 +31,107 @@ public enum InputFormat {
     /** RFC 4180, with the columns' names in the first line. An empty field is null, and {@code ""} is an empty string. */
     CSV;
 
+    private record Line<T>(int number, T value) {}
+
     /** Each row's values by column name. The stream throws {@link CatalogException}, naming the line, on bad syntax. */
-    @SuppressWarnings("unchecked") // Both syntaxes name their values with strings.
+    @SuppressWarnings("unchecked") // JSON names its values with strings.
     public Stream<Map<String, ?>> rows(InputStream input) {
-        return read(input, Map.class).map(row -> (Map<String, ?>) row);
+        return switch (this) {
+            case JSON_LINES -> jsonLines(input, Map.class).map(row -> (Map<String, ?>) row);
+            case CSV -> csv(input);
+        };
     }
 
     /** As {@link #rows}, into records. */
-    public <T> Stream<T> read(InputStream input, Class<T> type) {
+    public static <T> Stream<T> jsonLines(InputStream input, Class<T> type) {
+        // Not the model's rules, which allow no null among a map's values.
+        ObjectReader json = JsonMapper.builder()
+                .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                // A decimal must not be rounded to a double on its way in.
+                .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+                .defaultSetterInfo(JsonSetter.Value.forValueNulls(Nulls.AS_EMPTY))
+                .build()
+                .readerFor(type);
+        MappingIterator<T> values = open(json, input);
+        return lines(values).map(Line::value);
+    }
+
+    /** Blank lines are skipped here: Jackson's own way also strips the spaces that a row begins with. */
+    private static Stream<Map<String, ?>> csv(InputStream input) {
+        ObjectReader csv =
+                new CsvMapper().readerFor(String[].class).with(CsvParser.Feature.EMPTY_UNQUOTED_STRING_AS_NULL);
+        MappingIterator<String[]> values = open(csv, input);
+        Line<String[]> header =
+                lines(values).filter(line -> !isBlank(line)).findFirst().orElse(null);
+        if (header == null) {
+            return Stream.empty();
+        }
+        List<String> names = Arrays.asList(header.value());
+        if (names.contains(null) || new HashSet<>(names).size() < names.size()) {
+            throw malformed(header.number(), "expected a name of its own for each column; found " + names);
+        }
+        // With one column, a blank line is a null.
+        return lines(values).filter(line -> names.size() == 1 || !isBlank(line)).map(line -> byName(names, line));
+    }
+
+    private static boolean isBlank(Line<String[]> line) {
+        return line.value().length == 1 && line.value()[0] == null;
+    }
+
+    private static Map<String, ?> byName(List<String> names, Line<String[]> line) {
+        String[] fields = line.value();
+        if (fields.length != names.size()) {
+            throw malformed(line.number(), "expected %d fields; found %d".formatted(names.size(), fields.length));
+        }
+        Map<String, String> row = new HashMap<>();
+        for (int i = 0; i < fields.length; i++) {
+            row.put(names.get(i), fields[i]);
+        }
+        return row;
+    }
+
+    private static <T> MappingIterator<T> open(ObjectReader reader, InputStream input) {
         try {
-            MappingIterator<T> values = reader().forType(type).readValues(input);
-            if (values.getParser() instanceof CsvParser csv) {
-                requireDistinct(csv.getSchema().getColumnNames());
-            }
-            return Stream.generate(() -> next(values)).takeWhile(Objects::nonNull);
+            // Given the input itself, Jackson would take a first line that is an array for all there is.
+            return reader.readValues(reader.createParser(input));
         } catch (IOException e) {
             throw explain(e);
         }
     }
 
-    private ObjectReader reader() {
-        return switch (this) {
-            case JSON_LINES ->
-                // Not the model's rules, which allow no null among a map's values.
-                JsonMapper.builder()
-                        .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-                        // A decimal must not be rounded to a double on its way in.
-                        .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-                        .defaultSetterInfo(JsonSetter.Value.forValueNulls(Nulls.AS_EMPTY))
-                        .build()
-                        .reader();
-            case CSV ->
-                new CsvMapper()
-                        .reader(CsvSchema.emptySchema().withHeader())
-                        .withFeatures(
-                                CsvParser.Feature.EMPTY_UNQUOTED_STRING_AS_NULL,
-                                CsvParser.Feature.SKIP_EMPTY_LINES,
-                                CsvParser.Feature.FAIL_ON_MISSING_COLUMNS);
-        };
+    private static <T> Stream<Line<T>> lines(MappingIterator<T> values) {
+        return Stream.generate(() -> next(values)).takeWhile(Objects::nonNull);
     }
 
-    private static void requireDistinct(List<String> header) {
-        if (new HashSet<>(header).size() < header.size()) {
-            throw ErrorCode.MALFORMED.exception("in line 1: expected no name twice; found %s", header);
-        }
-    }
-
-    private static <T> @Nullable T next(MappingIterator<T> values) {
+    private static <T> @Nullable Line<T> next(MappingIterator<T> values) {
         try {
             if (!values.hasNextValue()) {
                 return null;
             }
+            int number = values.getCurrentLocation().getLineNr();
             T value = values.nextValue();
             if (value == null) {
-                throw ErrorCode.MALFORMED.exception(
-                        "in line %d: expected an object; found null",
-                        values.getCurrentLocation().getLineNr());
+                throw malformed(number, "expected an object; found null");
             }
-            return value;
+            return new Line<>(number, value);
         } catch (IOException e) {
             throw explain(e);
         }
+    }
+
+    private static CatalogException malformed(int line, String why) {
+        return ErrorCode.MALFORMED.exception("in line %d: %.400s", line, why);
     }
 
     private static RuntimeException explain(IOException e) {
         if (!(e instanceof JsonProcessingException syntax)) {
             return new UncheckedIOException(e);
         }
-        String where = syntax.getLocation() == null
-                ? ""
-                : "in line " + syntax.getLocation().getLineNr() + ": ";
         String why = e.getCause() instanceof CatalogException invalid
                 ? invalid.problem().message()
                 : syntax.getOriginalMessage();
-        return ErrorCode.MALFORMED.exception("%s%.400s", where, why);
+        return syntax.getLocation() == null
+                ? ErrorCode.MALFORMED.exception("%.400s", why)
+                : malformed(syntax.getLocation().getLineNr(), why);
     }
 }
