@@ -16,6 +16,8 @@ import io.fedcat.workers.fixture.OnOneTable;
 import io.fedcat.workers.fixture.Steps;
 import io.fedcat.workers.ingest.Ingester;
 import io.fedcat.workers.turn.Turn;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +50,14 @@ class IngesterIT extends OnOneTable {
 
         ingester.write(shipments.expectNew(20));
         shipments.assertExact();
+    }
+
+    @Test
+    void aLogThatFailsInOneLaneIsSaidToHoldPartOfTheBatch() throws IOException {
+        Files.createFile(Files.createDirectories(dir.resolve(LOG)).resolve("lane-1"));
+
+        assertThatThrownBy(() -> new Ingester(shipments.context("ingest"), LOG).write(shipments.expectNew(50)))
+                .hasMessageContaining("some of the rows 1 to 50 may be in 'log'");
     }
 
     /** New rows are the one write that would be doubled by staging it again. */

@@ -8,6 +8,7 @@ import io.fedcat.model.error.Problem;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.LogStore;
+import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.JsonRecords;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Projection;
@@ -77,10 +78,19 @@ public final class Ingester {
         LogStore store = context.stores().log(table, log);
         JsonRecords records = new JsonRecords(Projection.all(table, log));
         Map<Integer, Long> ends = new HashMap<>();
-        batch.byLane(table.schema(), log.lanes().count())
-                .forEach((lane, rows) -> ends.put(
-                        lane,
-                        store.append(lane, rows.stream().map(records::encode).toList())));
+        try {
+            batch.byLane(table.schema(), log.lanes().count())
+                    .forEach((lane, rows) -> ends.put(
+                            lane,
+                            store.append(
+                                    lane, rows.stream().map(records::encode).toList())));
+        } catch (StoreException e) {
+            throw new StoreException(
+                    "some of the rows %d to %d may be in '%s', so look before you ingest them again"
+                            .formatted(
+                                    batch.firstNumber(), ingested + batch.rows().size(), source),
+                    e);
+        }
         return ends;
     }
 
