@@ -19,13 +19,23 @@ import org.jspecify.annotations.Nullable;
  *
  * @param snapshot its current one; absent if it is empty
  * @param lastFieldId the highest field id that it has ever used
- * @param fields its top-level fields of the types that fedcat has
+ * @param fields its top-level fields
  */
 public record ExistingTable(
         String location, @Nullable ExistingSnapshot snapshot, int lastFieldId, List<ExistingField> fields) {
 
-    /** A field of the Iceberg table. */
-    public record ExistingField(int id, String name, ColumnType type) {}
+    /**
+     * A field of the Iceberg table.
+     *
+     * @param typeName as Iceberg writes it
+     * @param type absent if no column can have it
+     */
+    public record ExistingField(
+            int id, String name, String typeName, @Nullable ColumnType type) {
+        boolean fits(ColumnType column) {
+            return type != null && (type.equals(column) || type.widensTo(column));
+        }
+    }
 
     public ExistingTable {
         fields = List.copyOf(fields);
@@ -52,10 +62,10 @@ public record ExistingTable(
         Optional<ExistingField> match = fields.stream()
                 .filter(field -> field.name().equalsIgnoreCase(column.name()))
                 .findFirst();
-        ColumnType type = match.map(ExistingField::type).orElse(column.type());
-        if (!type.equals(column.type()) && !type.widensTo(column.type())) {
+        if (match.isPresent() && !match.get().fits(column.type())) {
             throw new StoreException("expected '%s' in %s to be %s or narrower; found %s"
-                    .formatted(column.name(), location, column.type(), type));
+                    .formatted(
+                            column.name(), location, column.type(), match.get().typeName()));
         }
         return match;
     }

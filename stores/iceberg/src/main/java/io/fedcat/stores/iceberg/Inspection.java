@@ -3,6 +3,7 @@ package io.fedcat.stores.iceberg;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fedcat.model.change.SourceSpec.ExistingSnapshot;
+import io.fedcat.model.schema.ColumnType;
 import io.fedcat.stores.ExistingTable;
 import io.fedcat.stores.ExistingTable.ExistingField;
 import io.fedcat.stores.Location;
@@ -53,8 +54,9 @@ final class Inspection {
                 throw new StoreException(
                         "expected no initial default, which would read as null; found one on " + field);
             }
-            IcebergTypes.toColumnType(field.type())
-                    .ifPresent(type -> fields.add(new ExistingField(field.fieldId(), field.name(), type)));
+            ColumnType type = IcebergTypes.toColumnType(field.type()).orElse(null);
+            fields.add(new ExistingField(
+                    field.fieldId(), field.name(), field.type().toString(), type));
         }
         return fields;
     }

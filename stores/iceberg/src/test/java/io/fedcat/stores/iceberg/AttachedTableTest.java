@@ -15,6 +15,7 @@ import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.SourceKind;
+import io.fedcat.stores.ExistingTable;
 import io.fedcat.stores.FileStore;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.contract.Fixture;
@@ -33,6 +34,7 @@ import java.util.stream.Stream;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.AfterEach;
@@ -131,6 +133,19 @@ class AttachedTableTest {
         assertThatExceptionOfType(StoreException.class)
                 .isThrownBy(() -> Stores.inspect(directory.toString()).asSource("history", columns))
                 .withMessageContaining("found string");
+    }
+
+    @Test
+    void aFieldOfATypeThatNoColumnCanHaveIsRefusedRatherThanReadAsNull() throws IOException {
+        Table theirs = partitionedTable(2).table();
+        theirs.updateSchema().addColumn("seal", Types.FixedType.ofLength(4)).commit();
+        ExistingTable existing = Stores.inspect(directory.toString());
+        List<ColumnSpec> columns = List.of(new ColumnSpec("seal", ColumnType.parse("binary"), false));
+
+        assertThatExceptionOfType(StoreException.class)
+                .isThrownBy(() -> existing.asSource("history", columns))
+                .withMessageContaining("found fixed[4]");
+        assertThat(existing.asSource("history", COLUMNS).mapping()).containsEntry("id", "2");
     }
 
     @Test
