@@ -18,6 +18,7 @@ import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -96,6 +97,20 @@ class IcebergStoreTest {
             Files.write(file, whole);
         }
         assertThat(scan(store, bounds, events.all())).hasSize(5);
+    }
+
+    @Test
+    void aFlippedBitFailsTheScanAndIsNotCompactedAway() throws IOException {
+        Snapshot snapshot = store.fold(2, events.all(), bounds(null, write(rows(0, 3)), write(rows(3, 6))));
+        Path file = files().get(0);
+        byte[] bytes = Files.readAllBytes(file);
+        // In the writer's name, where no reader of Parquet can notice it.
+        bytes[new String(bytes, StandardCharsets.ISO_8859_1).indexOf("DuckDB version")] ^= 1;
+        Files.write(file, bytes);
+
+        assertMissing(bounds(snapshot));
+        assertThatExceptionOfType(MissingDataException.class)
+                .isThrownBy(() -> store.compact(2, events.all(), snapshot, 1 << 20));
     }
 
     @Test

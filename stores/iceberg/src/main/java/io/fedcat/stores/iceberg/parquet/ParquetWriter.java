@@ -59,6 +59,8 @@ public final class ParquetWriter {
     /** Writes one file with all the rows of some others, which never pass through Java. */
     public DataFile merge(List<DataFile> files) {
         List<String> paths = files.stream().map(DataFile::location).toList();
+        // Otherwise damage would get a good checksum, and the files that show it would be collected.
+        paths.forEach(FileChecksum::check);
         long count = files.stream().mapToLong(DataFile::recordCount).sum();
         try (DuckDBConnection database = Sql.connect()) {
             return save(database, "FROM " + Sql.readParquet(paths, fields), count);
@@ -85,11 +87,12 @@ public final class ParquetWriter {
     }
 
     private DataFile save(DuckDBConnection database, String query, long expectedRows) throws SQLException, IOException {
-        String path = newPath.get();
+        String draft = newPath.get();
         try (Statement sql = database.createStatement()) {
-            sql.execute(Sql.copy(query, fields, path));
+            sql.execute(Sql.copy(query, fields, draft));
         }
-        Path file = Path.of(path);
+        Path file = FileChecksum.addTo(Path.of(draft));
+        String path = file.toString();
         Disk.syncWithName(file);
         DataFile saved = DataFiles.builder(PartitionSpec.unpartitioned())
                 .withPath(path)
