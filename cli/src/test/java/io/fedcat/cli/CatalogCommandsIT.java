@@ -73,6 +73,23 @@ class CatalogCommandsIT {
     }
 
     @Test
+    void aTableThatIsCreatedAgainDoesNotGetTheOldOnesLogUnasked() throws IOException {
+        String definition = "{table: TABLE2, columns: [{name: id, type: long}], sources: [%s]}";
+        String log = "{name: used, kind: log, lanes: 1, location: '%s'}";
+        Path relative = file(definition.formatted(log.formatted("used")));
+        fedcat("table create -f", relative, "--store-dir", dir).text();
+        fedcat("ingest TABLE2", file("{\"id\": 1}")).text();
+        fedcat("table create -f", relative, "--store-dir", dir).assertFailed(ExitCode.REFUSED, "table_exists");
+        fedcat("table drop TABLE2").text();
+
+        fedcat("table create -f", relative, "--store-dir", dir).assertFailed(ExitCode.USAGE, "expected a new log");
+        fedcat("table attach TABLE -f", file(log.formatted("used")), "--store-dir", dir)
+                .assertFailed(ExitCode.USAGE, "expected a new log");
+        fedcat("table create -f", file(definition.formatted(log.formatted(dir.resolve("used")))))
+                .text();
+    }
+
+    @Test
     void sourcesComeAndGoAndThenTheTable() throws IOException {
         fedcat("table attach TABLE -f", file("{name: rows, kind: rows, lanes: 4, location: /srv/rows}"))
                 .text();

@@ -1,6 +1,8 @@
 package io.fedcat.cli.table;
 
 import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.table.SourceKind;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -27,21 +29,29 @@ final class StoreDirectory {
         if (isAbsolute(source.location())) {
             return source;
         }
-        if (directory == null) {
-            directory = Path.of("fedcat-data", clusterId.get());
-        }
         return new SourceSpec(
                 source.name(),
                 source.kind(),
-                directory
-                        .resolve(source.location())
-                        .toAbsolutePath()
-                        .normalize()
-                        .toString(),
+                pathOf(source, clusterId).toString(),
                 source.lanes(),
                 source.start(),
                 source.snapshot(),
                 source.fieldOffset(),
                 source.mapping());
+    }
+
+    /** Whether the source is a log that is meant to be new, and is not. */
+    boolean isUsedLog(SourceSpec source, Supplier<String> clusterId) {
+        return source.kind() == SourceKind.LOG
+                && !isAbsolute(source.location())
+                && source.start().size() == 0
+                && Files.exists(pathOf(source, clusterId));
+    }
+
+    private Path pathOf(SourceSpec source, Supplier<String> clusterId) {
+        if (directory == null) {
+            directory = Path.of("fedcat-data", clusterId.get());
+        }
+        return directory.resolve(source.location()).toAbsolutePath().normalize();
     }
 }

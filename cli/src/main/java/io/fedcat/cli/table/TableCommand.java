@@ -1,6 +1,8 @@
 package io.fedcat.cli.table;
 
 import io.fedcat.cli.support.CatalogCommand;
+import io.fedcat.cli.support.CommandFailure;
+import io.fedcat.cli.support.ExitCode;
 import io.fedcat.cli.support.Grid;
 import io.fedcat.cli.support.InputFile;
 import io.fedcat.cli.support.NodeSurvey;
@@ -47,8 +49,15 @@ public final class TableCommand extends CatalogCommand {
     @Command(description = "Create a table from a file such as examples/shipment_events.yaml.")
     void create(@Mixin InputFile file, @Mixin StoreDirectory stores) throws IOException {
         Definition table = file.read(Definition.class);
-        List<SourceSpec> sources =
-                table.sources().stream().map(source -> located(source, stores)).toList();
+        for (SourceSpec source : table.sources()) {
+            // If the name is taken, the catalog's refusal says more.
+            if (stores.isUsedLog(source, this::clusterId) && !exists(table.table())) {
+                throw usedLog(source);
+            }
+        }
+        List<SourceSpec> sources = table.sources().stream()
+                .map(source -> stores.resolve(source, this::clusterId))
+                .toList();
         report(
                 save(Commit.of(user(), new CreateTable(table.table(), table.columns(), sources))),
                 "Created " + table.table());
@@ -78,7 +87,11 @@ public final class TableCommand extends CatalogCommand {
     @Command(description = "Add a source to a table. The file holds one entry of a table's 'sources'.")
     void attach(@Parameters(paramLabel = "TABLE") TableName name, @Mixin InputFile file, @Mixin StoreDirectory stores)
             throws IOException {
-        SourceSpec source = located(file.read(SourceSpec.class), stores);
+        SourceSpec given = file.read(SourceSpec.class);
+        if (stores.isUsedLog(given, this::clusterId)) {
+            throw usedLog(given);
+        }
+        SourceSpec source = stores.resolve(given, this::clusterId);
         edit(name, table -> new AttachSource(name, table.schema().id(), source), "Attached " + source.name());
     }
 
@@ -173,9 +186,19 @@ public final class TableCommand extends CatalogCommand {
                 .toList();
     }
 
-    private SourceSpec located(SourceSpec source, StoreDirectory stores) {
-        return stores.resolve(
-                source, () -> new NodeSurvey(catalog(), clientOptions()).any().cluster());
+    /** A log outlives its table. Read again from 0, it would bring old rows back, or fail where it has been trimmed. */
+    private static CommandFailure usedLog(SourceSpec log) {
+        return ExitCode.USAGE.failure("expected a new log at '" + log.location() + "'; found one whose records would"
+                + " show in the table. Choose another location or --store-dir, or give its absolute path to read them");
+    }
+
+    private boolean exists(TableName name) {
+        return TablePages.all(catalog(), name.namespace()).tables().stream()
+                .anyMatch(table -> table.name().equals(name));
+    }
+
+    private String clusterId() {
+        return new NodeSurvey(catalog(), clientOptions()).any().cluster();
     }
 
     private void edit(TableName name, Function<Table, Change> change, String done) {
