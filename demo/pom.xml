@@ -10,7 +10,7 @@
   </parent>
 
   <artifactId>fedcat-demo</artifactId>
-  <description>The demo: Tidewater's table on real processes, checked by SQL while the brief's failures are staged.</description>
+  <description>The demo: Tidewater's table on real processes, checked by SQL while failures are staged.</description>
 
   <dependencies>
     <dependency>

@@ -14,7 +14,7 @@ import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.workers.event.Step;
 import java.util.List;
 
-/** The brief's third failure. Without one schema to a cut, queries would see some stores with the column and some without. */
+/** A column is added amid hand-offs. Without one schema to a cut, queries would see some stores with the column and some without. */
 public final class ColumnAdded implements Scene {
     @Override
     public String title() {

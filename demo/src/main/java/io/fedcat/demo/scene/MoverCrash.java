@@ -5,7 +5,7 @@ import io.fedcat.demo.stage.Message;
 import io.fedcat.demo.stage.Role;
 import io.fedcat.demo.stage.WorkerProcess;
 
-/** The brief's first failure. Without an atomic hand-off, the copied rows would show twice. */
+/** A mover dies between its copy and its commit. Without an atomic hand-off, the copied rows would show twice. */
 public final class MoverCrash implements Scene {
     @Override
     public String title() {

@@ -10,7 +10,7 @@ import io.fedcat.local.Signals;
 import io.fedcat.model.error.ErrorCode;
 import java.time.Duration;
 
-/** The brief's second failure. Without fencing, the stale mover's commit would advance the log a second time. */
+/** A mover freezes past its claim. Without fencing, the stale mover's commit would advance the log a second time. */
 public final class MoverFreeze implements Scene {
     private static final Duration FREEZE = Duration.ofSeconds(20);
 

@@ -24,7 +24,8 @@ record ParsedQuery(String select, List<TableName> tables) {
             throw new QueryException(
                     parsed.path("error_type").asText().equals("parser")
                             ? parsed.path("error_message").asText()
-                            : "expected a SELECT; found another statement. Rows are written by 'fedcat ingest' and 'fedcat correct'");
+                            : "expected a SELECT; found another statement, or a PIVOT without IN."
+                                    + " Rows are written by 'fedcat ingest' and 'fedcat correct'");
         }
         if (parsed.path("statements").size() != 1) {
             throw new QueryException(
