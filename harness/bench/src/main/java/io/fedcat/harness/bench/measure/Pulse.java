@@ -4,6 +4,8 @@ import java.util.BitSet;
 
 /** The milliseconds of the timed window in which something happened. Those of several generators are joined by OR. */
 public final class Pulse {
+    private static final int JUST_BEFORE_MS = 1000;
+
     private final BitSet millis = new BitSet();
     private volatile int last = -1;
 
@@ -25,13 +27,18 @@ public final class Pulse {
         millis.or(BitSet.valueOf(other));
     }
 
-    /** The longest silence that overlaps {@code [from, to)}, at its whole length. The last one runs to {@code end}. */
+    /**
+     * The longest silence that overlaps {@code [from, to)}, at its whole length; the last one runs to {@code end}. One
+     * that begins just before {@code to} and runs past it is left to whatever happened then, unless that is the end.
+     */
     public synchronized int longestGapMs(int from, int to, int end) {
         int longest = 0;
         for (int beat = Math.max(0, millis.previousSetBit(from)); beat < Math.min(to, end); ) {
             int next = millis.nextSetBit(beat + 1);
             next = next < 0 ? end : next;
-            longest = Math.max(longest, next - beat);
+            if (next <= to || to >= end || beat < Math.max(from + 1, to - JUST_BEFORE_MS)) {
+                longest = Math.max(longest, next - beat);
+            }
             beat = next;
         }
         return longest;

@@ -59,9 +59,8 @@ public record FaultEffect(
                 .map(second -> second + 1)
                 .max()
                 .orElse(first);
-        // The cuts and commits that the next fault holds up began a moment before it.
         int fromMs = (int) (dealt.start() / MILLI);
-        int toMs = (int) (next == end ? end / MILLI : Math.max(fromMs + 1, next / MILLI - 1000));
+        int toMs = (int) (next / MILLI);
         return new FaultEffect(
                 dealt.fault().label(),
                 fromMs / 1000.0,

@@ -1,0 +1,93 @@
+package io.fedcat.harness.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+/** Whole runs on real processes. They are far too short and crowded to say anything about speed. */
+@Timeout(300)
+class BenchIT {
+    private final StringWriter out = new StringWriter();
+
+    @TempDir
+    Path dir = Path.of("");
+
+    @Test
+    void aWorkloadWithEveryKeyRunsFromTwoGeneratorsWithNoWrongAnswer() throws IOException {
+        int exit = bench(Path.of("src/test/resources/every-key.json"), "--generators", "2");
+
+        assertThat(exit).as("%s", out).isZero();
+        JsonNode report = report();
+        // 8 s at 200 a second, and four bursts that add 40 each.
+        assertThat(report.at("/cuts/offered").asInt()).isBetween(1600, 1920);
+        assertThat(report.at("/cuts_checked").asInt())
+                .isGreaterThan(report.at("/cuts/obtained").asInt());
+        assertThat(report.at("/faults").findValues("cut_gap_ms")).hasSize(3);
+        assertThat(report.at("/seconds")).hasSize(8);
+        assertThat(List.of(
+                        "/wrong_answers",
+                        "/cuts/per_s",
+                        "/cuts/failed",
+                        "/cuts/p99_ms",
+                        "/cuts/p999_ms",
+                        "/commits/per_s",
+                        "/commits/p99_ms",
+                        "/publish_lag_p99_ms",
+                        "/handoff_lag_p99_ms",
+                        "/generator_late_p99_ms",
+                        "/faults/0/commit_gap_ms",
+                        "/faults/0/longest_cut_wait_ms"))
+                .allMatch(key -> report.at(key).isNumber());
+        assertThat(dir.resolve("report.html")).content().contains("kill leader");
+        assertThat(out.toString().strip()).endsWith("0 wrong answers");
+    }
+
+    /** The second generator writes no table, so its lies can be caught only by way of the first. */
+    @Test
+    void aStaleCutAndAWrongBoundAreCaughtInEachGenerator() throws IOException {
+        Path workload = Files.writeString(dir.resolve("workload.json"), """
+                {"warmup_s": 0, "duration_s": 6, "readers": {"clients": 2, "cuts_per_s": 100}}""");
+
+        int exit = bench(workload, "--system", "liar", "--nodes", "1", "--generators", "2");
+
+        assertThat(exit).as("%s", out).isOne();
+        List<String> found = report().get("wrong_answer_examples")
+                .valueStream()
+                .map(JsonNode::asText)
+                .toList();
+        assertThat(found).filteredOn(example -> example.contains("is stale")).hasSize(2);
+        assertThat(found)
+                .filteredOn(example -> example.contains("is not what the commits"))
+                .hasSize(2);
+    }
+
+    private int bench(Path workload, String... options) {
+        List<String> arguments = new ArrayList<>(List.of(
+                workload.toString(),
+                "--node-cores=0",
+                "--dir=" + dir.resolve("nodes"),
+                "--report=" + dir.resolve("report.json")));
+        arguments.addAll(List.of(options));
+        PrintWriter writer = new PrintWriter(out, true);
+        return new CommandLine(new BenchCommand())
+                .setOut(writer)
+                .setErr(writer)
+                .execute(arguments.toArray(String[]::new));
+    }
+
+    private JsonNode report() throws IOException {
+        return new ObjectMapper().readTree(dir.resolve("report.json").toFile());
+    }
+}
