@@ -30,6 +30,15 @@ class TallyTest {
     }
 
     @Test
+    void halfIsNoMajority() {
+        List<String> four = FIVE.subList(0, 4);
+        Tally tally = new Tally(END, four);
+        tally.add("b", follower(4, END));
+
+        assertThat(tally.add("a", new Standing(4, END, 10, four))).isEmpty();
+    }
+
+    @Test
     void fiveVotersNeedThree() {
         Tally tally = new Tally(END, FIVE);
         tally.add("b", follower(4, END));

@@ -31,7 +31,11 @@ class BeyondTheModelTest extends Scene {
     @Test
     void aKnownLossIsNotMadeGoodByEveryoneElseHavingLostItToo() {
         cluster.establish(west, all);
-        all.forEach(node -> node.restoreOldest().start());
+        List<Disk> backups = all.stream().map(Node::disk).toList();
+        cluster.save(west, all);
+        for (int i = 0; i < voters; i++) {
+            all.get(i).restore(backups.get(i)).start();
+        }
 
         assertThat(cluster.resumes()).isFalse();
         assertThat(cluster.up()).noneMatch(node -> node.gate().isCleared());

@@ -176,6 +176,17 @@ class CounterExamplesTest extends Scene {
     }
 
     @Test
+    void theWitnessRemembersTheTerm() {
+        cluster.campaign(west, westMajority);
+        pivot.restoreOldest().start();
+
+        cluster.campaign(east, eastMajority);
+
+        assertThat(east.leads()).isFalse();
+        assertHeals();
+    }
+
+    @Test
     void theWitnessRemembersTheFloor() {
         cluster.establish(west, westMajority);
         forget(pivot);
