@@ -36,6 +36,7 @@
     <module>acceptance</module>
     <module>harness/bench</module>
     <module>harness/peers</module>
+    <module>harness/fuzz</module>
   </modules>
 
   <properties>

@@ -1,0 +1,95 @@
+package io.fedcat.harness.fuzz;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.code_intelligence.jazzer.junit.FuzzTest;
+import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.codec.Json;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.error.Problem;
+import io.fedcat.server.peer.Verb;
+import java.io.DataInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * The peer port. Each input is sent raw, as a greeting, and as a request of each verb after a true greeting. Raft's verb
+ * is left to {@code RaftCodecFuzzTest}: a well-formed Raft message from one who knows the cluster's id is obeyed.
+ */
+class PeerFuzzTest {
+    static Stream<byte[]> seeds() {
+        return Stream.concat(
+                LiveNode.submissions().stream(),
+                Stream.of(
+                        hello(Verb.REPORT),
+                        frame(hello(Verb.CONFIRM)),
+                        "{\"add\":\"n2@127.0.0.1:1:2\"}".getBytes(UTF_8),
+                        "{\"remove\":\"n1\"}".getBytes(UTF_8)));
+    }
+
+    @MethodSource("seeds")
+    @FuzzTest
+    void isAnsweredOrHungUpOn(byte[] input) throws IOException {
+        LiveNode.start();
+        for (byte[] opening : List.of(input, frame(input))) {
+            try (Socket socket = LiveNode.connect(LiveNode.MEMBER.peerPort())) {
+                socket.getOutputStream().write(opening);
+                socket.shutdownOutput();
+                socket.getInputStream().readAllBytes();
+            } catch (SocketException hungUp) {
+                // As a stranger deserves.
+            }
+        }
+        assertThat(ask(Verb.CONFIRM, input)).isTrue();
+        assertThat(ask(Verb.REPORT, input)).isTrue();
+        assertThat(ask(Verb.SUBMIT, input)).isTrue();
+        ask(Verb.CHANGE_VOTERS, input);
+        LiveNode.assertServes();
+    }
+
+    /** Tells whether the node answered. */
+    private static boolean ask(Verb verb, byte[] request) throws IOException {
+        try (Socket socket = LiveNode.connect(LiveNode.MEMBER.peerPort())) {
+            socket.getOutputStream().write(frame(hello(verb)));
+            socket.getOutputStream().write(frame(request));
+            DataInputStream in = new DataInputStream(socket.getInputStream());
+            byte[] reply = new byte[in.readInt()];
+            in.skipNBytes(Long.BYTES);
+            boolean failed = in.readBoolean();
+            in.readFully(reply);
+            if (failed) {
+                Problem problem = Json.readReply(reply, Problem.class);
+                assertThat(problem.code()).as(problem.message()).isNotEqualTo(ErrorCode.INTERNAL);
+            }
+            return true;
+        } catch (EOFException | SocketException hungUp) {
+            return false;
+        }
+    }
+
+    private static byte[] hello(Verb verb) {
+        return new ByteWriter()
+                .text("fedcat-peer-1")
+                .text(LiveNode.CLUSTER)
+                .text("n2@127.0.0.1:1:2")
+                .text(LiveNode.MEMBER.name())
+                .number(List.of(Verb.values()).indexOf(verb))
+                .toArray();
+    }
+
+    private static byte[] frame(byte[] payload) {
+        return ByteBuffer.allocate(Integer.BYTES + Long.BYTES + 1 + payload.length)
+                .putInt(payload.length)
+                .putLong(1)
+                .put((byte) 0)
+                .put(payload)
+                .array();
+    }
+}

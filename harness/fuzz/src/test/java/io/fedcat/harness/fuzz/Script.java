@@ -1,0 +1,87 @@
+package io.fedcat.harness.fuzz;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.fedcat.catalog.Catalog;
+import io.fedcat.catalog.CatalogSnapshot;
+import io.fedcat.catalog.Command;
+import io.fedcat.model.codec.Json;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.request.RequestId;
+import io.fedcat.model.request.RequestKind;
+import io.fedcat.model.request.Submission;
+import io.fedcat.server.state.Entries;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Requests as text that a fuzzer can edit and a person can read. A line is a digit for the {@link RequestKind} and then
+ * its JSON. A line of dots lets time pass, ten times as much for each dot.
+ */
+final class Script {
+    static final List<RequestKind> KINDS = List.of(RequestKind.values());
+
+    private static final long RETENTION_MS = 5000;
+    private static final int MOST_DOTS = 7;
+
+    private Script() {}
+
+    static List<String> lines(byte[] script) {
+        return new String(script, ISO_8859_1).lines().toList();
+    }
+
+    /** A script that makes every kind of change and is never refused. */
+    static List<String> tour() {
+        try (InputStream in = Script.class.getResourceAsStream("StateMachineFuzzTestInputs/tour")) {
+            return lines(in.readAllBytes());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Empty if a node would turn the line away. Any other failure is a finding. */
+    static Optional<Submission> submission(String line, RequestId id) {
+        int kind = line.isEmpty() ? -1 : line.charAt(0) - '0';
+        if (kind < 0 || kind >= KINDS.size()) {
+            return Optional.empty();
+        }
+        try {
+            return Optional.of(Submission.of(
+                    id,
+                    Json.read(
+                            line.substring(1).getBytes(ISO_8859_1),
+                            KINDS.get(kind).type())));
+        } catch (CatalogException malformed) {
+            return Optional.empty();
+        }
+    }
+
+    /** What a leader would apply for this line, and what it would log for its followers. */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    record Proposal(Command command, byte[] entry) {}
+
+    static Optional<Proposal> proposal(Catalog catalog, String line, int number) {
+        long now = catalog.clock().clockMs();
+        if (line.startsWith(".")) {
+            long elapsedMs = (long) Math.pow(10, Math.min(line.length(), MOST_DOTS));
+            Command.Tick tick = new Command.Tick(now + elapsedMs, catalog.version(), RETENTION_MS);
+            return Optional.of(new Proposal(tick, Entries.tick(tick)));
+        }
+        return submission(line, new RequestId(now, "line" + number))
+                .map(request -> new Proposal(Entries.command(now, request), Entries.submit(now, request)));
+    }
+
+    static byte[] snapshot(Catalog catalog) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try {
+            CatalogSnapshot.write(catalog, bytes);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return bytes.toByteArray();
+    }
+}
