@@ -73,3 +73,18 @@ of three rebooted and another down there is no service, which is the price of no
 
 A majority of disks going back at once, with their witnesses gone too, cannot be noticed by anyone. A removed voter must
 be erased before it is started again. A witness must not be carried over from another run of the same node elsewhere.
+
+A disk that goes back *while* a voter is being added or removed is not covered. The survey may leave out the one that is
+joining or leaving, who could still count a forgotten vote or acknowledgement. That takes a message which is delayed
+for the whole of a restart. We reasoned this out, and have not seen it.
+
+Three cases lose nothing, but stop service until an operator acts:
+
+- One of two voters knows that it has lost data. It casts no vote, and the other cannot win alone. Vouch for it.
+- The best log is on a voter that knows it once had a better one, so nobody can stand. Vouch for it. It could instead
+  hide its log from the others, but if a second disk were bad, that would throw away saved commits that it still holds.
+- The leader of two voters is removed, and dies with the last configuration entry on its own disk alone. The library
+  will not let it stand, and its longer log keeps it from voting for the other. Empty its directory and vouch for it.
+  Removing the follower instead cannot end this way, unless the leader changes meanwhile.
+
+[Testing the gate](testing-the-gate.md) says how the last two were found.
