@@ -35,6 +35,7 @@ class BenchIT {
         assertThat(report.at("/cuts_checked").asInt())
                 .isGreaterThan(report.at("/cuts/obtained").asInt());
         assertThat(report.at("/faults").findValues("cut_gap_ms")).hasSize(3);
+        assertThat(report.at("/events/slow_cuts_obtained").asInt()).isPositive();
         assertThat(report.at("/seconds")).hasSize(8);
         assertThat(List.of(
                         "/wrong_answers",

@@ -1,56 +1,58 @@
 package io.fedcat.harness.bench.fedcat;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
 import io.fedcat.harness.bench.subject.Answer;
 import io.fedcat.harness.bench.subject.SlowSession;
 import io.fedcat.model.codec.ByteReader;
+import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.codec.CutPart;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.codec.TableDelta;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
+import io.fedcat.model.stream.Frames;
+import io.fedcat.model.stream.StreamReply;
+import io.fedcat.model.stream.StreamRequest;
+import io.fedcat.model.stream.Wanted;
 import io.fedcat.model.table.TableName;
-import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.codec.http.DefaultFullHttpRequest;
-import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.HttpClientCodec;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpObjectAggregator;
-import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.HttpResponseDecoder;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.net.InetSocketAddress;
 import java.net.URI;
-import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Queue;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The slow client. The shipped one would merge 64 cuts into one request, and so never leave a node with answers that
- * nobody reads. This one sends them all down one connection.
+ * The slow client. The shipped one would merge 64 cuts into two requests, and so never leave a node with many answers
+ * that nobody reads. This one sends them all down one call stream.
  */
 final class PipeliningClient implements SlowSession {
-    private static final int LONGEST_REPLY = 1 << 30;
-
-    private record Asked(TableName table, CompletableFuture<Answer> answer) {}
+    private static final String UPGRADE =
+            "GET %s HTTP/1.1\r\nHost: fedcat\r\nConnection: upgrade\r\nUpgrade: %s\r\n\r\n"
+                    .formatted(Frames.PATH, Frames.PROTOCOL);
 
     private final EventLoop loop;
     private final List<URI> nodes;
-    private final Queue<Asked> asked = new ArrayDeque<>();
-    private @Nullable ChannelFuture connection;
+    private final Map<Long, CompletableFuture<StreamReply>> asked = new HashMap<>();
+    private @Nullable CompletableFuture<Channel> stream;
+    private long lastId;
 
     PipeliningClient(EventLoop loop, List<URI> nodes) {
         this.loop = loop;
@@ -64,14 +66,14 @@ final class PipeliningClient implements SlowSession {
 
     @Override
     public CompletableFuture<Answer> cut(TableName table) {
-        Asked ask = new Asked(table, new CompletableFuture<>());
-        asked.add(ask);
-        HttpRequest request =
-                new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/v1/cut?table=" + table + "@0");
-        request.headers().set(HttpHeaderNames.HOST, "fedcat").set(HttpHeaderNames.ACCEPT, CutPart.MEDIA_TYPE);
-        ChannelFuture connected = connection == null ? connect() : connection;
-        connected.addListener(unused -> connected.channel().writeAndFlush(request));
-        return ask.answer;
+        CompletableFuture<StreamReply> reply = new CompletableFuture<>();
+        asked.put(++lastId, reply);
+        byte[] wanted = Wanted.encode(List.of(new Wanted(table, 0)));
+        ByteWriter frame = new ByteWriter();
+        new StreamRequest(lastId, StreamRequest.Kind.CUT, false, wanted).write(frame);
+        (stream == null ? connect() : stream)
+                .thenAccept(channel -> channel.writeAndFlush(Unpooled.wrappedBuffer(frame.toArray())));
+        return reply.thenApply(answered -> decode(table, answered));
     }
 
     @Override
@@ -85,48 +87,56 @@ final class PipeliningClient implements SlowSession {
     }
 
     private void setReading(boolean reading) {
-        if (connection != null) {
-            connection.channel().config().setAutoRead(reading);
+        if (stream != null) {
+            stream.thenAccept(channel -> channel.config().setAutoRead(reading));
         }
     }
 
-    private ChannelFuture connect() {
-        URI node = nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
-        ChannelFuture connected = new Bootstrap()
-                .group(loop)
-                .channel(NioSocketChannel.class)
-                .handler(new ChannelInitializer<>() {
-                    @Override
-                    protected void initChannel(Channel channel) {
-                        channel.pipeline()
-                                .addLast(new HttpClientCodec(), new HttpObjectAggregator(LONGEST_REPLY), new Replies());
-                    }
-                })
-                .connect(node.getHost(), node.getPort());
-        connection = connected;
-        connected.channel().closeFuture().addListener(unused -> {
-            connection = null;
-            while (!asked.isEmpty()) {
-                asked.remove().answer.completeExceptionally(ErrorCode.UNAVAILABLE.exception("%s hung up", node));
-            }
-        });
-        return connected;
+    private static Answer decode(TableName table, StreamReply reply) {
+        if (reply.status() != 200) {
+            throw new CatalogException(Json.readReply(reply.body(), Problem.class));
+        }
+        ByteReader in = new ByteReader(reply.body());
+        return new Answer(in.number(), in.number(), requireNonNull(CutPart.decode(in, TableDelta.blank(table))));
     }
 
-    private final class Replies extends SimpleChannelInboundHandler<FullHttpResponse> {
+    private CompletableFuture<Channel> connect() {
+        URI node = nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
+        CompletableFuture<Channel> upgraded = new CompletableFuture<>();
+        stream = upgraded;
+        Channel channel = new NioSocketChannel();
+        channel.pipeline().addLast(new HttpResponseDecoder(), new Replies(upgraded));
+        loop.register(channel);
+        channel.closeFuture().addListener(unused -> {
+            stream = null;
+            List<CompletableFuture<StreamReply>> lost = List.copyOf(asked.values());
+            asked.clear();
+            lost.forEach(reply -> reply.completeExceptionally(ErrorCode.UNAVAILABLE.exception("%s hung up", node)));
+        });
+        channel.connect(new InetSocketAddress(node.getHost(), node.getPort()))
+                .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
+                .addListener(unused -> channel.writeAndFlush(Unpooled.copiedBuffer(UPGRADE, US_ASCII)));
+        return upgraded;
+    }
+
+    /** The HTTP decoder takes the reply to the upgrade, and passes on whatever follows. */
+    private final class Replies extends SimpleChannelInboundHandler<Object> {
+        private final CompletableFuture<Channel> upgraded;
+        private final Frames frames = new Frames(StreamReply.MOST_BYTES);
+
+        Replies(CompletableFuture<Channel> upgraded) {
+            this.upgraded = upgraded;
+        }
+
         @Override
-        protected void channelRead0(ChannelHandlerContext context, FullHttpResponse reply) {
-            Asked ask = asked.remove();
-            byte[] body = ByteBufUtil.getBytes(reply.content());
-            try {
-                if (reply.status().code() != 200) {
-                    throw new CatalogException(Json.readReply(body, Problem.class));
-                }
-                ByteReader in = new ByteReader(body);
-                ask.answer.complete(new Answer(
-                        in.number(), in.number(), requireNonNull(CutPart.decode(in, TableDelta.blank(ask.table)))));
-            } catch (RuntimeException e) {
-                ask.answer.completeExceptionally(e);
+        protected void channelRead0(ChannelHandlerContext context, Object message) {
+            if (message instanceof LastHttpContent) {
+                upgraded.complete(context.channel());
+            } else if (message instanceof ByteBuf bytes) {
+                frames.feed(ByteBufUtil.getBytes(bytes), frame -> {
+                    StreamReply reply = StreamReply.read(frame);
+                    requireNonNull(asked.remove(reply.id())).complete(reply);
+                });
             }
         }
 

@@ -21,7 +21,6 @@ final class SlowReader {
     private final ReadingRoom room;
     private final Timeline timeline;
     private final SlowSession session;
-    private final CheckedClient client;
     private final SplittableRandom random;
     private final long stall;
 
@@ -29,7 +28,6 @@ final class SlowReader {
         this.room = room;
         this.timeline = timeline;
         this.session = session;
-        this.client = new CheckedClient(room.checker());
         this.random = room.draws().of("slow client", number);
         this.stall = Timeline.seconds(room.settings().slow().stallS());
     }
@@ -59,7 +57,8 @@ final class SlowReader {
         return session.cut(table.name()).whenComplete((answer, failure) -> {
             room.meter().count(Series.event(failure == null ? "slow_cuts_obtained" : "slow_cuts_failed"), askedAt);
             if (failure == null) {
-                client.check(table, floor, answer);
+                // Order among overlapping cuts is the shipped client's promise. A node may answer them in any.
+                new CheckedClient(room.checker()).check(table, floor, answer);
             } else {
                 room.checker().failed(table, failure);
             }
