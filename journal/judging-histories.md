@@ -58,3 +58,8 @@ file, so a leader's clock can jump without the restart that would cost it its pl
 - Nodes first ran with the JVM's defaults. A run of 40 s, with its build, took 339 s of CPU, and an episode with a
   restart about 10 s. With only the quick compiler and four processors each, such an episode took about 6 s. Both were
   single runs on a shared machine.
+- The proxy first spoke only HTTP. When the client moved to the call stream, no worker got past it, and every run failed
+  at its start. Turning frames into HTTP requests would have left the node's end of the stream untested, so the proxy
+  relays frames and reads the writes among them.
+- Dropping a table under a mover that had already staged its rows seemed the dangerous case, and it was harmless. The
+  bug was one step earlier, and a mover that nobody had frozen found it by chance. The fault now holds a mover at both.
