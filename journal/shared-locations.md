@@ -26,6 +26,16 @@ A retention can be old by the time that it is used. For files that is harmless, 
 row store could drop a column that was added since, or apply a dropped table's bounds to its successor. So a lane ignores a
 retention from before the schema that it was last written under.
 
+## A wrong guess: holds by name
+
+A hold first went by the table's name, so that a table that was created again took it over. `StoppedCollectorIT` froze a
+collector with a retention in hand, dropped the table, and created it again on the same log from position 0. The collector woke,
+moved the one hold up to the old table's start, and trimmed. A pinned cut of the new table then failed to scan.
+
+A hold now goes by name and id. The new table's collector deletes the holds of earlier tables of its name, since its retention
+covers them. One window stays, for any table that joins a log: a collector that has already read the holds does not see the new
+one. Only a lock would close it, and a frozen collector would keep that lock.
+
 ## What it costs
 
 A dropped table's data, and its hold, stay until someone deletes them. We prefer that to guessing.

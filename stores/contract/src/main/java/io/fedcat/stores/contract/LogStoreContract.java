@@ -154,6 +154,25 @@ public abstract class LogStoreContract extends StoreContract {
     }
 
     @Test
+    void aDroppedTablesRetentionFreesNothingOfTheNextTableOfItsName() {
+        Fixture again = events.as("test.events", 2);
+        log.append(0, ids(0, 10));
+        assertThat(open(again).ends(1)).isEqualTo(LaneVector.of(10));
+
+        assertThat(log.collect(startingAt(events, 10))).isZero();
+        assertThat(open(again).read(LaneRange.of(0, 0, 10), again.all()).toList())
+                .hasSize(10);
+    }
+
+    @Test
+    void aDroppedTableHoldsNothingOnceTheNextOfItsNameHasLetItGo() {
+        Fixture again = events.as("test.events", 2);
+        log.append(0, ids(0, 10));
+
+        assertThat(open(again).collect(startingAt(again, 10))).isPositive();
+    }
+
+    @Test
     void aRetentionOfAnotherStoreFreesNothing() {
         log.append(0, ids(0, 10));
 

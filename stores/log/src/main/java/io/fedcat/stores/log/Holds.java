@@ -10,21 +10,27 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
- * The first position of each lane that each table still needs, in a file for each table. They go by name, as a
- * retention does, so a table that is created again takes over the hold of the one that was dropped.
+ * The first position of each lane that each table still needs, in a file for each table. A table that is created
+ * again has a hold of its own, which the collector of the dropped one cannot move, however late it wakes.
  */
 final class Holds {
     private static final String SUFFIX = ".json";
 
     private final Path directory;
+    private final Pattern ofThisName;
+    private final long tableId;
     private final Path own;
     private volatile boolean joined;
 
-    Holds(Path directory, TableName table) {
+    Holds(Path directory, TableName table, long tableId) {
         this.directory = directory;
-        this.own = directory.resolve(table + SUFFIX);
+        this.ofThisName = Pattern.compile(Pattern.quote(table + "-") + "(\\d+)" + Pattern.quote(SUFFIX));
+        this.tableId = tableId;
+        this.own = directory.resolve(table + "-" + tableId + SUFFIX);
     }
 
     /** Gives this table a hold on everything, as an empty file, unless it has one. */
@@ -47,7 +53,11 @@ final class Holds {
         }
         long[] unheld = start.toArray();
         for (Path file : Disk.list(directory)) {
-            if (file.toString().endsWith(SUFFIX)) {
+            if (isOfAnEarlierTableOfThisName(file)) {
+                // A retention covers those too, so this table's hold now speaks for them. It must outlast theirs.
+                Disk.sync(directory);
+                Files.deleteIfExists(file);
+            } else if (file.toString().endsWith(SUFFIX)) {
                 LaneVector hold = read(file);
                 for (int lane = 0; lane < unheld.length; lane++) {
                     unheld[lane] = Math.min(unheld[lane], lane < hold.size() ? hold.get(lane) : 0);
@@ -55,6 +65,11 @@ final class Holds {
             }
         }
         return LaneVector.of(unheld);
+    }
+
+    private boolean isOfAnEarlierTableOfThisName(Path file) {
+        Matcher name = ofThisName.matcher(file.getFileName().toString());
+        return name.matches() && Long.parseLong(name.group(1)) < tableId;
     }
 
     private static LaneVector read(Path file) throws IOException {

@@ -31,7 +31,7 @@ final class LocalLog implements LogStore {
         this.tenancy = tenancy;
         this.directory = tenancy.location().path();
         this.segmentBytes = segmentBytes;
-        this.holds = new Holds(directory.resolve("holds"), tenancy.table());
+        this.holds = new Holds(directory.resolve("holds"), tenancy.table(), tenancy.tableId());
     }
 
     @Override
