@@ -9,14 +9,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.fedcat.client.FedcatClient;
-import io.fedcat.client.PinnedCut;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.local.LocalNode;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.claim.FileToken;
 import io.fedcat.model.request.ReleaseClaim;
-import io.fedcat.model.request.TakePin;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.workers.collect.Collector;
@@ -25,7 +22,6 @@ import io.fedcat.workers.event.Event;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.fixture.Shipments;
 import io.fedcat.workers.fixture.Steps;
-import io.fedcat.workers.fold.Folder;
 import io.fedcat.workers.ingest.Ingester;
 import io.fedcat.workers.move.Mover;
 import java.io.IOException;
@@ -70,18 +66,18 @@ class CollectorIT {
     @Test
     void aPinnedCutScansTheSameAfterEveryKindOfWorkWithTheCatalogDown() {
         fillEveryStore();
-        foldAndCompact();
+        shipments.fold();
         fillEveryStore();
         shipments.correct(setStatus(1300, "before the pin"));
-        PinnedCut pinned = pin();
-        Map<Long, Map<String, Object>> before = shipments.scan(pinned.table());
+        Table pinned = shipments.pin("job");
+        Map<Long, Map<String, Object>> before = shipments.scan(pinned);
 
         shipments.correct(setStatus(1300, "after the pin"));
         shipments.correct(Correction.deletion(Map.of("id", 1301L)));
         shipments.alter(new SchemaEdit.Drop("weight"));
         shipments.expectNoValuesOf("weight");
         moveEverythingToFiles();
-        foldAndCompact();
+        shipments.fold();
         shipments.assertExact();
         // Were it not for the pin, the horizon would pass all of this while the collector waits here.
         long until = shipments.client().clock().join().clockMs() + 4000;
@@ -90,7 +86,7 @@ class CollectorIT {
         cluster.nodes().forEach(LocalNode::kill);
 
         assertThat(collected.of(Step.COLLECTED)).extracting(Event::source).contains(FILES);
-        assertThat(shipments.scan(pinned.table())).hasSize(1800).isEqualTo(before);
+        assertThat(shipments.scan(pinned)).hasSize(1800).isEqualTo(before);
     }
 
     @Test
@@ -103,7 +99,7 @@ class CollectorIT {
         long orphanToken = abandonACopy();
         assertThat(filesOf(orphanToken)).isNotEmpty();
         shipments.move(ROWS, FILES);
-        foldAndCompact();
+        shipments.fold();
 
         collectUntil(() -> {
             assertThat(bytesIn(LOG)).as("the log").isLessThan(logBytes / 20);
@@ -155,18 +151,6 @@ class CollectorIT {
     private void moveEverythingToFiles() {
         shipments.move(LOG, ROWS);
         shipments.move(ROWS, FILES);
-    }
-
-    private void foldAndCompact() {
-        new Folder(shipments.context("folder"), FILES, Duration.ZERO, Folder.DEFAULT_TARGET_BYTES).drain();
-    }
-
-    private PinnedCut pin() {
-        FedcatClient client = shipments.client();
-        client.submit(new TakePin("job", null, "test", Duration.ofHours(1).toMillis()))
-                .join()
-                .orThrow();
-        return client.cutAtPin("job", List.of(shipments.name())).join();
     }
 
     /** Returns the token of a mover whose claim ended between its copy and its commit. */

@@ -1,5 +1,6 @@
 package io.fedcat.workers;
 
+import static io.fedcat.workers.fixture.Shipments.FILES;
 import static io.fedcat.workers.fixture.Shipments.LOG;
 import static io.fedcat.workers.fixture.Shipments.ROWS;
 import static io.fedcat.workers.fixture.Shipments.route;
@@ -9,7 +10,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.request.ReleaseClaim;
+import io.fedcat.model.table.Table;
 import io.fedcat.stores.error.FencedException;
+import io.fedcat.workers.collect.Collector;
 import io.fedcat.workers.correct.Correction;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.fixture.OnOneTable;
@@ -19,6 +22,8 @@ import io.fedcat.workers.move.Mover;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,6 +82,54 @@ class FrozenWorkerIT extends OnOneTable {
         }
     }
 
+    /** Its snapshot would lack the rows that its successor folded, and the collector has deleted its files. */
+    @Test
+    void aFoldersLateSnapshotIsRefusedAndItGoesBackToWork() throws IOException {
+        handOff(100);
+        Table earlier = shipments.table();
+        Map<Long, Map<String, Object>> earlierRows = shipments.scan(earlier);
+        try (WorkerProcess victim = new WorkerProcess(shipments, dir, Step.STAGED, "folder")) {
+            victim.await(Step.STAGED);
+            victim.freeze();
+            handOff(50);
+            shipments.fold();
+            new Collector(shipments.context("collector"), Duration.ZERO).drain();
+
+            victim.thaw();
+            victim.goOn();
+
+            assertThat(victim.await(Step.SAVED, Step.REFUSED)).isEqualTo("REFUSED claim_ended");
+            shipments.assertExact();
+            handOff(50);
+            eventually(() -> shipments.table().source(FILES).files().manifests().isEmpty());
+            shipments.assertExact();
+            assertThat(shipments.scan(earlier)).isEqualTo(earlierRows);
+        }
+    }
+
+    @Test
+    void aPublishersLateCommitIsRefusedAndItGoesBackToWork() throws IOException {
+        shipments.produce(100);
+        try (WorkerProcess victim = new WorkerProcess(shipments, dir, Step.STAGED, "publisher")) {
+            victim.await(Step.STAGED);
+            victim.freeze();
+            shipments.ingest(LOG, 50);
+            Table earlier = shipments.table();
+            Map<Long, Map<String, Object>> earlierRows = shipments.scan(earlier);
+            shipments.move(LOG, FILES);
+
+            victim.thaw();
+            victim.goOn();
+
+            assertThat(victim.await(Step.PUBLISHED, Step.REFUSED)).isEqualTo("REFUSED claim_ended");
+            shipments.assertExact();
+            shipments.produce(50);
+            eventually(() -> shipments.positionsIn(LOG) == 50);
+            shipments.assertExact();
+            assertThat(shipments.scan(earlier)).hasSize(150).isEqualTo(earlierRows);
+        }
+    }
+
     @Test
     void aMoverThatStagesLateErasesNothingOfItsSuccessors() {
         shipments.ingest(LOG, 100);
@@ -96,5 +149,10 @@ class FrozenWorkerIT extends OnOneTable {
                 .isInstanceOf(FencedException.class);
 
         shipments.assertExact();
+    }
+
+    private void handOff(int rows) {
+        shipments.ingest(LOG, rows);
+        shipments.move(LOG, FILES);
     }
 }

@@ -7,16 +7,19 @@ import static io.fedcat.workers.fixture.Shipments.setStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.model.codec.Json;
+import io.fedcat.model.table.Table;
+import io.fedcat.workers.collect.Collector;
 import io.fedcat.workers.correct.Correction;
 import io.fedcat.workers.correct.Inbox;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.fixture.OnOneTable;
 import io.fedcat.workers.fixture.WorkerProcess;
-import io.fedcat.workers.fold.Folder;
+import io.fedcat.workers.publish.Publisher;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -79,20 +82,42 @@ class KilledWorkerIT extends OnOneTable {
         assertThat(inbox.resolve("done/1.jsonl")).exists();
     }
 
-    @Test
-    void aFoldersManifestsAreFoldedByItsSuccessor() {
-        shipments.ingest(LOG, 100);
+    @ParameterizedTest
+    @EnumSource(names = {"STAGED", "SAVED"})
+    void aFoldersWorkIsFinishedByItsSuccessor(Step step) {
+        for (int i = 0; i < 6; i++) {
+            shipments.ingest(LOG, 50);
+            shipments.move(LOG, FILES);
+        }
+        Table earlier = shipments.table();
+        Map<Long, Map<String, Object>> earlierRows = shipments.scan(earlier);
+
+        killAt(step, "folder");
+
+        shipments.assertExact();
+        shipments.ingest(LOG, 50);
         shipments.move(LOG, FILES);
-
-        killAt(Step.STAGED, "folder");
-
+        shipments.fold();
+        new Collector(shipments.context("collector"), Duration.ZERO).drain();
         shipments.assertExact();
-        Folder successor = new Folder(shipments.context("successor"), FILES, Duration.ZERO, 0);
-        eventually(() -> {
-            successor.drain();
-            return shipments.table().source(FILES).files().manifests().isEmpty();
-        });
+        assertThat(shipments.scan(earlier)).isEqualTo(earlierRows);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"STAGED", "PUBLISHED"})
+    void aPublishersRecordsArePublishedOnce(Step step) {
+        shipments.produce(100);
+
+        killAt(step, "publisher");
+
+        Table earlier = shipments.table();
+        shipments.produce(50);
+        Publisher standby = new Publisher(shipments.context("standby"), LOG, Duration.ofMillis(20));
+        try (Running running = standby.start()) {
+            eventually(() -> shipments.positionsIn(LOG) == 150);
+        }
         shipments.assertExact();
+        assertThat(shipments.scan(earlier)).hasSize(step == Step.PUBLISHED ? 100 : 0);
     }
 
     @Test

@@ -27,6 +27,7 @@ public final class Collector extends Worker {
     @Override
     public boolean round() {
         Retention retention = catalog.retention();
+        context.report(Step.SURVEYED, "", 0, "the horizon is at version " + retention.horizon());
         Table table = catalog.table();
         if (table.schema().id() > retention.version()) {
             // The retention may be of other sources than these, or of an earlier table of this name.
@@ -37,6 +38,7 @@ public final class Collector extends Worker {
     }
 
     private void collect(Table table, Source source, Retention retention) {
+        context.report(Step.COLLECTING, source.name(), 0, "");
         try {
             long bytes = context.stores().open(table, source).collect(retention);
             if (bytes > 0) {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One step of one worker.
  *
- * @param source empty for a failed round
+ * @param source empty for a step that concerns the whole table
  * @param token of the claim that the step was taken under, or 0
  * @param count how many rows the step concerns; for {@link Step#COLLECTED}, how many bytes
  * @param detail for people

@@ -12,7 +12,8 @@ final class LoggingListener implements Listener {
     @Override
     public void on(Event event) {
         switch (event.step()) {
-            case CLAIMED, SEALED, COPYING, COPIED, STAGED, PUBLISHED, RELEASED -> LOG.debug("{}", event);
+            case CLAIMED, SEALED, COPYING, COPIED, STAGED, PUBLISHED, RELEASED, SURVEYED, COLLECTING ->
+                LOG.debug("{}", event);
             case SAVED, COLLECTED -> LOG.info("{}", event);
             case UNKNOWN, REFUSED -> LOG.warn("{}", event);
             case LANE_STOPPED -> LOG.error("{}", event);

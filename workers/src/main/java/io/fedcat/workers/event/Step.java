@@ -23,6 +23,10 @@ public enum Step {
     PUBLISHED,
     REFUSED,
     RELEASED,
+    /** The collector has read a retention, and has yet to read the table. */
+    SURVEYED,
+    /** The collector is about to act on that retention in one store. */
+    COLLECTING,
     /** The collector has freed space in a store. */
     COLLECTED,
     /** A round has thrown. The worker goes on. */

@@ -77,9 +77,10 @@ public final class Publisher extends Worker {
             return true;
         }
         long records = ranges.stream().mapToLong(Lanes::length).sum();
+        String what = records + " positions";
+        turn.report(Step.STAGED, records, what);
         Publish publish =
                 new Publish(table.name(), source, turn.token(), table.schema().id(), ranges);
-        return turn.commit(List.of(publish), Step.PUBLISHED, records, records + " positions")
-                .isEmpty();
+        return turn.commit(List.of(publish), Step.PUBLISHED, records, what).isEmpty();
     }
 }
