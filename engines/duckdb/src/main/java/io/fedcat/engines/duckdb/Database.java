@@ -66,6 +66,15 @@ final class Database implements AutoCloseable {
         }
     }
 
+    void setVariable(String name, String value) {
+        try (PreparedStatement statement = connection.prepareStatement("SET VARIABLE %s = ?".formatted(name))) {
+            statement.setString(1, value);
+            statement.execute();
+        } catch (SQLException e) {
+            throw explain(e);
+        }
+    }
+
     /** Runs a query that gives one string. */
     String text(String sql) {
         try (Statement statement = connection.createStatement();

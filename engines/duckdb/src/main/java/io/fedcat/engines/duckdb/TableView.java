@@ -32,7 +32,9 @@ final class TableView {
         for (Source source : table.sources()) {
             try (Stream<Split> splits = scan.splits(stores, source)) {
                 if (source.kind() == SourceKind.FILES) {
-                    selectFromFiles(Projection.all(table, source), splits).ifPresent(parts::add);
+                    String variable = "files_%d_of_table_%d".formatted(parts.size(), table.id());
+                    selectFromFiles(database, variable, Projection.all(table, source), splits)
+                            .ifPresent(parts::add);
                 } else {
                     splits.forEach(lanes::add);
                 }
@@ -53,18 +55,22 @@ final class TableView {
         return select(table.schema().columns(), column -> "NULL") + " WHERE false";
     }
 
-    private static Optional<String> selectFromFiles(Projection mapping, Stream<Split> splits) {
+    /** The paths go into a variable as one string. Written into the SQL as a list, they take far more memory. */
+    private static Optional<String> selectFromFiles(
+            Database database, String variable, Projection mapping, Stream<Split> splits) {
         String paths = splits.map(
                         split -> literally(((Split.OfFile) split).file().path()))
-                .collect(joining(", "));
+                .collect(joining("\0"));
         if (paths.isEmpty()) {
             return Optional.empty();
         }
+        database.setVariable(variable, paths);
         String schema = IntStream.range(0, mapping.size())
                 .mapToObj(
                         i -> fieldAs(mapping.fields().get(i), mapping.columns().get(i)))
                 .collect(joining(", "));
-        return Optional.of("FROM read_parquet([%s], schema = MAP {%s})".formatted(paths, schema));
+        return Optional.of("FROM read_parquet(string_split(getvariable('%s'), chr(0)), schema = MAP {%s})"
+                .formatted(variable, schema));
     }
 
     /** Reads a field by its id, widens it to the column's type, and gives null for a file that lacks it. */
@@ -82,6 +88,6 @@ final class TableView {
 
     /** DuckDB takes every path for a pattern, and would read x1.parquet when asked for x[1].parquet. */
     private static String literally(String path) {
-        return Sql.string(GLOB_CHARACTER.matcher(path).replaceAll("[$0]"));
+        return GLOB_CHARACTER.matcher(path).replaceAll("[$0]");
     }
 }
