@@ -39,7 +39,7 @@ plans share a transaction, so they agree on `now()`.
 | | group by | 195 ms | 156 ms |
 
 So we add 40 to 120 ms to a query, and skipping pays from somewhere between 80 and 2,000 files that are in the page cache.
-We have not measured it on a cold disk or at 200,000 files.
+We have not measured it on a cold disk.
 
 The price is that a plan's JSON is not a stable interface. Between 1.5.6 and 2.0.0 the filters' names changed, and so
 did what their keys count. An unknown filter skips nothing. A misread key could skip too much, so `PruningIT` takes away
@@ -70,6 +70,34 @@ and `StreamingIT` now sorts a million rows.
 
 Memory stays flat all the same. Streaming 4 million rows from files, the process peaked at 472 MiB, and streaming 40
 million at 492 MiB. Both are single runs, with a Java heap of 512 MiB.
+
+## Memory for each file
+
+We took the list of files to cost little more than their names, of about 100 bytes each. `ManyFilesMeasurement` sums a column
+over hard links to small Parquet files, with `fedcat sql` on four threads and a heap of 512 MB. Each figure is one run's peak
+resident memory.
+
+| The paths reach DuckDB | 1,000 files | 20,000 | 200,000 | For each file |
+|---|---|---|---|---|
+| as a list in the view's SQL | 275 MB | 514 MB | 2,140 MB | 9.4 kB |
+| as one string in a variable (chosen) | 268 MB | 374 MB | 1,139 MB | 4.4 kB |
+
+To choose, we tried five ways on a bare DuckDB, over 200,000 files. It took 166 MB before it was given any.
+
+| A list in the SQL | One string in the SQL | One string in a variable | A table, through the appender | `*.parquet` |
+|---|---|---|---|---|
+| 1,612 MB | 1,073 MB | 961 MB | 944 MB | 834 MB |
+
+The pattern is no option, since it would read files that are not in the cut. But it shows that about 3 kB a file is DuckDB's own,
+however it learns their names. On a bare DuckDB, files of 30 columns and four row groups cost 7.3 kB each.
+
+So memory is not bounded. Feeding the files through our own table function would bound it, but every value would then cross into
+Java and back, and DuckDB could no longer skip row groups. We did not build that.
+
+```sh
+./mvnw verify -Dquick -pl cli -am -Dtest=none -Dsurefire.failIfNoSpecifiedTests=false \
+  -Dit.test=ManyFilesMeasurement -Dfailsafe.failIfNoSpecifiedTests=false
+```
 
 ## Smaller traps
 
