@@ -37,6 +37,25 @@ once. The log took in 17.6 GB, so the collector kept up too.
 The longest that an event stayed in the log was 54 s. Early on all 16 blocks fall due together, and three movers take a while to get
 through them. That staggers the blocks for good: from the first minute on, every sample, one in 20 s, showed 26 to 34 s.
 
+## Again, with checksums and uneven lanes
+
+Since that run, each Parquet file is read once more for its checksum. So we ran it again at 2e75693, and made the lanes uneven
+(`-Dskew=2`). The busiest lane got 25,000 events a second, 32 times the quietest, and the busiest block a quarter of all. Other
+work kept the machine's load between 18 and 112.
+
+| | First run | Second run |
+|---|---|---|
+| events found once, of 120,000,000 | all | all |
+| latest append, after its time | 306 ms | 274 ms |
+| longest stay in the log | 54 s | 49 s |
+| oldest in the log, in the samples from the first minute on | 26 to 34 s | 19 to 39 s |
+| disk at the end | 6.4 GB | 6.4 GB |
+| three movers | 1.45 cores, 1,335 MB | 1.39 cores, 1,338 MB |
+| folder | 0.54 cores, 460 MB | 0.43 cores, 446 MB |
+| all processes | 3.2 cores, 5.3 GB | 3.0 cores, 5.0 GB |
+
+No commit was refused. Two single runs under different loads cannot show what the checksum costs, only that hand-offs still keep up.
+
 ## Into the row store
 
 With eight movers from the log to SQLite, 200,000 events a second kept up for two minutes, on 2.3 cores for the movers. The
@@ -45,11 +64,12 @@ longest stay in the log was 32 s. We did not try 400,000, nor moving those rows 
 
 ## Not shown
 
-Every lane had the same load, and the log was read from the page cache. With the ten minutes' retention that the promises need,
+The log was read from the page cache. With the ten minutes' retention that the promises need,
 the log alone would hold some 37 GB.
 
 ```sh
 ./mvnw verify -Dquick -pl cli -am -Dtest=none -Dsurefire.failIfNoSpecifiedTests=false \
   -Dit.test=PipelineMeasurement -Dfailsafe.failIfNoSpecifiedTests=false
+# uneven lanes: -Dskew=2
 # into the row store: -Dto=rows -Drate=200000 -Dmovers=8 -Dseconds=120
 ```

@@ -19,7 +19,6 @@ import io.fedcat.stores.Stores;
 import java.io.File;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -28,17 +27,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
  * The example table under a steady stream of events, with three catalog nodes and each worker as a process. It fails
  * unless hand-offs keep up and every event is there once. It reads Linux's /proc. The system properties {@code rate},
- * {@code seconds}, {@code movers} and {@code to} change the load.
+ * {@code skew}, {@code seconds}, {@code movers} and {@code to} change the load.
  */
 class PipelineMeasurement {
     private static final TableName TABLE = TableName.parse("tidewater.shipment_events");
     private static final long RATE = Long.getLong("rate", 400_000);
+    private static final double SKEW = Double.parseDouble(System.getProperty("skew", "1"));
     private static final long SECONDS = Long.getLong("seconds", 300);
     private static final int MOVERS = Integer.getInteger("movers", 3);
     private static final String TO = System.getProperty("to", "files");
@@ -61,7 +62,7 @@ class PipelineMeasurement {
             Table table = client.cut(TABLE).join().table();
             Source log = table.source("log");
             Producers producers =
-                    new Producers(stores.log(table, log), log.lanes().count(), RATE, SECONDS);
+                    new Producers(stores.log(table, log), log.lanes().count(), RATE, SKEW, SECONDS);
             long longestLagMs = watch(client, producers, dir.resolve("stores"));
             printUse(cluster);
             printTroubles();
@@ -118,10 +119,11 @@ class PipelineMeasurement {
             LockSupport.parkNanos(start + TimeUnit.SECONDS.toNanos(second) - System.nanoTime());
             Table table = client.cut(TABLE).join().table();
             LaneBounds log = table.source("log").lanes();
-            // Each lane gets the same events a second, so a position tells when its event was due.
-            long lowestStart = Arrays.stream(log.start().toArray()).min().orElseThrow();
-            long lagMs =
-                    TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - start) - lowestStart * log.count() * 1000 / RATE;
+            long oldestDueMs = IntStream.range(0, log.count())
+                    .mapToLong(lane -> producers.dueMs(lane, log.start().get(lane)))
+                    .min()
+                    .orElseThrow();
+            long lagMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - start) - oldestDueMs;
             longestLagMs = Math.max(longestLagMs, lagMs);
             if (second % 20 == 0) {
                 System.out.printf(
@@ -145,7 +147,7 @@ class PipelineMeasurement {
         return longestLagMs;
     }
 
-    private void printUse(LocalCluster cluster) throws IOException {
+    private void printUse(LocalCluster cluster) {
         Map<String, ProcessHandle> processes = new LinkedHashMap<>();
         processes.put("producers", ProcessHandle.current());
         workers.forEach((name, worker) -> processes.put(name, worker.handle()));
@@ -157,7 +159,9 @@ class PipelineMeasurement {
             Duration cpu = process.getValue().info().totalCpuDuration().orElseThrow();
             System.out.printf(
                     "| %s | %.2f | %d |%n",
-                    process.getKey(), cpu.toMillis() / 1000.0 / SECONDS, peakResidentKb(process.getValue()) / 1000);
+                    process.getKey(),
+                    cpu.toMillis() / 1000.0 / SECONDS,
+                    Memory.peakResidentKb(process.getValue()) / 1000);
         }
     }
 
@@ -170,13 +174,6 @@ class PipelineMeasurement {
                     lines.stream().filter(line -> line.contains(" saved: ")).count());
             lines.stream().filter(line -> !line.contains(" INFO ")).limit(10).forEach(System.out::println);
         }
-    }
-
-    private static long peakResidentKb(ProcessHandle process) throws IOException {
-        return Files.readAllLines(Path.of("/proc", Long.toString(process.pid()), "status")).stream()
-                .filter(line -> line.startsWith("VmHWM:"))
-                .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
-                .sum();
     }
 
     /** By the older API, which does not mind files that the collector deletes under it. */

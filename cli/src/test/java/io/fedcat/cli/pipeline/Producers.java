@@ -29,16 +29,19 @@ final class Producers {
     private final LogStore log;
     private final int lanes;
     private final long eventsPerSecond;
+    private final double skew;
     private final long startNanos = System.nanoTime();
     private final LongAdder events = new LongAdder();
     private final LongAdder bytes = new LongAdder();
     private final AtomicLong latestNanos = new AtomicLong();
     private final CompletableFuture<Void> done;
 
-    Producers(LogStore log, int lanes, long eventsPerSecond, long seconds) {
+    /** @param skew 1 for even lanes; with 2, the first quarter of the lanes gets half of the events */
+    Producers(LogStore log, int lanes, long eventsPerSecond, double skew, long seconds) {
         this.log = log;
         this.lanes = lanes;
         this.eventsPerSecond = eventsPerSecond;
+        this.skew = skew;
         this.done = CompletableFuture.allOf(IntStream.range(0, THREADS)
                 .mapToObj(thread -> CompletableFuture.runAsync(
                         () -> produce(thread, seconds * BATCHES_PER_SECOND * lanes), task -> new Thread(task).start()))
@@ -62,6 +65,11 @@ final class Producers {
         return Duration.ofNanos(latestNanos.get());
     }
 
+    /** How long after the start the event at a position was due. */
+    long dueMs(int lane, long position) {
+        return position * 1000 / (BATCHES_PER_SECOND * (firstId(lane + 1L) - firstId(lane)));
+    }
+
     /** Batches are numbered across all lanes, which take them in turn. */
     private void produce(int thread, long batches) {
         long batchesPerSecond = (long) BATCHES_PER_SECOND * lanes;
@@ -69,9 +77,7 @@ final class Producers {
             long dueNanos = startNanos + TimeUnit.SECONDS.toNanos(batch) / batchesPerSecond;
             LockSupport.parkNanos(dueNanos - System.nanoTime());
             Instant now = Instant.now();
-            List<byte[]> records = LongStream.range(
-                            batch * eventsPerSecond / batchesPerSecond,
-                            (batch + 1) * eventsPerSecond / batchesPerSecond)
+            List<byte[]> records = LongStream.range(firstId(batch), firstId(batch + 1))
                     .mapToObj(id -> event(id, now))
                     .toList();
             log.append((int) (batch % lanes), records);
@@ -79,6 +85,12 @@ final class Producers {
             bytes.add(records.stream().mapToLong(record -> record.length).sum());
             latestNanos.accumulateAndGet(System.nanoTime() - dueNanos, Math::max);
         }
+    }
+
+    private long firstId(long batch) {
+        long eventsPerRound = eventsPerSecond / BATCHES_PER_SECOND;
+        double shareOfEarlierLanes = Math.pow((double) (batch % lanes) / lanes, 1 / skew);
+        return batch / lanes * eventsPerRound + Math.round(shareOfEarlierLanes * eventsPerRound);
     }
 
     private static byte[] event(long id, Instant batchTime) {
