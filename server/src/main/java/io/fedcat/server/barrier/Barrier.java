@@ -26,7 +26,8 @@ public final class Barrier {
     /** A round that takes longer may be waiting for a frozen node, so another is started beside it. */
     private static final long STALL_MS = 10;
 
-    private static final long RETRY_MS = 3;
+    private static final long GAP_NANOS = 1000 * Long.getLong("fedcat.gap_us", 0);
+private static final long RETRY_MS = 3;
 
     private record Confirmed(long round, long index) {}
 
@@ -86,8 +87,13 @@ public final class Barrier {
 
     private void startIfWanted() {
         if (followUp == null && wanted.get()) {
-            start();
-        }
+long early = lastWantedNanos + GAP_NANOS - System.nanoTime();
+if (early > 0) {
+followUp = loop.schedule(this::start, early, java.util.concurrent.TimeUnit.NANOSECONDS);
+} else {
+start();
+}
+}
     }
 
     private void start() {
