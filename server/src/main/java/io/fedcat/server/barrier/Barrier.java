@@ -1,6 +1,7 @@
 package io.fedcat.server.barrier;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.fedcat.model.cluster.Member;
 import io.fedcat.server.raft.RaftInbox;
@@ -26,8 +27,10 @@ public final class Barrier {
     /** A round that takes longer may be waiting for a frozen node, so another is started beside it. */
     private static final long STALL_MS = 10;
 
-    private static final long GAP_NANOS = 1000 * Long.getLong("fedcat.gap_us", 0);
-private static final long RETRY_MS = 3;
+    private static final long RETRY_MS = 3;
+
+    /** On a fast network, rounds run back to back would take a quarter of a busy node, to release a request or two each. */
+    private static final long SPACING_NANOS = 250_000;
 
     private record Confirmed(long round, long index) {}
 
@@ -51,7 +54,7 @@ private static final long RETRY_MS = 3;
     // These belong to the peer loop.
     private @Nullable ScheduledFuture<?> followUp;
     private @Nullable Confirmation last;
-    private long lastWantedNanos;
+    private long lastWantedNanos = System.nanoTime();
 
     public Barrier(Member self, EventLoop loop, Confirmer confirmer, Replica replica) {
         this.self = self;
@@ -86,14 +89,15 @@ private static final long RETRY_MS = 3;
     }
 
     private void startIfWanted() {
-        if (followUp == null && wanted.get()) {
-long early = lastWantedNanos + GAP_NANOS - System.nanoTime();
-if (early > 0) {
-followUp = loop.schedule(this::start, early, java.util.concurrent.TimeUnit.NANOSECONDS);
-} else {
-start();
-}
-}
+        if (followUp != null || !wanted.get()) {
+            return;
+        }
+        long earlyNanos = lastWantedNanos + SPACING_NANOS - System.nanoTime();
+        if (earlyNanos > 0) {
+            followUp = loop.schedule(this::start, earlyNanos, NANOSECONDS);
+        } else {
+            start();
+        }
     }
 
     private void start() {

@@ -16,8 +16,7 @@ public final class HttpApi {
         int loops = config.eventLoops() > 0
                 ? config.eventLoops()
                 : Math.min(8, Runtime.getRuntime().availableProcessors());
-        loops = Integer.getInteger("fedcat.loops", loops);
-Vertx vertx = Vertx.vertx(new VertxOptions()
+        Vertx vertx = Vertx.vertx(new VertxOptions()
                 .setEventLoopPoolSize(loops)
                 .setWorkerPoolSize(Math.max(2, loops / 2))
                 .setPreferNativeTransport(true)
@@ -29,10 +28,6 @@ Vertx vertx = Vertx.vertx(new VertxOptions()
                     .toCompletionStage()
                     .toCompletableFuture()
                     .join();
-if (Boolean.getBoolean("fedcat.pin")) {
-Cores cores = new Cores();
-((io.vertx.core.internal.VertxInternal) vertx).nettyEventLoopGroup().forEach(loop -> loop.execute(cores::pinThisThread));
-}
         } catch (CompletionException e) {
             throw new IOException(
                     "Cannot listen for clients at " + config.bindAddress() + ":"
