@@ -51,7 +51,8 @@ was late there, so only the gaps mean anything.
 [docs/performance.md](../docs/performance.md) has the figures of the final code.
 
 It does not help if the leader dies with an entry under way. Then cuts wait for the election, as before. At Tidewater's 40
-commits a second we estimate that at one failure in twenty; at thousands of commits a second it is every failure.
+commits a second we estimated that at one failure in twenty, and then saw it in one of nine. At thousands of commits a
+second we expect it in every failure.
 
 ## A wrong guess, and the stale cuts that it caused
 
