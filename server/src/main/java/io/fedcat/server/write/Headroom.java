@@ -42,7 +42,13 @@ final class Headroom {
             .filter(pool -> pool.getType() == MemoryType.HEAP && !pool.getName().contains("Eden"))
             .toList();
 
-    private final long mostBytes = (long) (MOST_IN_USE * Runtime.getRuntime().maxMemory());
+    /** The catalog must fit the old generation, which under some collectors is only a part of the heap. */
+    private final long mostBytes = (long) (MOST_IN_USE
+            * pools.stream()
+                    .mapToLong(pool -> pool.getUsage().getMax())
+                    .filter(max -> max > 0)
+                    .max()
+                    .orElseGet(Runtime.getRuntime()::maxMemory));
 
     /** What has been let in since the last collection. It is still among the new objects, which are mostly garbage. */
     private final AtomicLong unmeasuredBytes = new AtomicLong();
