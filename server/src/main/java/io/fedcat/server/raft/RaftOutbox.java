@@ -21,9 +21,12 @@ final class RaftOutbox {
     private final Gate gate;
     private final DiskState disk;
     private final Machine machine;
+    private final Runnable resign;
+    private final StalledFollowers stalls = new StalledFollowers();
     private final AtomicInteger snapshotsUnderWay = new AtomicInteger();
 
-    RaftOutbox(Peers peers, Gate gate, DiskState disk, Machine machine) {
+    RaftOutbox(Peers peers, Gate gate, DiskState disk, Machine machine, Runnable resign) {
+        this.resign = resign;
         this.peers = peers;
         this.gate = gate;
         this.disk = disk;
@@ -37,6 +40,10 @@ final class RaftOutbox {
         if (request instanceof AppendEntriesRequest append) {
             note(append);
         }
+        if (stalls.isShownBy(to.getIp(), request, System.nanoTime())) {
+            // Only a new term makes the library start afresh. Not on this thread, which holds its locks.
+            CompletableFuture.runAsync(resign);
+        }
         CompletableFuture<Message> reply = peers.call(
                         PeerIds.name(to),
                         PeerIds.host(to),
@@ -45,9 +52,12 @@ final class RaftOutbox {
                         RaftCodec.encode(request),
                         timeoutMs)
                 .thenApply(RaftCodec::decode);
-        if (request instanceof InstallSnapshotRequest) {
+        if (request instanceof InstallSnapshotRequest install) {
             snapshotsUnderWay.incrementAndGet();
-            reply.whenComplete((unused, failure) -> snapshotsUnderWay.decrementAndGet());
+            return reply.whenComplete((unused, failure) -> {
+                stalls.snapshotEnded(to.getIp(), install.getTerm(), System.nanoTime());
+                snapshotsUnderWay.decrementAndGet();
+            });
         }
         return reply;
     }

@@ -55,7 +55,8 @@ public final class Replica {
         PeerId self = PeerIds.of(config.member());
         Node node = RaftServiceFactory.createRaftNode(GROUP, self);
         Machine machine = new Machine(config);
-        RaftOutbox outbox = new RaftOutbox(peers, gate, disk, machine);
+        RaftOutbox outbox =
+                new RaftOutbox(peers, gate, disk, machine, () -> node.transferLeadershipTo(PeerId.ANY_PEER));
         NodeOptions options = new RaftClient.Options(outbox);
         options.setFsm(new MachineDriver(machine, node, disk, outbox, config.snapshotEvery()));
         options.setServiceFactory(new Stores(config.member(), disk, gate));
