@@ -1206,7 +1206,7 @@ components:
         - {const: snapshot_moved, description: "409. A fold names a snapshot that is not current, or a manifest that is not listed."}
         - {const: foreign_file, description: "409. A file's name does not carry the change's token, or the file is listed already."}
         - {const: too_many_manifests, description: 409. Hand-offs resume once the file store is folded.}
-        - {const: range_corrected, description: 409. A row of the range was corrected after the revision that was copied.}
+        - {const: range_corrected, description: 409. A row of the range was corrected or published after the revision that was copied.}
         - {const: row_sealed, description: 409. A mover has sealed the row.}
         - {const: row_left, description: 409. The row has left the row store.}
         - {const: schema_changed, description: 409. The change was made against a schema that is no longer good for it.}

@@ -40,10 +40,8 @@ At first the model also missed a fold that ignored a remap, because its unmapped
 
 - Widening a float can change what a file reads as: see [schema-changes-in-flight.md](schema-changes-in-flight.md).
 - A mover can name row-store positions that were published only after the revision that it copied. If that publish arrives
-  first, the hand-off is saved and those rows are lost. A mover that takes its range and revision from one cut cannot do
-  this. Refusing it would take every lane's `end` at every recent revision, and a bounded summary of those would refuse sound
-  movers too. We count it under the one thing that a writer is trusted for, what its files hold, and the model's movers no
-  longer do it.
+  first, the hand-off is saved and those rows are lost. We first counted that under what a writer is trusted for. It is
+  now refused, and the model's movers try it again: see [corrections-and-hand-offs.md](corrections-and-hand-offs.md).
 
 Reading the code for its worst case found another: a request of about 1 MB could create 1,024 tables of a million lanes
 each, and exhaust every replica at once. A commit may now define 64 MiB. There is no quota on the catalog as a whole.

@@ -62,3 +62,12 @@ one correction at a time.
 
 So a corrector that a mover has got ahead of takes the move claims of its lanes for its next try (`MoverHold`). It can do so
 only after a mover has had its turn, so they alternate. `CorrectorIT.handOffsDuringEveryTryDoNotStarveALargeBatch` fails without the hold.
+
+We also let a faulty mover lose rows. If it named positions that were published only after the revision that it copied, the
+hand-off was saved. We thought that refusing it needed every lane's `end` at every revision. But to a copy, a publish is the same
+as a correction at its first position: something written since. So publishes now go into the staircase that corrections use, and
+there is no new structure. Walking the table's history instead would be exact, but one hand-off could then hold up the log for as
+long as the walk takes.
+
+The staircase holds 128 steps, and merging two can refuse a sound mover. Publishes would fill it, and the old rule of merging the
+narrowest would have taken the newest first. So the newest 64 are never merged. A mover that is further behind must seal, as ours do.

@@ -37,3 +37,17 @@ less a second, since the clock in the state trails the leader's.
 
 Every version of the last 10.5 minutes is kept: see [history-as-changes.md](history-as-changes.md). A named pin holds the
 horizon for the whole catalog, not only for the tables that its holder reads.
+
+## A pin that holds too much
+
+A named pin keeps every commit since its version. A day of Tidewater is about 2 GB by our figure of 641 bytes a commit, so one
+forgotten pin filled the heap until the leader turned all commits away. The verdicts are by reasoning.
+
+| Option | Verdict |
+|---|---|
+| A pin keeps a copy of its own version, and the horizon goes on | Cheap for one pin. But a pin covers the whole catalog, so 10,000 pins may be 10,000 copies, and a limit is needed all the same |
+| Refuse renewals once history is large | A pin that was granted for a day needs none |
+| Shorter pins | Punishes a quiet catalog, where a day costs nothing |
+| The leader ends the pins that hold more than a share of its heap | Chosen. The holder's scan fails, and nobody else notices |
+
+The leader decides and the log carries only the version, so replicas with different heaps still agree.

@@ -49,6 +49,9 @@ public final class Catalog {
         if (command instanceof Command.Tick tick) {
             return new Step(new Catalog(now.tick(tick)), null, List.of());
         }
+        if (command instanceof Command.EndPins end) {
+            return new Step(new Catalog(now.with(now.pins().endBelow(end.belowVersion()))), null, List.of());
+        }
         Command.Submit submit = (Command.Submit) command;
         Answer settled = now.outcomes().answerById(submit.id(), submit.fingerprint(), now.clockMs());
         if (settled != null) {
@@ -118,6 +121,14 @@ public final class Catalog {
     public PinList pins() {
         return new PinList(
                 state.clockMs(), state.horizon().version(), state.pins().all());
+    }
+
+    /** The named pins that each keep more than this much history beyond the retention, oldest version first. */
+    public List<Pin> pinsHoldingOver(long bytes) {
+        long unpinned = state.horizon().withoutPins();
+        return state.pins().oldestVersion() < unpinned
+                ? state.pins().below(state.versions().reachBack(unpinned, bytes))
+                : List.of();
     }
 
     /** The table's newest commits, or the newest of those below the version {@code before}. */

@@ -16,6 +16,9 @@ public sealed interface Command {
      */
     record Tick(long stampMs, long appliedVersion, long retentionMs) implements Command {}
 
+    /** Ends the named pins of the versions below this one, whose history has grown too large to keep. */
+    record EndPins(long stampMs, long belowVersion) implements Command {}
+
     /**
      * A client's request.
      *

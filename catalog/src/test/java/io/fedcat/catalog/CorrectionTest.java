@@ -3,6 +3,7 @@ package io.fedcat.catalog;
 import static io.fedcat.catalog.Fixture.EVENTS;
 import static io.fedcat.catalog.Fixture.TTL_MS;
 import static io.fedcat.model.claim.ClaimKind.MOVE;
+import static io.fedcat.model.claim.ClaimKind.WRITE;
 import static io.fedcat.model.error.ErrorCode.BOUND_AHEAD;
 import static io.fedcat.model.error.ErrorCode.RANGE_CORRECTED;
 import static io.fedcat.model.error.ErrorCode.ROW_LEFT;
@@ -10,6 +11,7 @@ import static io.fedcat.model.error.ErrorCode.ROW_SEALED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.model.change.Correct;
+import io.fedcat.model.change.Destination;
 import io.fedcat.model.change.HandOff;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.Seal;
@@ -57,6 +59,51 @@ class CorrectionTest {
                 BOUND_AHEAD,
                 f.handOff("rows", f.claim("rows", MOVE), f.schemaId(), new LaneRange(0, 0, 100, 2)),
                 "revision");
+    }
+
+    @Test
+    void aHandOffCannotTakeRowsThatWerePublishedAfterItsRevision() {
+        long mover = f.claim("rows", MOVE);
+        long copied = f.lanes("rows").revision().get(0);
+        f.publish("rows", 0, 10_005);
+
+        f.refuse(
+                RANGE_CORRECTED,
+                f.handOff("rows", mover, f.schemaId(), new LaneRange(0, 0, 10_001, copied)),
+                "position 10000");
+        f.save(f.handOff("rows", mover, f.schemaId(), new LaneRange(0, 0, 10_000, copied)));
+        f.refuse(RANGE_CORRECTED, f.handOff("rows", mover, f.schemaId(), new LaneRange(0, 10_000, 10_005, copied)));
+    }
+
+    @Test
+    void norRowsThatCameFromTheLogSince() {
+        f.publish("log", 0, 5);
+        long copied = f.lanes("rows").revision().get(0);
+        Destination rows = new Destination.ToRows(
+                "rows", f.claim("rows", WRITE), List.of(new LaneRange(0, 10_000, 10_005, copied)));
+        f.save(new HandOff(EVENTS, "log", f.claim("log", MOVE), f.schemaId(), List.of(f.prefix("log", 0, 5)), rows));
+
+        f.refuse(
+                RANGE_CORRECTED,
+                f.handOff("rows", f.claim("rows", MOVE), f.schemaId(), new LaneRange(0, 0, 10_005, copied)));
+    }
+
+    @Test
+    void aWholeLaneMovesUnsealedWhileItsWriterGoesOn() {
+        LongStream.rangeClosed(1, 500).forEach(i -> f.publish("rows", 0, 10_000 + i));
+        HandOff copied = f.copy("rows", 0, 10_500);
+        LongStream.rangeClosed(1, 64).forEach(i -> f.publish("rows", 0, 10_500 + i));
+
+        f.save(copied);
+    }
+
+    @Test
+    void aSealedRangeMovesHoweverManyPublishesFollow() {
+        HandOff copied = f.copy("rows", 0, 10_000);
+        f.save(new Seal(EVENTS, "rows", copied.token(), 0, 10_000));
+        LongStream.rangeClosed(1, 500).forEach(i -> f.publish("rows", 0, 1_000_000 * i));
+
+        f.save(copied);
     }
 
     @Test

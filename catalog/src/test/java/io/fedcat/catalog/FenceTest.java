@@ -11,6 +11,7 @@ import static io.fedcat.model.error.ErrorCode.CLAIM_MISMATCH;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fedcat.model.Limits;
 import io.fedcat.model.change.AttachSource;
 import io.fedcat.model.change.Destination;
 import io.fedcat.model.change.DetachSource;
@@ -20,6 +21,7 @@ import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.Publish;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.claim.LaneSet;
+import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.AcquireClaim;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.Receipt;
@@ -28,6 +30,7 @@ import io.fedcat.model.request.RenewClaims;
 import io.fedcat.model.request.RequestId;
 import io.fedcat.model.table.TableName;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -139,5 +142,21 @@ class FenceTest {
         f.save(new DropTable(EVENTS, f.schemaId()), Fixture.create(EVENTS, 4));
         f.refuse(CLAIM_ENDED, toOldLog);
         assertThat(f.table().id()).isEqualTo(2);
+    }
+
+    @Test
+    void theCatalogHoldsOnlySoManyClaimsButATakeoverStillPasses() {
+        int[] everyOther = IntStream.range(0, 31_250).map(i -> 2 * i).toArray();
+        Fixture full = new Fixture();
+        AcquireClaim last = null;
+        for (int i = 0; i < Limits.CLAIMED_RUNS / everyOther.length; i++) {
+            TableName table = new TableName("wide", "t" + i);
+            full.save(Fixture.create(table, Limits.LANES_PER_SOURCE));
+            last = new AcquireClaim(table, "log", MOVE, LaneSet.of(everyOther), "tester", 1000, true);
+            full.submit(last).orThrow();
+        }
+
+        assertRefused(full.acquire("log", MOVE, "0", false), ErrorCode.TOO_LARGE, "claims");
+        full.submit(requireNonNull(last)).orThrow();
     }
 }

@@ -15,9 +15,11 @@ import io.fedcat.model.change.DropTable;
 import io.fedcat.model.report.Clock;
 import io.fedcat.model.request.RenewPin;
 import io.fedcat.model.request.TakePin;
+import io.fedcat.model.retention.Pin;
 import io.fedcat.model.table.Cut;
 import io.fedcat.model.table.Table;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class HorizonTest {
@@ -108,5 +110,24 @@ class HorizonTest {
         assertRefused(f.submit(new TakePin("backup", 2L, "other", DAY_MS)), PIN_EXISTS, "job");
         assertRefused(f.submit(new TakePin("old", 1L, "job", DAY_MS)), BELOW_HORIZON);
         assertRefused(f.submit(new TakePin("new", 3L, "job", DAY_MS)), FUTURE_VERSION);
+    }
+
+    @Test
+    void onlyThePinsThatHoldTooMuchHistoryAreEnded() {
+        Pin old = f.submit(new TakePin("old", null, "job", DAY_MS)).orThrow().pin();
+        LongStream.rangeClosed(1, 2000).forEach(end -> f.publish("log", 0, end));
+        Pin young =
+                f.submit(new TakePin("young", null, "job", DAY_MS)).orThrow().pin();
+        f.publish("log", 0, 3000);
+        assertThat(f.catalog.pinsHoldingOver(0)).as("within the retention").isEmpty();
+
+        f.outwaitRetention();
+        assertThat(f.catalog.pinsHoldingOver(1 << 20)).isEmpty();
+        assertThat(f.catalog.pinsHoldingOver(1000)).containsExactly(old);
+
+        f.apply(new Command.EndPins(f.now(), old.version() + 1));
+        f.tick(0);
+        assertThat(f.horizon()).isEqualTo(young.version());
+        assertRefused(f.submit(new RenewPin("old", DAY_MS)), UNKNOWN_PIN, "too much history");
     }
 }

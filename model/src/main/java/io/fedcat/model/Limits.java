@@ -17,6 +17,7 @@ public final class Limits {
     public static final int COLUMNS_PER_TABLE = 32_768;
     public static final int MANIFESTS_PER_SOURCE = 4096;
     public static final int TABLES_PER_CUT = 128;
+    public static final int CLAIMED_RUNS = 1_000_000;
     public static final int PINS = 10_000;
     public static final int PAGE_SIZE = 1000;
     public static final long TTL_MS = Duration.ofDays(1).toMillis();

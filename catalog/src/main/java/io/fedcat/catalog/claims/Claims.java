@@ -4,6 +4,7 @@ import io.fedcat.catalog.BrokenInvariant;
 import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
 import io.fedcat.catalog.snapshot.Values;
+import io.fedcat.model.Limits;
 import io.fedcat.model.claim.Claim;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.claim.LaneSet;
@@ -96,7 +97,9 @@ public final class Claims {
             }
             cleared = cleared.minus(rival);
         }
-        return cleared.plus(claim);
+        Claims granted = cleared.plus(claim);
+        Limits.atMost("runs of lanes under live claims", granted.byLane.runs().size(), Limits.CLAIMED_RUNS);
+        return granted;
     }
 
     private static LaneSet lanesFor(AcquireClaim request, Source source) {

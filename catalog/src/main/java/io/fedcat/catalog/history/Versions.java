@@ -77,6 +77,18 @@ public final class Versions {
         return new Versions(chunks.tailMap(horizon), loose, looseBytes, last);
     }
 
+    /** The oldest version from which the entries below {@code end} fit in so many bytes, to the nearest chunk. */
+    public long reachBack(long end, long bytes) {
+        long left = bytes;
+        for (Map.Entry<Long, Chunk> chunk : chunks.headMap(end).descendingMap().entrySet()) {
+            left -= chunk.getValue().bytes.length;
+            if (left < 0) {
+                return chunk.getKey() + 1;
+            }
+        }
+        return 0;
+    }
+
     VersionEntry entry(long version) {
         if (version >= firstLoose()) {
             return new VersionEntry(version, loose[(int) (version - firstLoose())], 0);

@@ -30,6 +30,11 @@ public record Horizon(long version, long retentionMs, TreePMap<Long, Long> marks
         }
     }
 
+    /** Where the horizon would be if there were no named pins. */
+    public long withoutPins() {
+        return marks.firstKey();
+    }
+
     public Horizon retaining(long wantedMs) {
         return wantedMs > retentionMs ? new Horizon(version, wantedMs, marks) : this;
     }

@@ -37,7 +37,7 @@ public final class Pins {
         Pin pin = byName.get(name);
         if (pin == null) {
             throw ErrorCode.UNKNOWN_PIN.exception(
-                    "expected the name of a live pin; found '%.200s', which expired, was released or was never taken",
+                    "expected the name of a live pin; found '%.200s', which expired, was released, held too much history or was never taken",
                     name);
         }
         return pin;
@@ -51,6 +51,18 @@ public final class Pins {
     /** The lowest pinned version, or {@link Long#MAX_VALUE}. */
     public long oldestVersion() {
         return byVersion.isEmpty() ? Long.MAX_VALUE : byVersion.first().version();
+    }
+
+    public List<Pin> below(long version) {
+        return byVersion.stream().takeWhile(pin -> pin.version() < version).toList();
+    }
+
+    public Pins endBelow(long version) {
+        Pins rest = this;
+        for (Pin pin : below(version)) {
+            rest = rest.release(pin.name());
+        }
+        return rest;
     }
 
     public Pins take(Pin pin) {

@@ -47,7 +47,7 @@ final class Corrections {
         long revision = correct.revision() + 1;
         draft.put(state.with(source.with(new LaneBounds(
                         bounds.start(), bounds.end(), bounds.revision().with(lane, revision))))
-                .withRowLane(source.name(), lane, rowLane.corrected(lowest, revision)));
+                .withRowLane(source.name(), lane, rowLane.written(lowest, revision)));
         return new History.Note(
                 "correct",
                 correct.token(),
@@ -65,18 +65,18 @@ final class Corrections {
         return new History.Note("seal", seal.token(), source.name() + " lane " + lane + " below " + seal.to());
     }
 
-    /** Lets a range that is not empty leave a row store, unless it was corrected after it was copied. */
+    /** Lets a range that is not empty leave a row store, unless it was corrected or published after it was copied. */
     static TableState leave(TableState state, Source source, LaneRange range) {
         int lane = range.lane();
         Continuity.requireReached(
                 source, lane, "revision", source.lanes().revision().get(lane), range.revision());
         RowLane rowLane = state.rowLane(source.name(), lane);
-        long corrected = rowLane.firstCorrectedAfter(range.revision());
-        if (corrected < range.to()) {
+        long written = rowLane.firstWrittenAfter(range.revision());
+        if (written < range.to()) {
             throw ErrorCode.RANGE_CORRECTED.exception(
-                    "expected no correction below %d in lane %d of '%s' after revision %d; found one at position %d."
-                            + " Move the rows below it, or seal the range and copy it again",
-                    range.to(), lane, source.name(), range.revision(), Math.max(corrected, range.from()));
+                    "expected no correction or publish below %d in lane %d of '%s' after revision %d; found one at"
+                            + " position %d. Move the rows below it, or seal the range and copy it again",
+                    range.to(), lane, source.name(), range.revision(), Math.max(written, range.from()));
         }
         return state.withRowLane(source.name(), lane, rowLane.startingAt(range.to()));
     }

@@ -36,8 +36,7 @@ final class HandOffs {
             Source target = table.source(rows.source());
             Continuity.requireKind(source, SourceKind.LOG);
             Continuity.requireKind(target, SourceKind.ROWS);
-            state = state.with(
-                    Publishes.extend(draft.claims(), table, target, rows.token(), handOff.schemaId(), rows.ranges()));
+            state = Publishes.extend(draft.claims(), state, target, rows.token(), handOff.schemaId(), rows.ranges());
             arrival = " to " + Summaries.ranges(target, rows.ranges());
         }
         draft.put(state);

@@ -1,6 +1,7 @@
 package io.fedcat.catalog.rules;
 
 import io.fedcat.catalog.claims.Claims;
+import io.fedcat.catalog.tables.RowLane;
 import io.fedcat.catalog.tables.TableState;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.Publish;
@@ -21,13 +22,15 @@ final class Publishes {
     static History.Note apply(Draft draft, Publish publish) {
         TableState state = draft.get(publish.table());
         Source source = state.table().source(publish.source());
-        draft.put(state.with(
-                extend(draft.claims(), state.table(), source, publish.token(), publish.schemaId(), publish.ranges())));
+        draft.put(extend(draft.claims(), state, source, publish.token(), publish.schemaId(), publish.ranges()));
         return new History.Note("publish", publish.token(), Summaries.ranges(source, publish.ranges()));
     }
 
-    /** The source with the ends of some lanes raised. */
-    static Source extend(Claims claims, Table table, Source source, long token, long schemaId, List<LaneRange> ranges) {
+    /** The table with the ends of some of the source's lanes raised. */
+    static TableState extend(
+            Claims claims, TableState before, Source source, long token, long schemaId, List<LaneRange> ranges) {
+        Table table = before.table();
+        TableState state = before;
         Continuity.requireWellFormed(source, ranges);
         Claim claim = Fence.require(claims, token, table, source, ClaimKind.WRITE);
         boolean rows = source.kind() == SourceKind.ROWS;
@@ -42,11 +45,13 @@ final class Publishes {
             if (rows) {
                 Continuity.requireAt(source, lane, "revision", revision.get(lane), range.revision());
                 revision.set(lane, range.revision() + 1);
+                RowLane written = state.rowLane(source.name(), lane).written(range.from(), range.revision() + 1);
+                state = state.withRowLane(source.name(), lane, written);
             }
         }
         if (rows) {
             SchemaFit.require(table, source, schemaId);
         }
-        return source.with(new LaneBounds(bounds.start(), end.build(), revision.build()));
+        return state.with(source.with(new LaneBounds(bounds.start(), end.build(), revision.build())));
     }
 }

@@ -6,9 +6,10 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * What keeps a row-store lane's movers and correctors apart: its recent corrections, and its seal.
+ * What keeps a row-store lane's movers and writers apart: its recent writes, and its seal. A write is a correction or a
+ * publish. A copy made before either one lacks what it wrote.
  *
- * <p>A hand-off always takes a prefix of the lane, so of each correction only the lowest position matters, and a newer
+ * <p>A hand-off always takes a prefix of the lane, so of each write only the lowest position matters, and a newer
  * one at a lower position makes an older one redundant. What is left is a staircase: positions and revisions both rise.
  *
  * @param sealToken the move claim that the seal lasts as long as, or 0
@@ -16,17 +17,20 @@ import java.util.List;
 public record RowLane(List<Stair> stairs, long sealToken, long sealedTo) {
     public static final RowLane UNTOUCHED = new RowLane(List.of(), 0, 0);
 
-    private static final int MOST_STAIRS = 64;
+    private static final int MOST_STAIRS = 128;
 
-    /** Rows from {@code position} on may have been corrected as late as {@code revision}. */
+    /** These are never merged, so a copy that no more writes than this have followed is judged exactly. */
+    private static final int EXACT_STAIRS = 64;
+
+    /** Rows from {@code position} on may have been written as late as {@code revision}. */
     public record Stair(long position, long revision) {}
 
     public RowLane {
         stairs = List.copyOf(stairs);
     }
 
-    /** The lowest position that may have been corrected after {@code revision}, or {@link Long#MAX_VALUE}. */
-    public long firstCorrectedAfter(long revision) {
+    /** The lowest position that may have been written after {@code revision}, or {@link Long#MAX_VALUE}. */
+    public long firstWrittenAfter(long revision) {
         for (Stair stair : stairs) {
             if (stair.revision > revision) {
                 return stair.position;
@@ -35,7 +39,7 @@ public record RowLane(List<Stair> stairs, long sealToken, long sealedTo) {
         return Long.MAX_VALUE;
     }
 
-    public RowLane corrected(long lowestPosition, long revision) {
+    public RowLane written(long lowestPosition, long revision) {
         List<Stair> kept = new ArrayList<>(stairs);
         kept.removeIf(stair -> stair.position >= lowestPosition);
         kept.add(new Stair(lowestPosition, revision));
@@ -49,7 +53,7 @@ public record RowLane(List<Stair> stairs, long sealToken, long sealedTo) {
         return new RowLane(stairs, token, to);
     }
 
-    /** The last stair below {@code start} stays, because its correction may have named higher positions too. */
+    /** The last stair below {@code start} stays, because its write may have named higher positions too. */
     public RowLane startingAt(long start) {
         int floor = 0;
         while (floor + 1 < stairs.size() && stairs.get(floor + 1).position <= start) {
@@ -59,13 +63,13 @@ public record RowLane(List<Stair> stairs, long sealToken, long sealedTo) {
     }
 
     /**
-     * Merging makes the positions between two stairs look corrected later than they were, which can only refuse a
-     * hand-off. It never spans the seal: corrections above it would then starve the mover that sealed.
+     * Merging makes the positions between two stairs look written later than they were, which can only refuse a
+     * hand-off. It never spans the seal: writes above it would then starve the mover that sealed.
      */
     private void mergeClosest(List<Stair> tooMany) {
         int best = 0;
         long narrowest = Long.MAX_VALUE;
-        for (int i = 0; i + 1 < tooMany.size(); i++) {
+        for (int i = 0; i + 1 < tooMany.size() - EXACT_STAIRS; i++) {
             long low = tooMany.get(i).position;
             long high = tooMany.get(i + 1).position;
             boolean spansSeal = low < sealedTo && sealedTo <= high;

@@ -58,9 +58,7 @@ final class Movers {
         List<LaneRange> ranges = new ArrayList<>();
         List<Row> rows = new ArrayList<>();
         for (int lane : lanes) {
-            // A log holds its next record already. A row store may not, and a mover that says it copied a row that
-            // was not there yet lies about what its files hold, which is the one thing that it is trusted for.
-            long end = source.lanes().end().get(lane) + (source.kind() == SourceKind.LOG ? dice.slip() : 0);
+            long end = source.lanes().end().get(lane) + dice.slip();
             long from = Math.min(end, source.lanes().start().get(lane) + dice.slip());
             LaneRange range =
                     new LaneRange(lane, from, Math.max(from, end - dice.below(3)), Writers.revisionOf(source, lane));

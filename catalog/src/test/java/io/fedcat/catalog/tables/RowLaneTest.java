@@ -17,16 +17,16 @@ class RowLaneTest {
     void theStaircaseIsSmallAndNeverHidesACorrection(@ForAll("mostlyRising") List<Integer> positions) {
         RowLane lane = RowLane.UNTOUCHED;
         for (int i = 0; i < positions.size(); i++) {
-            lane = lane.corrected(positions.get(i), i + 1L);
+            lane = lane.written(positions.get(i), i + 1L);
         }
 
-        assertThat(lane.stairs()).hasSizeLessThanOrEqualTo(64);
+        assertThat(lane.stairs()).hasSizeLessThanOrEqualTo(128);
         for (int copiedAt = 0; copiedAt < positions.size(); copiedAt++) {
             long lowest = Collections.min(positions.subList(copiedAt, positions.size()));
-            long reported = lane.firstCorrectedAfter(copiedAt);
-            assertThat(reported).isBetween(positions.size() <= 64 ? lowest : 0, lowest);
+            long reported = lane.firstWrittenAfter(copiedAt);
+            assertThat(reported).isBetween(positions.size() <= 128 ? lowest : 0, lowest);
         }
-        assertThat(lane.firstCorrectedAfter(positions.size())).isEqualTo(Long.MAX_VALUE);
+        assertThat(lane.firstWrittenAfter(positions.size())).isEqualTo(Long.MAX_VALUE);
     }
 
     @Provide
@@ -35,7 +35,7 @@ class RowLaneTest {
                 .between(0, 25)
                 .list()
                 .ofMinSize(40)
-                .ofMaxSize(300)
+                .ofMaxSize(500)
                 .map(jitter -> IntStream.range(0, jitter.size())
                         .mapToObj(i -> 10 * i + jitter.get(i))
                         .toList());

@@ -11,8 +11,7 @@ import java.util.List;
  * @param source the source that the rows leave
  * @param token of a move claim on the lanes that they leave
  * @param schemaId the schema that they were copied under
- * @param ranges from a row store, each must come from one cut with its revision. The catalog does not know where a lane
- *     ended at an older revision, so it would let rows leave that were published since and never copied.
+ * @param ranges from a row store, each with the revision that was copied, which must have shown all of its positions
  */
 public record HandOff(
         TableName table, String source, long token, long schemaId, List<LaneRange> ranges, Destination into)

@@ -48,7 +48,7 @@ public enum ErrorCode {
     /** Back-pressure: hand-offs resume once the file store is folded. */
     TOO_MANY_MANIFESTS(409),
 
-    /** A row of the range was corrected after the revision that was copied. */
+    /** A row of the range was corrected or published after the revision that was copied. */
     RANGE_CORRECTED(409),
     /** A mover has sealed the row. It will leave the row store, unless the mover's claim ends first. */
     ROW_SEALED(409),

@@ -10,17 +10,25 @@ import java.nio.ByteBuffer;
 public final class Entries {
     private static final int FORMAT = 1;
 
+    private static final int SUBMIT = 0;
+    private static final int TICK = 1;
+    private static final int END_PINS = 2;
+
     private Entries() {}
 
     public static byte[] tick(Command.Tick tick) {
-        return header(tick.stampMs(), true, 0)
+        return header(tick.stampMs(), TICK, 0)
                 .number(tick.appliedVersion())
                 .number(tick.retentionMs())
                 .toArray();
     }
 
+    public static byte[] endPins(Command.EndPins end) {
+        return header(end.stampMs(), END_PINS, 0).number(end.belowVersion()).toArray();
+    }
+
     public static byte[] submit(long stampMs, Submission submission) {
-        return header(stampMs, false, submission.bytes().length)
+        return header(stampMs, SUBMIT, submission.bytes().length)
                 .raw(submission.bytes())
                 .toArray();
     }
@@ -38,14 +46,16 @@ public final class Entries {
             throw new IllegalStateException(
                     "Expected a log entry of format " + FORMAT + "; found " + format + ". Upgrade this node.");
         }
-        boolean tick = in.flag();
+        int kind = in.upTo(END_PINS);
         long stampMs = in.number();
-        return tick
-                ? new Command.Tick(stampMs, in.number(), in.number())
-                : command(stampMs, Submission.decode(in.rest()));
+        return switch (kind) {
+            case TICK -> new Command.Tick(stampMs, in.number(), in.number());
+            case END_PINS -> new Command.EndPins(stampMs, in.number());
+            default -> command(stampMs, Submission.decode(in.rest()));
+        };
     }
 
-    private static ByteWriter header(long stampMs, boolean tick, int bodyBytes) {
-        return new ByteWriter(48 + bodyBytes).number(FORMAT).flag(tick).number(stampMs);
+    private static ByteWriter header(long stampMs, int kind, int bodyBytes) {
+        return new ByteWriter(48 + bodyBytes).number(FORMAT).number(kind).number(stampMs);
     }
 }

@@ -8,6 +8,7 @@ import io.fedcat.model.change.CreateTable;
 import io.fedcat.model.change.DropTable;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.request.AcquireClaim;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.Request;
 import java.lang.management.GarbageCollectorMXBean;
@@ -35,6 +36,7 @@ final class Headroom {
     /** Generous guesses at what a definition takes, for which the size of its request is no guide. */
     private static final int BYTES_PER_LANE = 24;
 
+    private static final int BYTES_PER_CLAIMED_RUN = 200;
     private static final int BYTES_PER_FIELD = 100;
     private static final int BYTES_PER_ALTER = 4 << 20;
 
@@ -60,6 +62,9 @@ final class Headroom {
 
     /** About how much the state can grow by a request, beyond the request's own bytes. */
     static long growth(Request<?> request) {
+        if (request instanceof AcquireClaim claim) {
+            return BYTES_PER_CLAIMED_RUN * (1L + claim.lanes().runs().size());
+        }
         long bytes = 0;
         for (Change change : request instanceof Commit commit ? commit.changes() : List.<Change>of()) {
             if (change instanceof CreateTable create) {
@@ -74,9 +79,16 @@ final class Headroom {
         return Math.min(bytes, Limits.DEFINED_BYTES_PER_COMMIT);
     }
 
-    /** Requests about claims and pins, and dropping tables, always pass: they are how room is made. */
+    /** How much history named pins may keep beyond the retention. */
+    long mostPinnedBytes() {
+        return mostBytes / 4;
+    }
+
+    /** Renewals, releases, pins and dropping tables always pass: they keep work alive, or make room. */
     void admit(Request<?> request, long bytes) {
-        if (request instanceof Commit commit && !commit.changes().stream().allMatch(DropTable.class::isInstance)) {
+        if (request instanceof AcquireClaim
+                || (request instanceof Commit commit
+                        && !commit.changes().stream().allMatch(DropTable.class::isInstance))) {
             if (unmeasuredBytes.get() >= freeBytes) {
                 throw ErrorCode.OVERLOADED.exception(
                         "the leader is short of memory. Give the nodes larger heaps, release old pins, or wait for the horizon to free history.");

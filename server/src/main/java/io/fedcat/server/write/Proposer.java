@@ -8,18 +8,24 @@ import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.Submission;
+import io.fedcat.model.retention.Pin;
 import io.fedcat.server.raft.Replica;
 import io.fedcat.server.state.Entries;
 import io.fedcat.server.state.Leadership;
 import io.fedcat.server.state.Machine;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The leader's way into the log. It stamps each command with the catalog clock, and ticks so that the clock moves. */
 public final class Proposer {
+    private static final Logger LOG = LoggerFactory.getLogger(Proposer.class);
+
     private static final long TICK_MS = 250;
 
     /** What may be in the log and not yet applied. Beyond it, a longer queue would only add to everyone's wait. */
@@ -47,6 +53,7 @@ public final class Proposer {
                 Executors.newScheduledThreadPool(2, new DefaultThreadFactory("fedcat-ticks", true));
         timers.scheduleWithFixedDelay(this::tick, 0, TICK_MS, MILLISECONDS);
         timers.scheduleWithFixedDelay(headroom::check, 0, TICK_MS, MILLISECONDS);
+        timers.scheduleWithFixedDelay(this::endCostlyPins, 0, TICK_MS, MILLISECONDS);
     }
 
     /** Completes on the apply thread. */
@@ -81,6 +88,19 @@ public final class Proposer {
         long version = machine.catalog().version();
         Command.Tick tick = new Command.Tick(leadership.stampMs(), version, retentionMs);
         return replica.propose(leadership, tick, Entries.tick(tick));
+    }
+
+    /** A pin keeps all history since its version. One that was forgotten must not fill the heap and stop every commit. */
+    private void endCostlyPins() {
+        Leadership leadership = machine.leadership();
+        List<Pin> costly = machine.catalog().pinsHoldingOver(headroom.mostPinnedBytes());
+        if (leadership != null && !costly.isEmpty()) {
+            costly.forEach(pin ->
+                    LOG.warn("Ending {}, which holds over {} MiB of history", pin, headroom.mostPinnedBytes() >> 20));
+            Command.EndPins end = new Command.EndPins(
+                    leadership.stampMs(), costly.get(costly.size() - 1).version() + 1);
+            var unused = replica.propose(leadership, end, Entries.endPins(end));
+        }
     }
 
     private static CompletableFuture<Step> notLeading() {
