@@ -32,9 +32,30 @@ A hold first went by the table's name, so that a table that was created again to
 collector with a retention in hand, dropped the table, and created it again on the same log from position 0. The collector woke,
 moved the one hold up to the old table's start, and trimmed. A pinned cut of the new table then failed to scan.
 
-A hold now goes by name and id. The new table's collector deletes the holds of earlier tables of its name, since its retention
-covers them. One window stays, for any table that joins a log: a collector that has already read the holds does not see the new
-one. Only a lock would close it, and a frozen collector would keep that lock.
+Holds then went by name and id. That left a window for any table that joins a log: a collector that had already read the holds
+did not see the new one, and trimmed records that the new table went on to publish.
+
+## A second wrong guess: that only a lock could close it
+
+We wrote that down, and that a frozen collector would keep the lock. But the newcomer need not win. It only has to know that it lost.
+
+| Design | Verdict |
+|---|---|
+| The catalog remembers how far each location was let go, and refuses a lower `start` | It compares text again, and needs an index by location that never shrinks. |
+| The collector reads the holds once more, just before it trims | The window is shorter. A process can be frozen in it all the same. |
+| Each side writes before it reads, as in Dekker's algorithm | Chosen. |
+
+A table posts its hold, then reads the floor. A collector posts the floor that it means to trim to, then reads the holds again. One
+of them must see the other. Either the records are spared, or the publisher stops before it has shown any. `HoldsTest` lets a table
+join before each step of a collector; without the second reading it fails. The same check stops a table that is attached, with
+no race at all, below what was trimmed long ago. That used to publish, and then fail every scan.
+
+Working this through showed another hole. A log that was detached and attached again at a lower `start` kept its table's old, higher
+hold. So a hold now goes by name and *version*: a retention moves only the holds that were taken at or before its own version.
+Notes are never overwritten, only added and removed, so the same code needs nothing of a store but a place for a few small values.
+
+The price is that a newcomer can be refused although the collector then spares its records. It has shown no rows by then, so it can be
+detached and attached again.
 
 ## What it costs
 

@@ -6,12 +6,14 @@ import static io.fedcat.workers.fixture.Shipments.PATIENCE;
 import static io.fedcat.workers.fixture.Shipments.ROWS;
 import static io.fedcat.workers.fixture.Shipments.setStatus;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.awaitility.Awaitility.await;
 
 import io.fedcat.local.LocalCluster;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.workers.collect.Collector;
 import io.fedcat.workers.event.Event;
 import io.fedcat.workers.event.Step;
@@ -113,6 +115,20 @@ class StoppedCollectorIT {
             addAColumnAndUseIt();
             collect();
         });
+    }
+
+    /** Its publisher comes too late for its hold to be seen, so it must show none of what was let go. */
+    @Test
+    void aTableThatJoinsTheLogAfterACollectorHasDecidedPublishesNothing() {
+        assertThat(collect()).contains(LOG);
+        shipments.createAgain();
+
+        try (Publisher publisher = new Publisher(shipments.context("publisher"), LOG, Duration.ZERO)) {
+            assertThatExceptionOfType(MissingDataException.class)
+                    .isThrownBy(publisher::round)
+                    .withMessageContaining("attach it with a later start");
+        }
+        assertEveryCutIsExact();
     }
 
     private void whileFrozenAt(Step step, Runnable work) throws IOException {

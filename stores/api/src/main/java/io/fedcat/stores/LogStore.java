@@ -6,10 +6,18 @@ import java.util.List;
 /**
  * A partitioned append log. Producers need no claim: a record belongs to a table once a publish covers its position.
  *
- * <p>Several tables may read one log. From a table's first {@link #append} or {@link #ends}, the log keeps every record
- * until that table's collector, too, has let it go.
+ * <p>Several tables may read one log. Once a table has {@linkplain #join joined} it, the log keeps every record until that
+ * table's collector, too, has let it go.
  */
 public interface LogStore extends LaneStore {
+    /**
+     * Gives the table a hold on the log, unless it has one. It must come before the table's first publish of each lane.
+     *
+     * @param schemaId of a cut in which the table has this log
+     * @return for each lane, the position below which records may be gone. The table must publish none of those.
+     */
+    LaneVector join(long schemaId, int lanes);
+
     /**
      * Appends records to a lane, in order and durably. It costs a sync, so pass many at once. If it throws, they may
      * have been appended or not.

@@ -15,6 +15,7 @@ import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Step;
+import io.fedcat.workers.publish.Joining;
 import io.fedcat.workers.publish.Publisher;
 import io.fedcat.workers.turn.Catalog;
 import io.fedcat.workers.turn.Patience;
@@ -77,6 +78,8 @@ public final class Ingester {
         Source log = table.source(source);
         LogStore store = context.stores().log(table, log);
         JsonRecords records = new JsonRecords(Projection.all(table, log));
+        // So that no row is appended that could not be published.
+        Joining.join(context, table, log);
         Map<Integer, Long> ends = new HashMap<>();
         try {
             batch.byLane(table.schema(), log.lanes().count())

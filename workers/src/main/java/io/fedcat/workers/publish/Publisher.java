@@ -28,6 +28,7 @@ public final class Publisher extends Worker {
     private final Catalog catalog;
     private final String source;
     private @Nullable Turn turn;
+    private boolean joined;
 
     public Publisher(WorkerContext context, String source, Duration every) {
         super(context, every);
@@ -58,6 +59,7 @@ public final class Publisher extends Worker {
     public void close() {
         Turn ending = turn;
         turn = null;
+        joined = false;
         if (ending != null) {
             ending.close();
         }
@@ -68,6 +70,11 @@ public final class Publisher extends Worker {
         Table table = turn.table();
         Source log = table.source(source);
         LaneVector published = log.lanes().end();
+        if (!joined) {
+            // Once is enough: a claim covers no lane, and no source, that came after it.
+            Joining.join(context, table, log);
+            joined = true;
+        }
         LaneVector durable = context.stores().log(table, log).ends(published.size());
         List<LaneRange> ranges = IntStream.range(0, published.size())
                 .filter(lane -> durable.get(lane) > published.get(lane))

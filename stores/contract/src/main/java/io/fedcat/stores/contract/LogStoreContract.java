@@ -143,7 +143,7 @@ public abstract class LogStoreContract extends StoreContract {
     void recordsStayUntilEveryTableHasLetThemGo() {
         Fixture audit = events.as("test.audit", 2);
         log.append(0, ids(0, 10));
-        assertThat(open(audit).ends(1)).isEqualTo(LaneVector.of(10));
+        join(audit);
 
         assertThat(log.collect(startingAt(events, 10))).isZero();
         assertThat(open(audit).read(LaneRange.of(0, 0, 10), audit.all()).toList())
@@ -154,10 +154,19 @@ public abstract class LogStoreContract extends StoreContract {
     }
 
     @Test
-    void aDroppedTablesRetentionFreesNothingOfTheNextTableOfItsName() {
-        Fixture again = events.as("test.events", 2);
+    void aTableThatJoinsIsToldWhatWasLetGo() {
+        Fixture audit = events.as("test.audit", 2);
         log.append(0, ids(0, 10));
-        assertThat(open(again).ends(1)).isEqualTo(LaneVector.of(10));
+        log.collect(startingAt(events, 6));
+
+        assertThat(join(audit)).isEqualTo(LaneVector.of(6, 0));
+    }
+
+    @Test
+    void aDroppedTablesRetentionFreesNothingOfTheNextTableOfItsName() {
+        Fixture again = events.as("test.events", 2).add(3, "port", "string");
+        log.append(0, ids(0, 10));
+        join(again);
 
         assertThat(log.collect(startingAt(events, 10))).isZero();
         assertThat(open(again).read(LaneRange.of(0, 0, 10), again.all()).toList())
@@ -166,7 +175,8 @@ public abstract class LogStoreContract extends StoreContract {
 
     @Test
     void aDroppedTableHoldsNothingOnceTheNextOfItsNameHasLetItGo() {
-        Fixture again = events.as("test.events", 2);
+        Fixture again = events.as("test.events", 2).add(3, "port", "string");
+        join(events);
         log.append(0, ids(0, 10));
 
         assertThat(open(again).collect(startingAt(again, 10))).isPositive();
@@ -195,6 +205,10 @@ public abstract class LogStoreContract extends StoreContract {
 
     private static Retention startingAt(Fixture fixture, long... start) {
         return fixture.retaining(LaneVector.of(start), LaneVector.EMPTY);
+    }
+
+    private LaneVector join(Fixture fixture) {
+        return open(fixture).join(fixture.table().schema().id(), 2);
     }
 
     private LogStore open(Fixture fixture) {

@@ -6,6 +6,7 @@ import io.fedcat.model.table.LaneVector;
 import io.fedcat.stores.LogStore;
 import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.hold.Holds;
 import io.fedcat.stores.row.JsonRecords;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.RowReader;
@@ -31,13 +32,17 @@ final class LocalLog implements LogStore {
         this.tenancy = tenancy;
         this.directory = tenancy.location().path();
         this.segmentBytes = segmentBytes;
-        this.holds = new Holds(directory.resolve("holds"), tenancy.table(), tenancy.tableId());
+        this.holds = new Holds(new DirectoryBoard(directory.resolve("holds")));
+    }
+
+    @Override
+    public LaneVector join(long schemaId, int count) {
+        return holds.take(tenancy.table(), schemaId, count);
     }
 
     @Override
     public long append(int lane, List<byte[]> records) {
         try {
-            holds.join();
             return records.isEmpty() ? lane(lane).end() : lane(lane).append(records);
         } catch (IOException e) {
             throw new StoreException("could not append to " + lane(lane), e);
@@ -47,7 +52,6 @@ final class LocalLog implements LogStore {
     @Override
     public LaneVector ends(int count) {
         try {
-            holds.join();
             long[] ends = new long[count];
             for (int lane = 0; lane < count; lane++) {
                 ends[lane] = lane(lane).end();
@@ -80,7 +84,7 @@ final class LocalLog implements LogStore {
             return 0;
         }
         try {
-            LaneVector unheld = holds.releaseBelow(start);
+            LaneVector unheld = holds.moveTo(tenancy.table(), retention.version(), start);
             long freed = 0;
             for (int lane = 0; lane < unheld.size(); lane++) {
                 freed += lane(lane).trim(unheld.get(lane));

@@ -1,0 +1,19 @@
+package io.fedcat.stores.hold;
+
+import java.util.Collection;
+import java.util.Map;
+
+/**
+ * A few small notes that are kept beside a log, for all who use it. A note never changes, and no name is used twice, so
+ * a process that wakes up late cannot overwrite a newer one. Failures are {@link io.fedcat.stores.error.StoreException}s.
+ */
+public interface Board {
+    /** The notes by name, as they all were at one moment during this call. They are durable. */
+    Map<String, byte[]> read();
+
+    /** Adds a note, durably. */
+    void post(String name, byte[] note);
+
+    /** Takes down those of these notes that are still there. */
+    void remove(Collection<String> names);
+}

@@ -1,0 +1,124 @@
+package io.fedcat.stores.hold;
+
+import io.fedcat.model.codec.Json;
+import io.fedcat.model.codec.Omittable;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.TableName;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How the tables that share a log agree, without a lock, on what may be trimmed.
+ *
+ * <p>A table posts its <b>hold</b> and then reads the <b>floor</b>. A collector posts the floor that it means to trim
+ * to, and then reads the holds. However they interleave, one of the two sees the other: the collector spares the
+ * records, or the table learns that it must not publish them.
+ */
+public final class Holds {
+    private final Board board;
+
+    /**
+     * A hold, or the floor.
+     *
+     * @param table absent in the floor
+     * @param version a hold speaks for every use of the log by a table of that name up to this version
+     * @param start by lane. One that it lacks is 0.
+     */
+    record Note(
+            @Omittable @Nullable TableName table, @Omittable long version, LaneVector start) {
+        boolean isFloor() {
+            return table == null;
+        }
+
+        boolean isCoveredBy(TableName name, long laterVersion) {
+            return name.equals(table) && version <= laterVersion;
+        }
+
+        long at(int lane) {
+            return lane < start.size() ? start.get(lane) : 0;
+        }
+    }
+
+    public Holds(Board board) {
+        this.board = board;
+    }
+
+    /**
+     * Gives a table a hold on everything, unless it has one already.
+     *
+     * @param schemaId one under which the table has the log, so that no retention from before it can let the hold go
+     * @return for each lane, the position below which a collector may have trimmed, or may be about to
+     */
+    public LaneVector take(TableName table, long schemaId, int lanes) {
+        if (read(note -> table.equals(note.table()) && note.version() >= schemaId)
+                .isEmpty()) {
+            post(new Note(table, schemaId, LaneVector.EMPTY));
+        }
+        return highest(read(Note::isFloor).values(), lanes);
+    }
+
+    /**
+     * Moves a table's hold to what a retention needs, and returns for each lane the position below which to trim.
+     *
+     * @param version of the retention
+     */
+    public LaneVector moveTo(TableName table, long version, LaneVector start) {
+        replace(read(note -> note.isCoveredBy(table, version)), new Note(table, version, start));
+        LaneVector unheld = unheld(start);
+        Map<String, Note> floors = read(Note::isFloor);
+        int lanes =
+                floors.values().stream().mapToInt(floor -> floor.start().size()).reduce(start.size(), Math::max);
+        LaneVector.Editor raised = highest(floors.values(), lanes).edit(lanes);
+        for (int lane = 0; lane < unheld.size(); lane++) {
+            raised.set(lane, Math.max(raised.get(lane), unheld.get(lane)));
+        }
+        replace(floors, new Note(null, 0, raised.build()));
+        // A table that came too early to see that floor has posted its hold by now.
+        return unheld(unheld);
+    }
+
+    /** Ends the holds of a table that no version from the horizon to {@code version} lets use the log. */
+    public void release(TableName table, long version) {
+        board.remove(read(note -> note.isCoveredBy(table, version)).keySet());
+    }
+
+    private LaneVector unheld(LaneVector limit) {
+        Collection<Note> holds = read(note -> !note.isFloor()).values();
+        return LaneVector.of(IntStream.range(0, limit.size())
+                .mapToLong(
+                        lane -> holds.stream().mapToLong(hold -> hold.at(lane)).reduce(limit.get(lane), Math::min))
+                .toArray());
+    }
+
+    private static LaneVector highest(Collection<Note> floors, int lanes) {
+        return LaneVector.of(IntStream.range(0, lanes)
+                .mapToLong(lane ->
+                        floors.stream().mapToLong(floor -> floor.at(lane)).reduce(0, Math::max))
+                .toArray());
+    }
+
+    /** The old notes were read before the new one is posted, so two collectors cannot take down each other's. */
+    private void replace(Map<String, Note> old, Note next) {
+        if (!old.values().stream().map(Note::start).toList().equals(List.of(next.start()))) {
+            post(next);
+            board.remove(old.keySet());
+        }
+    }
+
+    private void post(Note note) {
+        board.post((note.isFloor() ? "floor" : "hold") + "-" + UUID.randomUUID(), Json.write(note));
+    }
+
+    private Map<String, Note> read(Predicate<Note> wanted) {
+        Map<String, Note> notes = new HashMap<>();
+        board.read().forEach((name, json) -> notes.put(name, Json.read(json, Note.class)));
+        notes.values().removeIf(wanted.negate());
+        return notes;
+    }
+}

@@ -1,0 +1,115 @@
+package io.fedcat.stores.hold;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.TableName;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class HoldsTest {
+    private static final TableName EVENTS = TableName.parse("test.events");
+    private static final TableName AUDIT = TableName.parse("test.audit");
+
+    private final Interrupted board = new Interrupted();
+    private final Holds holds = new Holds(board);
+
+    /** More than a collector takes, so that the last ones come after it has decided. */
+    static IntStream steps() {
+        return IntStream.range(0, 12);
+    }
+
+    @ParameterizedTest
+    @MethodSource("steps")
+    void aTableThatJoinsAtAnyStepOfACollectorIsSparedOrTold(int step) {
+        AtomicLong floor = new AtomicLong();
+        board.before(step, () -> floor.set(holds.take(AUDIT, 7, 1).get(0)));
+
+        long trimmedTo = holds.moveTo(EVENTS, 5, LaneVector.of(100)).get(0);
+        board.finish();
+
+        assertThat(trimmedTo).isLessThanOrEqualTo(floor.get());
+    }
+
+    @ParameterizedTest
+    @MethodSource("steps")
+    void twoCollectorsOfOneTableNeverLeaveItWithoutAHold(int step) {
+        holds.moveTo(EVENTS, 5, LaneVector.of(10));
+        board.before(step, () -> holds.moveTo(EVENTS, 6, LaneVector.of(30)));
+
+        holds.moveTo(EVENTS, 6, LaneVector.of(20));
+        board.finish();
+
+        assertThat(holds.moveTo(AUDIT, 7, LaneVector.of(100)).get(0)).isBetween(20L, 30L);
+    }
+
+    @Test
+    void anOldRetentionNeitherMovesNorEndsTheHoldOfALogThatWasAttachedAgain() {
+        holds.moveTo(EVENTS, 5, LaneVector.of(0));
+        holds.take(EVENTS, 9, 1);
+
+        holds.release(EVENTS, 8);
+
+        assertThat(holds.moveTo(EVENTS, 6, LaneVector.of(100))).isEqualTo(LaneVector.of(0));
+        assertThat(holds.moveTo(EVENTS, 9, LaneVector.of(40))).isEqualTo(LaneVector.of(40));
+    }
+
+    @Test
+    void theFloorNeverGoesBackAndNotesDoNotPileUp() {
+        holds.moveTo(EVENTS, 6, LaneVector.of(50, 60));
+        holds.moveTo(EVENTS, 5, LaneVector.of(10));
+        assertThat(holds.take(EVENTS, 6, 3)).isEqualTo(LaneVector.of(50, 60, 0));
+
+        holds.moveTo(EVENTS, 7, LaneVector.of(70, 60));
+        holds.take(EVENTS, 7, 2);
+        assertThat(board.read()).hasSize(2);
+    }
+
+    /** A board on which another process acts just before some call. */
+    private static final class Interrupted implements Board {
+        private final Map<String, byte[]> notes = new HashMap<>();
+        private Runnable other = () -> {};
+        private int callsLeft;
+
+        void before(int call, Runnable action) {
+            callsLeft = call;
+            other = action;
+        }
+
+        void finish() {
+            Runnable due = other;
+            other = () -> {};
+            due.run();
+        }
+
+        @Override
+        public Map<String, byte[]> read() {
+            step();
+            return Map.copyOf(notes);
+        }
+
+        @Override
+        public void post(String name, byte[] note) {
+            step();
+            notes.put(name, note);
+        }
+
+        @Override
+        public void remove(Collection<String> names) {
+            step();
+            notes.keySet().removeAll(names);
+        }
+
+        private void step() {
+            if (callsLeft-- == 0) {
+                finish();
+            }
+        }
+    }
+}

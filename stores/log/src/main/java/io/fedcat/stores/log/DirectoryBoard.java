@@ -1,0 +1,82 @@
+package io.fedcat.stores.log;
+
+import io.fedcat.stores.disk.Disk;
+import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.hold.Board;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A board with a file for each note. */
+record DirectoryBoard(Path directory) implements Board {
+    private static final String SUFFIX = ".json";
+
+    @Override
+    public Map<String, byte[]> read() {
+        try {
+            while (true) {
+                List<Path> files = list();
+                Map<String, byte[]> notes = readAll(files);
+                // A listing may miss both a note and the one that replaces it meanwhile.
+                if (notes.size() == files.size() && files.equals(list())) {
+                    if (!notes.isEmpty()) {
+                        // Whoever posted one may have been stopped before it did this.
+                        Disk.sync(directory);
+                    }
+                    return notes;
+                }
+            }
+        } catch (IOException e) {
+            throw new StoreException("could not read the holds in " + directory, e);
+        }
+    }
+
+    @Override
+    public void post(String name, byte[] note) {
+        try {
+            Disk.createDirectories(directory);
+            Path draft = Files.write(directory.resolve(name + ".draft"), note);
+            Disk.sync(draft);
+            Files.move(draft, directory.resolve(name + SUFFIX), StandardCopyOption.ATOMIC_MOVE);
+            Disk.sync(directory);
+        } catch (IOException e) {
+            throw new StoreException("could not write a hold in " + directory, e);
+        }
+    }
+
+    @Override
+    public void remove(Collection<String> names) {
+        try {
+            for (String name : names) {
+                Files.deleteIfExists(directory.resolve(name + SUFFIX));
+            }
+        } catch (IOException e) {
+            throw new StoreException("could not delete a hold in " + directory, e);
+        }
+    }
+
+    private List<Path> list() throws IOException {
+        return Disk.list(directory).stream()
+                .filter(file -> file.toString().endsWith(SUFFIX))
+                .toList();
+    }
+
+    /** Stops at the first file that has gone. */
+    private static Map<String, byte[]> readAll(List<Path> files) throws IOException {
+        Map<String, byte[]> notes = new HashMap<>();
+        try {
+            for (Path file : files) {
+                notes.put(file.getFileName().toString().replace(SUFFIX, ""), Files.readAllBytes(file));
+            }
+        } catch (NoSuchFileException replaced) {
+            return notes;
+        }
+        return notes;
+    }
+}

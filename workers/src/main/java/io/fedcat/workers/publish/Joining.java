@@ -1,0 +1,43 @@
+package io.fedcat.workers.publish;
+
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.turn.Catalog;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+
+/** What must come before a table publishes from a log, which other tables' collectors may be trimming. */
+public final class Joining {
+    private Joining() {}
+
+    /**
+     * Makes the log keep all that the table has yet to publish.
+     *
+     * @throws MissingDataException if it has already let some of that go
+     */
+    public static void join(WorkerContext context, Table table, Source log) {
+        LaneVector floor = context.stores()
+                .log(table, log)
+                .join(table.schema().id(), log.lanes().count());
+        if (laneBelow(floor, log).isEmpty()) {
+            return;
+        }
+        // After a long pause it may be only our cut that is behind.
+        Source now = new Catalog(context).table().source(log.name());
+        laneBelow(floor, now).ifPresent(lane -> {
+            throw new MissingDataException(
+                    ("expected lane %d of %s to have its records from %d on; found that those below %d may be gone."
+                                    + " Detach '%s', and attach it with a later start")
+                            .formatted(lane, now.location(), now.lanes().end().get(lane), floor.get(lane), now.name()));
+        });
+    }
+
+    private static OptionalInt laneBelow(LaneVector floor, Source log) {
+        return IntStream.range(0, Math.min(floor.size(), log.lanes().count()))
+                .filter(lane -> log.lanes().end().get(lane) < floor.get(lane))
+                .findFirst();
+    }
+}
