@@ -25,14 +25,21 @@ public interface FileStore extends Store {
     Optional<Manifest> write(long token, Projection columns, RowReader rows);
 
     /**
-     * Lists the files within the bounds, lazily. Close the stream.
+     * Lists the files within the bounds, lazily, and always in the same order. Close the stream.
      *
      * @param columns those whose {@link DataFile#ranges} are wanted
      */
     Stream<DataFile> list(FileBounds bounds, Projection columns);
 
-    /** Streams the rows of one file. An engine with a Parquet reader of its own has no need of this. */
+    /** Checks one file, and streams its rows. */
     RowReader read(DataFile file, Projection columns);
+
+    /**
+     * For an engine with a Parquet reader of its own, to call first. It reads the file's footer and these columns.
+     *
+     * @throws io.fedcat.stores.error.MissingDataException if they do not match their checksums. Attached files have none.
+     */
+    void check(DataFile file, Projection columns);
 
     /**
      * Writes a snapshot with the rows of the bounds' snapshot and of all their manifests. No row is copied.

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.fedcat.model.table.TableName;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -11,13 +12,16 @@ import java.util.regex.Pattern;
  *
  * @param select its text, without any EXPLAIN
  * @param tables the catalog's tables that it names, each once
+ * @param readsRows false for an EXPLAIN without ANALYZE
  */
-record ParsedQuery(String select, List<TableName> tables) {
+record ParsedQuery(String select, List<TableName> tables, boolean readsRows) {
     private static final Pattern EXPLAIN = Pattern.compile("(?i)^\\s*EXPLAIN(\\s+ANALYZE)?\\b");
     private static final Set<String> DUCKDB_SCHEMAS = Set.of("", "information_schema", "pg_catalog");
 
     static ParsedQuery parse(Database database, String sql) {
-        String select = EXPLAIN.matcher(sql).replaceFirst("");
+        Matcher explain = EXPLAIN.matcher(sql);
+        boolean readsRows = !explain.find() || explain.group(1) != null;
+        String select = explain.replaceFirst("");
         JsonNode parsed = Trees.parse(
                 database.text("SELECT json_serialize_sql(%s, skip_null := true)".formatted(Sql.string(select))));
         if (parsed.path("error").asBoolean()) {
@@ -37,7 +41,7 @@ record ParsedQuery(String select, List<TableName> tables) {
                 .map(ParsedQuery::nameOf)
                 .distinct()
                 .toList();
-        return new ParsedQuery(select, tables);
+        return new ParsedQuery(select, tables, readsRows);
     }
 
     private static TableName nameOf(JsonNode table) {

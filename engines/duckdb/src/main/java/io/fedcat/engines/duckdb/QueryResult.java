@@ -26,6 +26,7 @@ public final class QueryResult implements AutoCloseable {
 
     private final Database database;
     private final @Nullable HeldCut held;
+    private final List<TableView> views;
     private final List<ResultColumn> columns;
     private final Supplier<PreparedStatement> again;
     private volatile PreparedStatement statement;
@@ -33,10 +34,15 @@ public final class QueryResult implements AutoCloseable {
     private @Nullable ResultSet rows;
 
     QueryResult(
-            Database database, PreparedStatement statement, @Nullable HeldCut held, Supplier<PreparedStatement> again) {
+            Database database,
+            PreparedStatement statement,
+            @Nullable HeldCut held,
+            List<TableView> views,
+            Supplier<PreparedStatement> again) {
         this.database = database;
         this.statement = statement;
         this.held = held;
+        this.views = views;
         this.again = again;
         try {
             this.columns = columnsOf(statement.getMetaData());
@@ -59,12 +65,12 @@ public final class QueryResult implements AutoCloseable {
      * class}. Lists are {@link List}s, and structs and maps are {@link Map}s.
      *
      * @throws QueryException if DuckDB fails
-     * @throws io.fedcat.stores.error.StoreException if data is gone, or a row does not fit the schema
+     * @throws io.fedcat.stores.error.StoreException if data is gone or damaged, or a row does not fit the schema
      */
     public @Nullable List<@Nullable Object> next() {
         try {
             if (rows == null) {
-                rows = statement.executeQuery();
+                rows = start();
             }
             if (!rows.next()) {
                 return null;
@@ -107,6 +113,14 @@ public final class QueryResult implements AutoCloseable {
         try (HeldCut released = held) {
             database.close();
         }
+    }
+
+    private ResultSet start() throws SQLException {
+        views.forEach(view -> view.check(() -> cancelled));
+        if (cancelled) {
+            throw new SQLException("cancelled while its files were checked");
+        }
+        return statement.executeQuery();
     }
 
     private RuntimeException explain(SQLException error) {

@@ -1,15 +1,11 @@
 package io.fedcat.engines.duckdb;
 
 import io.fedcat.engines.splits.CutSource;
-import io.fedcat.engines.splits.Filter;
 import io.fedcat.engines.splits.HeldCut;
-import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.table.Table;
-import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
 import java.sql.PreparedStatement;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Answers SQL queries over federated tables. It is safe for any number of threads.
@@ -47,8 +43,13 @@ public final class SqlEngine {
             List<Table> tables = held == null
                     ? List.of()
                     : query.tables().stream().map(held.cut()::table).toList();
-            define(database, query, tables);
-            return new QueryResult(database, database.prepare(sql), held, () -> prepareAgain(database, query, tables));
+            List<TableView> views = define(database, query, tables);
+            return new QueryResult(
+                    database,
+                    database.prepare(sql),
+                    held,
+                    query.readsRows() ? views : List.of(),
+                    () -> prepareAgain(database, query, tables));
         } catch (RuntimeException e) {
             database.close();
             if (held != null) {
@@ -65,13 +66,14 @@ public final class SqlEngine {
         return database.prepare("EXPLAIN ANALYZE " + query.select());
     }
 
-    private void define(Database database, ParsedQuery query, List<Table> tables) {
+    private List<TableView> define(Database database, ParsedQuery query, List<Table> tables) {
         tables.forEach(table -> database.execute(
                 "CREATE SCHEMA IF NOT EXISTS " + Sql.name(table.name().namespace())));
-        Map<TableName, Filter> filters = PushedFilters.find(database, query, tables);
-        for (Table table : tables) {
-            TableView.create(
-                    database, stores, TableScan.of(table).where(filters.getOrDefault(table.name(), Filter.ANY_ROW)));
-        }
+        TrialPlan trial = TrialPlan.of(database, query, tables);
+        List<TableView> views = tables.stream()
+                .map(table -> TableView.of(stores, trial.needOf(table), options))
+                .toList();
+        views.forEach(view -> view.createIn(database));
+        return views;
     }
 }

@@ -50,7 +50,8 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
 
     /** The splits of every source. Close the stream. */
     public Stream<Split> splits(Stores stores) {
-        return table.sources().stream().flatMap(source -> splits(stores, source));
+        // With flatMap, an iterator would take in all the files of a source at once.
+        return table.sources().stream().map(source -> splits(stores, source)).reduce(Stream.empty(), Stream::concat);
     }
 
     /** The splits of one source, listed lazily. A source that shows no rows is not even opened. Close the stream. */
@@ -65,6 +66,12 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
             return stores.files(table, source).read(ofFile.file(), projection);
         }
         return stores.lanes(table, source).read(((Split.OfLane) split).range(), projection);
+    }
+
+    /** For an engine that reads a file by itself, to call first. It fails if the scan's columns are damaged there. */
+    public void check(Stores stores, Split.OfFile split) {
+        Source source = table.source(split.source());
+        stores.files(table, source).check(split.file(), Projection.of(table, source, columns));
     }
 
     /** The rows of every split in turn, for a caller that needs no engine. */

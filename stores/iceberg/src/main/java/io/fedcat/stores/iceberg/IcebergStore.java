@@ -7,6 +7,7 @@ import io.fedcat.model.table.Snapshot;
 import io.fedcat.stores.FileStore;
 import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.iceberg.parquet.Checksums;
 import io.fedcat.stores.iceberg.parquet.FileField;
 import io.fedcat.stores.iceberg.parquet.ParquetReader;
 import io.fedcat.stores.iceberg.parquet.ParquetWriter;
@@ -14,9 +15,12 @@ import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.RowReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ManifestFiles;
@@ -33,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  * nothing to race for. A fold appends such manifests' files to the table, and any Iceberg reader can read the result.
  */
 final class IcebergStore implements FileStore {
+    /** They are read in parallel, and held in memory until their files have been taken. */
+    private static final int MANIFESTS_AT_ONCE = 8;
+
     private final Tenancy tenancy;
     private final SupportsPrefixOperations io;
     private final Layout layout;
@@ -63,20 +70,30 @@ final class IcebergStore implements FileStore {
 
     @Override
     public Stream<io.fedcat.stores.DataFile> list(FileBounds bounds, Projection columns) {
-        Stream<io.fedcat.stores.DataFile> folded = Stream.ofNullable(bounds.snapshot())
-                .map(this::load)
-                .flatMap(stored -> {
-                    Ranges ranges = new Ranges(columns, stored.table().schemas());
-                    return stored.listings().stream().flatMap(listing -> describe(listing, ranges));
-                });
-        return Stream.concat(
-                folded,
-                loose(bounds).flatMap(listing -> describe(listing, new Ranges(columns, List.of(listing.schema())))));
+        List<Supplier<List<io.fedcat.stores.DataFile>>> manifests = new ArrayList<>();
+        if (bounds.snapshot() != null) {
+            StoredSnapshot stored = load(bounds.snapshot());
+            Ranges ranges = new Ranges(columns, stored.table().schemas());
+            stored.listings().forEach(listing -> manifests.add(() -> describe(listing, ranges)));
+        }
+        loose(bounds)
+                .forEach(listing ->
+                        manifests.add(() -> describe(listing, new Ranges(columns, List.of(listing.schema())))));
+        return IntStream.iterate(0, first -> first < manifests.size(), first -> first + MANIFESTS_AT_ONCE)
+                .mapToObj(first -> manifests.subList(first, Math.min(first + MANIFESTS_AT_ONCE, manifests.size())))
+                .flatMap(some -> some.parallelStream().map(Supplier::get).toList().stream())
+                .flatMap(List::stream);
     }
 
     @Override
     public RowReader read(io.fedcat.stores.DataFile file, Projection columns) {
+        Checksums.check(io.newInputFile(file.path()), FileField.of(columns));
         return new ParquetReader(file, columns);
+    }
+
+    @Override
+    public void check(io.fedcat.stores.DataFile file, Projection columns) {
+        Checksums.check(io.newInputFile(file.path()), FileField.of(columns).subList(0, columns.size()));
     }
 
     @Override
@@ -117,11 +134,10 @@ final class IcebergStore implements FileStore {
         io.close();
     }
 
-    private Stream<io.fedcat.stores.DataFile> describe(Listing listing, Ranges ranges) {
-        return listing
-                .files(file -> new io.fedcat.stores.DataFile(
-                        layout.resolve(file.location()), file.recordCount(), file.fileSizeInBytes(), ranges.of(file)))
-                .stream();
+    private List<io.fedcat.stores.DataFile> describe(Listing listing, Ranges ranges) {
+        Function<DataFile, io.fedcat.stores.DataFile> describe = file -> new io.fedcat.stores.DataFile(
+                layout.resolve(file.location()), file.recordCount(), file.fileSizeInBytes(), ranges.of(file));
+        return ranges.isEmpty() ? listing.bareFiles(describe) : listing.files(describe);
     }
 
     private StoredSnapshot load(Snapshot pointer) {

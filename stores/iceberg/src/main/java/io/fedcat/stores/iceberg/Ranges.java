@@ -44,6 +44,10 @@ final class Ranges {
                         .isPresent();
     }
 
+    boolean isEmpty() {
+        return columns.isEmpty();
+    }
+
     Map<Integer, DataFile.Range> of(org.apache.iceberg.DataFile file) {
         Map<Integer, DataFile.Range> ranges = new HashMap<>();
         if (file.lowerBounds() != null && file.upperBounds() != null) {

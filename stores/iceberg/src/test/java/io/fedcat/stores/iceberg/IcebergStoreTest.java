@@ -10,6 +10,7 @@ import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.SourceKind;
+import io.fedcat.stores.DataFile;
 import io.fedcat.stores.FileStore;
 import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.contract.Fixture;
@@ -18,6 +19,7 @@ import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -114,6 +116,23 @@ class IcebergStoreTest {
     }
 
     @Test
+    void everyByteOfAFileIsUnderAChecksum() throws IOException {
+        DataFile file = store.list(bounds(null, write(rows(0, 50))), events.all())
+                .toList()
+                .get(0);
+        try (RandomAccessFile bytes = new RandomAccessFile(file.path(), "rw")) {
+            for (int at = 0; at < file.bytes(); at++) {
+                flip(bytes, at);
+                assertThatExceptionOfType(MissingDataException.class)
+                        .as("byte %d", at)
+                        .isThrownBy(() -> store.read(file, events.all()));
+                flip(bytes, at);
+            }
+        }
+        assertThat(store.read(file, events.all()).toList()).hasSize(50);
+    }
+
+    @Test
     void theCollectorDeletesNothingWhileARetainedManifestIsCutShort() throws IOException {
         Manifest manifest = write(rows(0, 3));
         Path file = directory.resolve(manifest.path());
@@ -124,6 +143,13 @@ class IcebergStoreTest {
         assertThatExceptionOfType(StoreException.class)
                 .isThrownBy(() -> store.collect(events.retaining(9, List.of(), bounds(null, manifest))));
         assertThat(files()).isEqualTo(before);
+    }
+
+    private static void flip(RandomAccessFile file, long at) throws IOException {
+        file.seek(at);
+        int was = file.read();
+        file.seek(at);
+        file.write(was ^ 1);
     }
 
     /** Cut there, an Avro file is valid and empty. The header ends with the 16 bytes that also end the file. */

@@ -58,7 +58,6 @@ public final class ParquetReader implements RowReader {
         }
         try {
             if (result == null) {
-                FileChecksum.check(file.path());
                 String select = Sql.each(fields, field -> Sql.asStored(field, Sql.name(field)));
                 result = database.createStatement()
                         .executeQuery(

@@ -5,6 +5,7 @@ import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
 import io.fedcat.stores.row.Values;
+import java.io.File;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
@@ -22,6 +23,7 @@ import java.util.function.Supplier;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.Files;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.util.DateTimeUtil;
 import org.duckdb.DuckDBAppender;
@@ -60,7 +62,7 @@ public final class ParquetWriter {
     public DataFile merge(List<DataFile> files) {
         List<String> paths = files.stream().map(DataFile::location).toList();
         // Otherwise damage would get a good checksum, and the files that show it would be collected.
-        paths.forEach(FileChecksum::check);
+        paths.forEach(path -> Checksums.check(Files.localInput(new File(path)), fields));
         long count = files.stream().mapToLong(DataFile::recordCount).sum();
         try (DuckDBConnection database = Sql.connect()) {
             return save(database, "FROM " + Sql.readParquet(paths, fields), count);
@@ -91,7 +93,7 @@ public final class ParquetWriter {
         try (Statement sql = database.createStatement()) {
             sql.execute(Sql.copy(query, fields, draft));
         }
-        Path file = FileChecksum.addTo(Path.of(draft));
+        Path file = Checksums.addTo(Path.of(draft), fields, database);
         String path = file.toString();
         Disk.syncWithName(file);
         DataFile saved = DataFiles.builder(PartitionSpec.unpartitioned())

@@ -9,9 +9,12 @@ import java.util.Properties;
 import java.util.function.Function;
 import org.duckdb.DuckDBConnection;
 import org.duckdb.DuckDBDriver;
+import org.jspecify.annotations.Nullable;
 
 /** The pieces of DuckDB's SQL with which Parquet is written and read. */
 final class Sql {
+    private static @Nullable DuckDBConnection readers;
+
     private Sql() {}
 
     /** A database for one job, which gives back all its memory when it is closed. Callers bring their own threads. */
@@ -19,15 +22,22 @@ final class Sql {
         return connect(false);
     }
 
-    /** Only for long results: when it streams, the driver loses the text of an error that comes before the first row. */
-    static DuckDBConnection connectStreaming() throws SQLException {
-        return connect(true);
+    /**
+     * Only for long results: when it streams, the driver loses the text of an error that comes before the first row.
+     * These share a database, since starting one takes far longer than reading a small file.
+     */
+    static synchronized DuckDBConnection connectStreaming() throws SQLException {
+        if (readers == null) {
+            readers = connect(true);
+        }
+        return readers.duplicate();
     }
 
     private static DuckDBConnection connect(boolean streaming) throws SQLException {
         Properties settings = new Properties();
         settings.setProperty("threads", "1");
         settings.setProperty("temp_directory", "");
+        settings.setProperty("enable_external_file_cache", "false");
         settings.setProperty("autoinstall_known_extensions", "false");
         settings.setProperty("autoload_known_extensions", "false");
         settings.setProperty(DuckDBDriver.JDBC_STREAM_RESULTS, Boolean.toString(streaming));

@@ -17,11 +17,11 @@ import org.duckdb.DuckDBLogicalType;
 import org.duckdb.DuckDBWritableVector;
 
 /**
- * How the values of a lane's rows cross into DuckDB. The driver cannot write times, UUIDs or bytes, so these cross as
+ * How the values of rows that we read cross into DuckDB. The driver cannot write times, UUIDs or bytes, so these cross as
  * {@link Values#text text}, and the view turns them back.
  */
-final class LaneVectors {
-    private LaneVectors() {}
+final class RowVectors {
+    private RowVectors() {}
 
     static DuckDBLogicalType typeOf(ColumnType type) throws SQLException {
         return switch (type.kind()) {

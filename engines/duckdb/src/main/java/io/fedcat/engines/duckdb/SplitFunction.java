@@ -3,16 +3,18 @@ package io.fedcat.engines.duckdb;
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.schema.Column;
+import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.duckdb.DuckDBDataChunkWriter;
 import org.duckdb.DuckDBLogicalType;
 import org.duckdb.DuckDBTableFunction;
@@ -20,14 +22,34 @@ import org.duckdb.DuckDBTableFunctionBindInfo;
 import org.duckdb.DuckDBTableFunctionCallInfo;
 import org.duckdb.DuckDBTableFunctionInitInfo;
 import org.duckdb.DuckDBTableFunctionState;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The table function through which DuckDB pulls the rows of logs and row stores. DuckDB calls it from its own threads,
- * each of which takes one split at a time. A query that names a table twice scans it twice.
+ * The table function through which DuckDB pulls the rows that we read for it. DuckDB calls it from its own threads, each
+ * of which takes one split at a time. A query that names a table twice scans it twice.
  */
-final class LaneFunction implements DuckDBTableFunction<TableScan, LaneFunction.Pass, LaneFunction.Cursor> {
+final class SplitFunction implements DuckDBTableFunction<TableScan, SplitFunction.Pass, SplitFunction.Cursor> {
     /** One scan of all the splits, for the columns that DuckDB asked for. */
-    record Pass(TableScan scan, Queue<Split> waiting) {}
+    static final class Pass implements DuckDBTableFunctionState {
+        private final TableScan scan;
+        private final Stream<Split> splits;
+        private final Iterator<Split> waiting;
+
+        Pass(TableScan scan, Stream<Split> splits) {
+            this.scan = scan;
+            this.splits = splits;
+            this.waiting = splits.iterator();
+        }
+
+        synchronized @Nullable Split take() {
+            return waiting.hasNext() ? waiting.next() : null;
+        }
+
+        @Override
+        public void close() {
+            splits.close();
+        }
+    }
 
     /** One thread's place in a pass. DuckDB closes it, also when a query ends early. */
     static final class Cursor implements DuckDBTableFunctionState {
@@ -43,24 +65,31 @@ final class LaneFunction implements DuckDBTableFunction<TableScan, LaneFunction.
 
     private final Stores stores;
     private final TableScan scan;
-    private final List<Split> splits;
+    private final Supplier<Stream<Split>> splits;
+    private final long expectedRows;
     private final Consumer<RuntimeException> onFailure;
 
-    LaneFunction(Stores stores, TableScan scan, List<Split> splits, Consumer<RuntimeException> onFailure) {
+    SplitFunction(
+            Stores stores,
+            Table table,
+            Supplier<Stream<Split>> splits,
+            long expectedRows,
+            Consumer<RuntimeException> onFailure) {
         this.stores = stores;
-        this.scan = scan;
-        this.splits = List.copyOf(splits);
+        this.scan = TableScan.of(table);
+        this.splits = splits;
+        this.expectedRows = expectedRows;
         this.onFailure = onFailure;
     }
 
     @Override
     public TableScan bind(DuckDBTableFunctionBindInfo info) throws SQLException {
         for (Column column : scan.columns()) {
-            try (DuckDBLogicalType type = LaneVectors.typeOf(column.type())) {
+            try (DuckDBLogicalType type = RowVectors.typeOf(column.type())) {
                 info.addResultColumn(column.name(), type);
             }
         }
-        info.setCardinality(splits.stream().mapToLong(Split::mostRows).sum(), false);
+        info.setCardinality(expectedRows, false);
         return scan;
     }
 
@@ -69,8 +98,8 @@ final class LaneFunction implements DuckDBTableFunction<TableScan, LaneFunction.
         List<Column> wanted = LongStream.range(0, info.getColumnCount())
                 .mapToObj(index -> scan.columns().get(Math.toIntExact(info.getColumnIndex(index))))
                 .toList();
-        info.setMaxThreads(splits.size());
-        return new Pass(scan.select(wanted), new ConcurrentLinkedQueue<>(splits));
+        info.setMaxThreads(Integer.MAX_VALUE);
+        return noting(() -> new Pass(scan.select(wanted), splits.get()));
     }
 
     @Override
@@ -80,8 +109,12 @@ final class LaneFunction implements DuckDBTableFunction<TableScan, LaneFunction.
 
     @Override
     public long apply(DuckDBTableFunctionCallInfo info, DuckDBDataChunkWriter chunk) {
+        return noting(() -> fill(chunk, info.getInitData(), info.getLocalInitData()));
+    }
+
+    private <T> T noting(Supplier<T> work) {
         try {
-            return fill(chunk, info.getInitData(), info.getLocalInitData());
+            return work.get();
         } catch (RuntimeException e) {
             onFailure.accept(e);
             throw e;
@@ -98,15 +131,15 @@ final class LaneFunction implements DuckDBTableFunction<TableScan, LaneFunction.
                 continue;
             }
             cursor.close();
-            Split split = pass.waiting().poll();
+            Split split = pass.take();
             if (split == null) {
                 break;
             }
-            cursor.reader = pass.scan().read(stores, split);
+            cursor.reader = pass.scan.read(stores, split);
         }
-        List<Column> columns = pass.scan().columns();
+        List<Column> columns = pass.scan.columns();
         for (int column = 0; column < columns.size(); column++) {
-            LaneVectors.write(chunk.vector(column), columns.get(column).type(), rows, column);
+            RowVectors.write(chunk.vector(column), columns.get(column).type(), rows, column);
         }
         return rows.size();
     }

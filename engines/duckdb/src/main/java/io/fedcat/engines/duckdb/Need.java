@@ -1,0 +1,11 @@
+package io.fedcat.engines.duckdb;
+
+import io.fedcat.engines.splits.TableScan;
+
+/**
+ * What a query needs of one table, over all the places where it names it.
+ *
+ * @param scan with the columns that it reads, and a filter for the files
+ * @param mayStopEarly whether it is likely to read only the first few rows, as under a bare LIMIT
+ */
+record Need(TableScan scan, boolean mayStopEarly) {}

@@ -1,0 +1,92 @@
+package io.fedcat.engines.duckdb;
+
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.fedcat.engines.splits.Filter;
+import io.fedcat.engines.splits.TableScan;
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Finds what a query needs of each table, so that files can be ruled out or checked before DuckDB opens them.
+ *
+ * <p>DuckDB tells a Java function nothing of filters. So the query is first planned against empty stand-ins for its
+ * tables, and we read what the planner pushed down to each. That leaves the hard part, which is seeing through joins,
+ * subqueries and constant expressions, to the planner.
+ */
+final class TrialPlan {
+    /** Only these run. Others would conclude too much from the stand-ins being empty. */
+    private static final List<String> OPTIMIZERS = List.of(
+            "expression_rewriter",
+            "filter_pullup",
+            "filter_pushdown",
+            "cte_inlining",
+            "cte_filter_pusher",
+            "unused_columns");
+
+    private static final Set<String> ROW_BY_ROW = Set.of("LOGICAL_PROJECTION", "LOGICAL_FILTER");
+
+    private final JsonNode plan;
+
+    private TrialPlan(JsonNode plan) {
+        this.plan = plan;
+    }
+
+    static TrialPlan of(Database database, ParsedQuery query, List<Table> tables) {
+        for (Table table : tables) {
+            database.execute("CREATE TABLE %s AS %s".formatted(Sql.name(table.name()), TableView.noRows(table)));
+        }
+        String others = database.text("SELECT string_agg(name) FROM duckdb_optimizers() WHERE name NOT IN (%s)"
+                .formatted(OPTIMIZERS.stream().map(Sql::string).collect(joining(", "))));
+        database.execute("SET disabled_optimizers = " + Sql.string(others));
+        JsonNode plan = Trees.parse(database.text("SELECT json_serialize_plan(%s, optimize := true, skip_null := true)"
+                .formatted(Sql.string(query.select()))));
+        database.execute("RESET disabled_optimizers");
+        tables.forEach(table -> database.execute("DROP TABLE " + Sql.name(table.name())));
+        return new TrialPlan(plan);
+    }
+
+    /** Every use of the table reads the same view, so it must have what any of them needs. */
+    Need needOf(Table table) {
+        List<JsonNode> uses = Trees.nodesOfType(plan, "LOGICAL_GET").stream()
+                .filter(scan -> reads(scan, table.name()))
+                .toList();
+        if (uses.isEmpty()) {
+            // Either the query reads no row, as with DESCRIBE, or we have learnt nothing of it.
+            return new Need(TableScan.of(table), !plan.path("error").asBoolean());
+        }
+        Filter filter = new Filter.Or(
+                uses.stream().map(use -> PushedFilters.of(use, table)).toList());
+        long limited = Trees.nodesOfType(plan, "LOGICAL_LIMIT").stream()
+                .filter(limit -> reads(sourceOf(limit), table.name()))
+                .count();
+        return new Need(new TableScan(table, columnsOf(uses, table), filter), limited == uses.size());
+    }
+
+    private static List<Column> columnsOf(List<JsonNode> uses, Table table) {
+        List<Column> columns = table.schema().columns();
+        return uses.stream()
+                .flatMap(use -> use.path("column_indexes").valueStream())
+                .map(column -> column.path("index"))
+                .filter(index -> index.isInt() && index.asInt() < columns.size())
+                .map(index -> columns.get(index.asInt()))
+                .distinct()
+                .toList();
+    }
+
+    /** The nearest step below this one that does more than pass rows on. */
+    private static JsonNode sourceOf(JsonNode step) {
+        JsonNode child = step.path("children").path(0);
+        return ROW_BY_ROW.contains(child.path("type").asText()) ? sourceOf(child) : child;
+    }
+
+    private static boolean reads(JsonNode scan, TableName table) {
+        JsonNode target = scan.path("function_data");
+        return target.path("schema").asText().equalsIgnoreCase(table.namespace())
+                && target.path("table").asText().equalsIgnoreCase(table.name());
+    }
+}
