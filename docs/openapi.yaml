@@ -5,7 +5,7 @@ info:
   summary: A transactional federated table catalog.
   license: {name: Apache-2.0, identifier: Apache-2.0}
   description: |
-    Any node takes any request. Reads under `/v1` are linearizable, except for `/v1/node`. A node that reaches no
+    Any node takes any request. Reads under `/v1` are linearizable, except for `/v1/node` and `/v1/nodes`. A node that reaches no
     majority answers 503 within 2 seconds. `promises.md` states exactly what each answer promises.
 
     Input is strict: an unknown or repeated key, a missing one, or a fraction in place of an integer is `malformed`.
@@ -161,6 +161,39 @@ paths:
         "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/Conflict"}
         "410": {$ref: "#/components/responses/BelowHorizon"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/tables/{table}/schemas:
+    get:
+      operationId: getSchemas
+      tags: [tables]
+      summary: The last 20 schemas that a table has had from the horizon on, and who set each.
+      parameters: [$ref: "#/components/parameters/Table"]
+      responses:
+        "200":
+          description: The schemas, newest first.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/SchemaHistory"}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/tables/{table}/activity:
+    get:
+      operationId: getActivity
+      tags: [tables]
+      summary: A table's hand-off lag and refused commits, as this node has seen them since it started.
+      description: It is for people. A node keeps the last 256 refusals of all tables together, and samples the lag.
+      parameters: [$ref: "#/components/parameters/Table"]
+      responses:
+        "200":
+          description: What the node has seen.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Activity"}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "404": {$ref: "#/components/responses/NotFound"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
   /v1/commits:
@@ -396,6 +429,18 @@ paths:
         - {name: voter, in: path, required: true, description: Its name., schema: {type: string, pattern: '^[\w-]{1,63}$'}}
       responses: *voterChange
 
+  /v1/nodes:
+    get:
+      operationId: listNodes
+      tags: [cluster]
+      summary: The nodes that this one knows of, each with its status if it answers in half a second. It needs no majority.
+      responses:
+        "200":
+          description: The nodes, in the order of their names.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/NodeList"}
+
   /v1/node:
     get:
       operationId: getNode
@@ -421,6 +466,34 @@ paths:
       tags: [cluster]
       summary: Write a snapshot now. The log is truncated up to the snapshot before it.
       responses: *nodeCommand
+
+  /:
+    get:
+      operationId: getConsole
+      tags: [cluster]
+      summary: The web console.
+      responses:
+        "200":
+          description: Its page.
+          content:
+            text/html: {}
+
+  /console/{file}:
+    get:
+      operationId: getConsoleFile
+      tags: [cluster]
+      summary: One of the console's files.
+      parameters:
+        - {name: file, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: The file.
+          content: {text/html: {}, text/css: {}, text/javascript: {}, image/svg+xml: {}}
+        "404":
+          description: "`unknown_route`."
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Problem"}
 
   /healthz:
     get:
@@ -1081,6 +1154,42 @@ components:
         type: {type: string, description: As in the commit.}
         token: {$ref: "#/components/schemas/Token"}
         summary: {type: string, description: For people.}
+    SchemaHistory:
+      type: object
+      required: [entries]
+      properties:
+        entries:
+          type: array
+          items:
+            type: object
+            required: [schema]
+            properties:
+              schema: {$ref: "#/components/schemas/Schema"}
+              commit: {$ref: "#/components/schemas/HistoryEntry", description: Left out once the horizon has passed it.}
+    Activity:
+      type: object
+      required: [clock_ms, lags, refusals]
+      properties:
+        clock_ms: {$ref: "#/components/schemas/ClockMs"}
+        lags:
+          type: array
+          items:
+            type: object
+            required: [source, lag_ms]
+            properties:
+              source: {$ref: "#/components/schemas/Identifier"}
+              lag_ms: {$ref: "#/components/schemas/LaneVector", description: How long each lane has held positions without a hand-off.}
+        refusals:
+          description: Newest first.
+          type: array
+          items:
+            type: object
+            required: [clock_ms, author, code, message]
+            properties:
+              clock_ms: {$ref: "#/components/schemas/ClockMs"}
+              author: {$ref: "#/components/schemas/Text"}
+              code: {$ref: "#/components/schemas/ErrorCode"}
+              message: {type: string}
 
     # ---- Outcomes
     Saved:
@@ -1147,6 +1256,18 @@ components:
       properties:
         leader: {$ref: "#/components/schemas/Member"}
         voters: {type: array, items: {$ref: "#/components/schemas/Member"}}
+    NodeList:
+      type: object
+      required: [nodes]
+      properties:
+        nodes:
+          type: array
+          items:
+            type: object
+            required: [member]
+            properties:
+              member: {$ref: "#/components/schemas/Member"}
+              status: {$ref: "#/components/schemas/NodeStatus"}
     NodeStatus:
       type: object
       required: [cluster, member, role, term, voters, version, first_log_index, last_log_index]

@@ -11,6 +11,7 @@ import io.fedcat.model.report.ClaimList;
 import io.fedcat.model.report.Clock;
 import io.fedcat.model.report.History;
 import io.fedcat.model.report.PinList;
+import io.fedcat.model.report.SchemaHistory;
 import io.fedcat.model.report.TableList;
 import io.fedcat.model.retention.Pin;
 import io.fedcat.model.retention.Retention;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * The state machine, as an immutable value that any thread may read. The same commands always lead to the same catalog.
  *
  * <p>Reads throw {@link CatalogException}. Those that look into the past ({@link #cutAtPin}, {@link #history}, {@link
- * #changesAfter} and {@link #retention}) take time in proportion to the table's commits that they pass.
+ * #changesAfter}, {@link #schemas} and {@link #retention}) take time in proportion to the table's commits that they pass.
  */
 public final class Catalog {
     public static final Catalog EMPTY = new Catalog(State.EMPTY);
@@ -141,6 +142,10 @@ public final class Catalog {
     public History changesAfter(TableName name, long version, int limit) {
         state.versions().requireReached(Limits.notNegative("a version", version));
         return timeline(name).after(version, pageSize(limit));
+    }
+
+    public SchemaHistory schemas(TableName name) {
+        return timeline(name).schemasOf(state.tables().get(name).table().id());
     }
 
     public Retention retention(TableName name) {

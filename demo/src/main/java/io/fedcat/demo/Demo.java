@@ -118,7 +118,7 @@ public final class Demo implements AutoCloseable {
                 stage.startChore("producer", Duration.ofMillis(250), producer::catchUp),
                 stage.startChore("corrector", Duration.ofMillis(500), reweigher::correctSome),
                 stage.startChore("checker", Duration.ofMillis(250), checker::check));
-        narration.flowing();
+        narration.flowing(catalogUrl);
         Chore panel = stage.startChore("panel", Duration.ofMillis(250), () -> screen.show(progress()));
         try {
             play(world, checker, length);

@@ -16,7 +16,7 @@ record Narration(Screen screen) {
         screen.tell(Tone.PLAIN, "Starting three catalog nodes. Ctrl-C stops everything.");
     }
 
-    void flowing() {
+    void flowing(String catalogUrl) {
         screen.tell(
                 Tone.PLAIN,
                 format(
@@ -28,6 +28,7 @@ record Narration(Screen screen) {
         screen.explain(
                 Tone.PLAIN,
                 "All the while, SELECT * is run again and again, and every value is compared with the demo's own record of what it wrote.");
+        screen.explain(Tone.STRONG, "Watch it in the console: " + catalogUrl + "/");
     }
 
     void checked(Answer answer) {

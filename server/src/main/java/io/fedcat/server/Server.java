@@ -13,6 +13,9 @@ import io.fedcat.server.http.Services;
 import io.fedcat.server.peer.Peers;
 import io.fedcat.server.peer.Verb;
 import io.fedcat.server.raft.Replica;
+import io.fedcat.server.watch.HandOffLags;
+import io.fedcat.server.watch.Roll;
+import io.fedcat.server.watch.Watch;
 import io.fedcat.server.write.Forwarder;
 import io.fedcat.server.write.Membership;
 import io.fedcat.server.write.Proposer;
@@ -55,16 +58,29 @@ final class Server {
                 replica.machine(),
                 proposer,
                 new Membership(configFile, replica, proposer, recovery));
+        Operator operator = new Operator(config, gate, disk, recovery, replica, barrier);
+        Watch watch = new Watch(
+                new Roll(config, peers, operator::status),
+                new HandOffLags(),
+                replica.machine().refusals());
 
         gate.start(disk.term(), disk.position(), disk.voters().isEmpty());
         peers.listen(Map.of(
-                Verb.RAFT, replica.inbox()::receive,
-                Verb.CONFIRM, confirmer::answer,
-                Verb.REPORT, recovery::answer,
-                Verb.SUBMIT, forwarder::receiveSubmission,
-                Verb.CHANGE_VOTERS, forwarder::receiveVoterChange));
+                Verb.RAFT,
+                replica.inbox()::receive,
+                Verb.CONFIRM,
+                confirmer::answer,
+                Verb.REPORT,
+                recovery::answer,
+                Verb.SUBMIT,
+                forwarder::receiveSubmission,
+                Verb.CHANGE_VOTERS,
+                forwarder::receiveVoterChange,
+                Verb.STATUS,
+                watch.roll()::answer));
         recovery.start();
         proposer.startTicking();
+        watch.lags().watch(replica.machine()::catalog);
         HttpApi.start(
                 config,
                 new Services(
@@ -72,8 +88,9 @@ final class Server {
                         gate,
                         barrier,
                         forwarder,
-                        new Operator(config, gate, disk, recovery, replica, barrier),
-                        new Usage(Path.of(config.dataDir()), peers)));
+                        operator,
+                        new Usage(Path.of(config.dataDir()), peers),
+                        watch));
         LOG.info(
                 "{} of cluster {} is listening at {}, with term {} and its log at {}",
                 config.member().name(),

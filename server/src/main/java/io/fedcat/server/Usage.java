@@ -3,6 +3,8 @@ package io.fedcat.server;
 import io.fedcat.server.peer.Peers;
 import java.io.File;
 import java.io.IOException;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -36,6 +38,21 @@ public final class Usage {
         } catch (IOException notLinux) {
             return Double.NaN;
         }
+    }
+
+    public static long heapBytes() {
+        return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+    }
+
+    public static double collectionSeconds() {
+        return ManagementFactory.getGarbageCollectorMXBeans().stream()
+                        .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+                        .sum()
+                / 1000.0;
+    }
+
+    public long freeDiskBytes() {
+        return dataDirectory.toFile().getUsableSpace();
     }
 
     public long diskBytes() {

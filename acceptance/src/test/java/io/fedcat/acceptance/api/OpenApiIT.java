@@ -140,6 +140,8 @@ class OpenApiIT {
                         "/v1/tables?namespace=tidewater&after=tidewater.a&limit=1000",
                         OF_TABLE + "/claims",
                         OF_TABLE + "/retention",
+                        OF_TABLE + "/schemas",
+                        OF_TABLE + "/activity",
                         OF_TABLE + "/history",
                         OF_TABLE + "/history?before=3&limit=1",
                         OF_TABLE + "/history?after=0&wait_ms=60000",
@@ -157,7 +159,7 @@ class OpenApiIT {
                         .split(",", -1))
                 .containsExactlyInAnyOrder(cluster.catalogUrl().split(",", -1));
 
-        Stream.of("cut", "claims", "retention", "history")
+        Stream.of("cut", "claims", "retention", "history", "schemas", "activity")
                 .forEach(resource -> expect(404, Call.get("/v1/tables/no.such/" + resource)));
         expect(404, Call.get("/v1/cut?table=no.such"));
         expect(404, Call.get(OF_TABLE + "/cut?pin=none"));
@@ -207,6 +209,10 @@ class OpenApiIT {
         expect(200, Call.of("DELETE", "/v1/voters/" + third.name()));
         expect(200, Call.of("POST", "/v1/node/snapshot"));
         expect(200, Call.get("/v1/node"));
+        expect(200, Call.get("/v1/nodes"));
+        expect(200, Call.get("/"));
+        expect(200, Call.get("/console/main.js"));
+        expect(404, Call.get("/console/none.js"));
         expect(200, Call.get("/healthz"));
         assertThat(expect(200, Call.get("/metrics")).text()).contains("# TYPE fedcat_");
     }

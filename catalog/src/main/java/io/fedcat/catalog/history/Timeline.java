@@ -3,11 +3,15 @@ package io.fedcat.catalog.history;
 import io.fedcat.catalog.BrokenInvariant;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.report.History;
+import io.fedcat.model.report.SchemaHistory;
+import io.fedcat.model.schema.Schema;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +33,20 @@ public record Timeline(TableName name, @Nullable Table current, long lastChange,
     /** Visits every value that the table has had from the horizon on, newest first. */
     public void forEachRetained(Consumer<Table> visitor) {
         rewind(horizon, visitor);
+    }
+
+    /** Of one table, and not of others that had its name. */
+    public SchemaHistory schemasOf(long tableId) {
+        Map<Long, Schema> schemas = new LinkedHashMap<>();
+        forEachRetained(table -> {
+            if (table.id() == tableId && schemas.size() < SchemaHistory.MOST_ENTRIES) {
+                schemas.putIfAbsent(table.schema().id(), table.schema());
+            }
+        });
+        return new SchemaHistory(schemas.values().stream()
+                .map(schema -> new SchemaHistory.Entry(
+                        schema, isKept(schema.id()) ? part(schema.id()).report() : null))
+                .toList());
     }
 
     private @Nullable Table rewind(long version, Consumer<Table> visitor) {

@@ -104,6 +104,8 @@ final class ApiLoop extends VerticleBase {
             case CLAIMS -> reads::claims;
             case HISTORY -> reads::history;
             case RETENTION -> reads::retention;
+            case SCHEMAS -> reads::schemas;
+            case ACTIVITY -> reads::activity;
             case PINS -> exchange -> reads.answer(exchange, Catalog::pins);
             case CLOCK, READY -> exchange -> reads.whenFresh(exchange, catalog -> exchange.json(catalog.clock()));
             case VOTERS -> writes::listVoters;
@@ -113,6 +115,9 @@ final class ApiLoop extends VerticleBase {
             case REMOVE_VOTER ->
                 exchange -> writes.changeVoters(exchange, new VoterChange(null, exchange.pathPart("voter")));
             case NODE, HEALTH -> exchange -> exchange.json(operator.status());
+            case NODES -> exchange -> exchange.jsonLater(services.watch().roll().call(), context);
+            case CONSOLE -> exchange -> Console.serve(exchange, Console.PAGE);
+            case CONSOLE_FILE -> exchange -> Console.serve(exchange, exchange.pathPart("file"));
             case VOUCH -> exchange -> exchange.jsonLater(operator.vouch(), context);
             case SNAPSHOT -> exchange -> exchange.jsonLater(operator.snapshot(), context);
             case METRICS ->

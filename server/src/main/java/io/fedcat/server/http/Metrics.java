@@ -2,20 +2,26 @@ package io.fedcat.server.http;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fedcat.catalog.Catalog;
+import io.fedcat.model.report.Clock;
+import io.fedcat.model.report.PinList;
 import io.fedcat.model.request.RequestKind;
 import io.fedcat.server.Usage;
-import io.fedcat.server.barrier.Barrier;
 import io.fedcat.server.state.Machine;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Timer;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 
 /** What {@code /metrics} reports. The gauges show this node's own state, which no majority has confirmed. */
 final class Metrics {
@@ -23,37 +29,33 @@ final class Metrics {
 
     private static final Map<Integer, String> OUTCOMES = Map.of(200, "saved", 409, "refused", 410, "unknown");
 
+    private static final Duration[] WAIT_BUCKETS = LongStream.of(2, 5, 10, 25, 50, 100, 250, 500, 1000)
+            .mapToObj(Duration::ofMillis)
+            .toArray(Duration[]::new);
+
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    private final Counter cuts = registry.counter("fedcat.cuts");
-    private final Counter cutBytes = registry.counter("fedcat.sent.bytes", "to", "readers");
+    private final Counter cuts = counter("fedcat.cuts", "Cuts served");
+    private final Counter cutBytes = counter("fedcat.sent.bytes", "Bytes sent", "to", "readers");
+    private final Timer requestWaits = Timer.builder("fedcat.request.wait")
+            .description("From taking a request to knowing its outcome")
+            .serviceLevelObjectives(WAIT_BUCKETS)
+            .register(registry);
     private final Map<RequestKind, Map<Integer, Counter>> requests = new EnumMap<>(RequestKind.class);
+    private final Machine machine;
+    private final LagGauges lags;
 
     Metrics(Services services) {
-        Machine machine = services.machine();
-        gauge("fedcat.version", () -> machine.catalog().version());
-        gauge("fedcat.horizon", () -> machine.catalog().clock().horizon());
-        gauge("fedcat.tables", () -> machine.catalog().tableCount());
-        gauge("fedcat.claims", () -> machine.catalog().claimCount());
-        gauge("fedcat.applied.index", machine::appliedIndex);
-        gauge("fedcat.leading", () -> machine.leadership() == null ? 0 : 1);
-        gauge("fedcat.leader.known", () -> machine.leader() == null ? 0 : 1);
-        gauge("fedcat.cleared", () -> services.gate().isCleared() ? 1 : 0);
-        Usage usage = services.usage();
-        gauge("fedcat.process.resident.bytes", Usage::residentBytes);
-        gauge("fedcat.disk.bytes", usage::diskBytes);
-        FunctionCounter.builder("fedcat.process.cpu.seconds", usage, unused -> Usage.cpuSeconds())
-                .register(registry);
-        FunctionCounter.builder("fedcat.sent.bytes", usage, Usage::bytesSentToPeers)
-                .tag("to", "peers")
-                .register(registry);
-        FunctionCounter.builder("fedcat.barrier.rounds", services.barrier(), Barrier::passed)
-                .register(registry);
+        machine = services.machine();
+        lags = new LagGauges(services.watch().lags(), registry);
+        ofTheCatalog();
+        ofReplication(services);
+        ofTheProcess(services.usage());
         for (RequestKind kind : RequestKind.values()) {
+            String label = kind.name().toLowerCase(Locale.ROOT);
             Map<Integer, Counter> byStatus = new HashMap<>();
             OUTCOMES.forEach((status, outcome) -> byStatus.put(
                     status,
-                    registry.counter(
-                            "fedcat.requests", "kind", kind.name().toLowerCase(Locale.ROOT), "outcome", outcome)));
+                    counter("fedcat.requests", "Requests that this node took", "kind", label, "outcome", outcome)));
             requests.put(kind, byStatus);
         }
     }
@@ -63,15 +65,86 @@ final class Metrics {
         cutBytes.increment(bytes);
     }
 
-    void decided(RequestKind kind, int httpStatus) {
+    void decided(RequestKind kind, int httpStatus, long takenAtNanos) {
         requireNonNull(requireNonNull(requests.get(kind)).get(httpStatus)).increment();
+        requestWaits.record(Duration.ofNanos(System.nanoTime() - takenAtNanos));
     }
 
     String scrape() {
+        lags.update(clock().clockMs());
         return registry.scrape();
     }
 
-    private void gauge(String name, Supplier<Number> value) {
-        Gauge.builder(name, value).register(registry);
+    private void ofTheCatalog() {
+        gauge("fedcat.version", "The newest version applied", () -> clock().version());
+        gauge(
+                "fedcat.clock.seconds",
+                "The catalog clock, which stands still without a majority",
+                () -> clock().clockMs() / 1000.0);
+        gauge("fedcat.horizon", "The oldest version that may be pinned", () -> clock().horizon());
+        gauge("fedcat.tables", "Tables", () -> machine.catalog().tableCount());
+        gauge("fedcat.claims", "Live claims", () -> machine.catalog().claimCount());
+        gauge(
+                "fedcat.pins",
+                "Live named pins",
+                () -> machine.catalog().pins().pins().size());
+        gauge(
+                "fedcat.pins.holding.horizon",
+                "Named pins that keep the horizon from moving",
+                () -> pinsHoldingTheHorizon(machine.catalog()));
+    }
+
+    private void ofReplication(Services services) {
+        gauge("fedcat.applied.index", "The last log entry applied", machine::appliedIndex);
+        gauge("fedcat.term", "The Raft term", () -> services.operator().status().term());
+        gauge(
+                "fedcat.voters",
+                "The voters that this node knows of",
+                () -> services.operator().voters().size());
+        gauge("fedcat.leading", "1 while this node leads", () -> machine.leadership() == null ? 0 : 1);
+        gauge("fedcat.leader.known", "1 while it knows of a leader", () -> machine.leader() == null ? 0 : 1);
+        gauge(
+                "fedcat.cleared",
+                "1 once it has caught up after a start",
+                () -> services.gate().isCleared() ? 1 : 0);
+        total("fedcat.barrier.rounds", "Majority rounds that reads have passed", services.barrier()::passed);
+    }
+
+    private void ofTheProcess(Usage usage) {
+        gauge("fedcat.process.resident.bytes", "Resident memory", Usage::residentBytes);
+        gauge("fedcat.heap.used.bytes", "Heap in use, garbage included", Usage::heapBytes);
+        gauge("fedcat.heap.limit.bytes", "The largest that the heap may be", Runtime.getRuntime()::maxMemory);
+        gauge("fedcat.disk.bytes", "The size of the data directory", usage::diskBytes);
+        gauge("fedcat.disk.free.bytes", "Room left on the data directory's file system", usage::freeDiskBytes);
+        total("fedcat.process.cpu.seconds", "Processor time", Usage::cpuSeconds);
+        total("fedcat.gc.seconds", "Time spent collecting garbage", Usage::collectionSeconds);
+        total("fedcat.sent.bytes", "Bytes sent", usage::bytesSentToPeers, "to", "peers");
+    }
+
+    private static long pinsHoldingTheHorizon(Catalog catalog) {
+        PinList list = catalog.pins();
+        return list.pins().stream()
+                .filter(pin -> pin.version() == list.horizon() && pin.version() < catalog.version())
+                .count();
+    }
+
+    private Clock clock() {
+        return machine.catalog().clock();
+    }
+
+    private Counter counter(String name, String description, String... tags) {
+        return Counter.builder(name).description(description).tags(tags).register(registry);
+    }
+
+    /** A count that is kept elsewhere. */
+    private void total(String name, String description, DoubleSupplier value, String... tags) {
+        FunctionCounter.builder(name, this, unused -> value.getAsDouble())
+                .description(description)
+                .tags(tags)
+                .register(registry);
+    }
+
+    private void gauge(String name, String description, Supplier<Number> value) {
+        Gauge.builder(name, value).description(description).register(registry);
     }
 }

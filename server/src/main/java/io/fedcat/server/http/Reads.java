@@ -12,6 +12,7 @@ import io.fedcat.model.table.TableName;
 import io.fedcat.server.Operator;
 import io.fedcat.server.barrier.Lobby;
 import io.fedcat.server.state.Machine;
+import io.fedcat.server.watch.Watch;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
@@ -33,12 +34,14 @@ final class Reads {
     private final Lobby lobby;
     private final Machine machine;
     private final Operator operator;
+    private final Watch watch;
 
     Reads(Context loop, Lobby lobby, Services services) {
         this.loop = loop;
         this.lobby = lobby;
         this.machine = services.machine();
         this.operator = services.operator();
+        this.watch = services.watch();
     }
 
     /** Runs {@code reader} on the event loop, with a catalog that includes every commit saved before now. */
@@ -83,6 +86,16 @@ final class Reads {
     void retention(Exchange exchange) {
         TableName table = exchange.table();
         answer(exchange, catalog -> catalog.retention(table));
+    }
+
+    void schemas(Exchange exchange) {
+        TableName table = exchange.table();
+        answer(exchange, catalog -> catalog.schemas(table));
+    }
+
+    void activity(Exchange exchange) {
+        TableName table = exchange.table();
+        answer(exchange, catalog -> watch.activity(catalog, table));
     }
 
     void history(Exchange exchange) {

@@ -77,8 +77,10 @@ final class Writes {
     }
 
     private Future<Verdict> submit(Submission submission) {
+        long takenAtNanos = System.nanoTime();
         return promptly(forwarder().submit(submission, onLoop))
-                .onSuccess(verdict -> metrics.decided(RequestKind.of(submission.request()), verdict.httpStatus()));
+                .onSuccess(verdict ->
+                        metrics.decided(RequestKind.of(submission.request()), verdict.httpStatus(), takenAtNanos));
     }
 
     private Forwarder forwarder() {

@@ -11,5 +11,7 @@ public enum Verb {
     /** A client's request, passed on to the leader. */
     SUBMIT,
     /** An operator's, likewise. */
-    CHANGE_VOTERS
+    CHANGE_VOTERS,
+    /** The console's question: how are you? */
+    STATUS
 }

@@ -5,6 +5,7 @@ import io.fedcat.catalog.Command;
 import io.fedcat.catalog.Step;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeConfig;
+import io.fedcat.server.watch.Refusals;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ public final class Machine {
 
     private final Member self;
     private final Watchers watchers = new Watchers();
+    private final Refusals refusals = new Refusals();
     private final List<LeaderListener> leaderListeners = new CopyOnWriteArrayList<>();
     private volatile Runnable applyListener = () -> {};
 
@@ -55,6 +57,10 @@ public final class Machine {
         return watchers;
     }
 
+    public Refusals refusals() {
+        return refusals;
+    }
+
     public void onLeaderChange(LeaderListener listener) {
         leaderListeners.add(listener);
     }
@@ -71,6 +77,7 @@ public final class Machine {
         if (own != null && own.term() == term) {
             own.applying(index);
         }
+        refusals.note(command, step);
         publish(index, step.catalog());
         step.changed().forEach(watchers::wake);
         return step;
