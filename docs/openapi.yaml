@@ -20,6 +20,7 @@ tags:
   - {name: tables, description: "Commits, listing and history."}
   - {name: claims, description: The fenced right to write to a source or to move rows from it.}
   - {name: pins, description: "Named pins, the horizon and the catalog clock."}
+  - {name: access, description: "Access keys and grants; see security.md."}
   - {name: cluster, description: "Voters, and one node's own state."}
 
 paths:
@@ -399,6 +400,23 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Clock"}
         "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/access:
+    post:
+      operationId: changeAccess
+      tags: [access]
+      summary: Add and remove access keys and grants, all together or not at all.
+      description: |
+        The receipt is `access_changed`. A grant needs `admin` on its scope, and a key needs it on `*`. The caller makes
+        a key's secret, `fedcat_key_` and 32 random bytes in unpadded base64url, and sends only its hash.
+      parameters: [$ref: "#/components/parameters/RequestId"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/ChangeAccess"}
+            example: {add_grants: [{to: "group:analysts", privilege: read, scope: tidewater}]}
+      responses: *outcomes
 
   /v1/voters:
     get:
@@ -1043,6 +1061,7 @@ components:
         holder: {$ref: "#/components/schemas/Text"}
         ttl_ms: {$ref: "#/components/schemas/TtlMs"}
         expires_at_ms: {$ref: "#/components/schemas/ClockMs"}
+        principal: {$ref: "#/components/schemas/Principal", description: Who acquired it and alone may use it. Left out without security.}
     ClaimList:
       type: object
       required: [clock_ms, claims]
@@ -1078,6 +1097,7 @@ components:
         version: {$ref: "#/components/schemas/Version"}
         holder: {$ref: "#/components/schemas/Text"}
         expires_at_ms: {$ref: "#/components/schemas/ClockMs"}
+        principal: {$ref: "#/components/schemas/Principal", description: Who took it. Left out without security.}
     PinList:
       type: object
       required: [clock_ms, horizon, pins]
@@ -1146,6 +1166,7 @@ components:
         version: {$ref: "#/components/schemas/Version"}
         clock_ms: {$ref: "#/components/schemas/ClockMs"}
         author: {$ref: "#/components/schemas/Text"}
+        principal: {$ref: "#/components/schemas/Principal", description: Whose credential it came with. Left out without security.}
         changes: {type: array, items: {$ref: "#/components/schemas/Note"}}
     Note:
       type: object
@@ -1204,6 +1225,7 @@ components:
             - $ref: "#/components/schemas/Renewed"
             - $ref: "#/components/schemas/Pinned"
             - $ref: "#/components/schemas/Released"
+            - $ref: "#/components/schemas/AccessChanged"
     Refused:
       type: object
       required: [outcome, code, message]
@@ -1248,6 +1270,38 @@ components:
       required: [type]
       properties:
         type: {const: released}
+    AccessChanged:
+      type: object
+      required: [type]
+      properties:
+        type: {const: access_changed}
+
+    # ---- Access
+    Principal:
+      $ref: "#/components/schemas/Text"
+      description: "`operator`, the name that an access key was made for, or `oidc:` and a JWT's user."
+    AccessKey:
+      type: object
+      required: [sha256, principal]
+      properties:
+        sha256: {type: string, pattern: '^[0-9a-f]{64}$', description: Of the secret. Its first 16 digits are the key's id.}
+        principal: {type: string, pattern: '^\w[\w.@-]{0,127}$'}
+        expires_at_s: {$ref: "#/components/schemas/Number", description: In seconds since 1970. Left out for never.}
+    Grant:
+      type: object
+      required: [to, privilege, scope]
+      properties:
+        to: {$ref: "#/components/schemas/Text", description: "A principal, or `group:` and a group of the OIDC provider."}
+        privilege: {type: string, enum: [read, write, alter, monitor, admin]}
+        scope: {type: string, description: "`*`, a namespace or a table. For `monitor`, always `*`."}
+    ChangeAccess:
+      type: object
+      description: From 1 to 1,024 keys and grants in all. What is removed goes first, and must exist.
+      properties:
+        add_keys: {type: array, items: {$ref: "#/components/schemas/AccessKey"}}
+        remove_keys: {type: array, items: {type: string}, description: By their ids.}
+        add_grants: {type: array, items: {$ref: "#/components/schemas/Grant"}}
+        remove_grants: {type: array, items: {$ref: "#/components/schemas/Grant"}}
 
     # ---- The cluster
     Voters:
@@ -1337,6 +1391,9 @@ components:
         - {const: below_horizon, description: 410. The version is older than the horizon.}
         - {const: future_version, description: 409. The catalog has not reached that version.}
         - {const: bad_membership, description: "409. The voters cannot be changed that way, or the node is in the wrong state."}
+        - {const: unauthenticated, description: "401. The credential is missing, unknown, revoked or expired."}
+        - {const: forbidden, description: "403. The principal lacks a grant, or the claim or pin is another's."}
+        - {const: bad_access, description: "409. The key or grant to remove does not exist, or the key to add does."}
         - {const: unavailable, description: "503. No majority was reached in time. Retry, on any node."}
         - {const: overloaded, description: 503. The node has too much waiting. Retry after a pause.}
         - {const: internal, description: 500. A bug in fedcat. Nothing was changed.}

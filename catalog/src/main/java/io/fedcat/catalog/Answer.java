@@ -7,6 +7,6 @@ import io.fedcat.model.request.Outcome;
 public sealed interface Answer {
     record Decided(Outcome<?> outcome) implements Answer {}
 
-    /** The id is at fault. The request was not looked at, and nothing about it is remembered. */
+    /** The id or the key is at fault. The request was not looked at, and nothing about it is remembered. */
     record Rejected(Problem problem) implements Answer {}
 }

@@ -1,10 +1,13 @@
 package io.fedcat.catalog;
 
+import io.fedcat.catalog.access.Access;
+import io.fedcat.catalog.access.Rights;
 import io.fedcat.catalog.history.Timeline;
 import io.fedcat.catalog.outcomes.Outcomes;
 import io.fedcat.catalog.retention.StoreUse;
 import io.fedcat.catalog.tables.TableState;
 import io.fedcat.model.Limits;
+import io.fedcat.model.access.Privilege;
 import io.fedcat.model.claim.Claim;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.report.ClaimList;
@@ -54,12 +57,20 @@ public final class Catalog {
             return new Step(new Catalog(now.with(now.pins().endBelow(end.belowVersion()))), null, List.of());
         }
         Command.Submit submit = (Command.Submit) command;
-        Answer settled = now.outcomes().answerById(submit.id(), submit.fingerprint(), now.clockMs());
+        Rights rights;
+        try {
+            rights = now.access().rightsOf(submit.sender());
+        } catch (CatalogException revoked) {
+            return new Step(new Catalog(now), new Answer.Rejected(revoked.problem()), List.of());
+        }
+        // The same request from another principal is no retry, and must not learn the first one's outcome.
+        int fingerprint = submit.fingerprint() ^ submit.sender().principal().hashCode();
+        Answer settled = now.outcomes().answerById(submit.id(), fingerprint, now.clockMs());
         if (settled != null) {
             return new Step(new Catalog(now), settled, List.of());
         }
-        Decision decision = Decision.of(now, submit.request());
-        Outcomes outcomes = now.outcomes().remember(submit.id(), submit.fingerprint(), decision.outcome());
+        Decision decision = Decision.of(now, submit.request(), rights);
+        Outcomes outcomes = now.outcomes().remember(submit.id(), fingerprint, decision.outcome());
         return new Step(
                 new Catalog(decision.state().with(outcomes)),
                 new Answer.Decided(decision.outcome()),
@@ -100,8 +111,14 @@ public final class Catalog {
 
     /** A page of the tables whose names follow {@code after}, in one namespace or in all. */
     public TableList tables(@Nullable String namespace, @Nullable TableName after, int limit) {
+        return tables(namespace, after, limit, Rights.OF_ANYONE);
+    }
+
+    /** Likewise, of those that the asker may read. */
+    public TableList tables(@Nullable String namespace, @Nullable TableName after, int limit, Rights asker) {
         List<TableList.Entry> found = state.tables()
                 .list(namespace, after)
+                .filter(table -> asker.has(Privilege.READ, table.name()))
                 .limit(pageSize(limit) + 1L)
                 .map(table -> new TableList.Entry(
                         table.name(),
@@ -155,6 +172,10 @@ public final class Catalog {
                 state.claims().on(name).stream().map(Claim::token).toList();
         return new Retention(
                 version(), state.horizon().version(), state.claims().lastToken(), liveTokens, use.stores());
+    }
+
+    public Access access() {
+        return state.access();
     }
 
     public int tableCount() {

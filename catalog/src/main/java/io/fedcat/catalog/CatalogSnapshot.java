@@ -1,5 +1,6 @@
 package io.fedcat.catalog;
 
+import io.fedcat.catalog.access.Access;
 import io.fedcat.catalog.claims.Claims;
 import io.fedcat.catalog.history.Versions;
 import io.fedcat.catalog.outcomes.Outcomes;
@@ -19,7 +20,7 @@ import java.io.OutputStream;
 
 /** A whole catalog as a stream of bytes. Equal catalogs give equal bytes, so replicas can be compared by them. */
 public final class CatalogSnapshot {
-    private static final String FORMAT = "fedcat catalog snapshot, format 1";
+    private static final String FORMAT = "fedcat catalog snapshot, format 2";
 
     private CatalogSnapshot() {}
 
@@ -34,6 +35,7 @@ public final class CatalogSnapshot {
         state.pins().write(out);
         state.horizon().write(out);
         state.outcomes().write(out);
+        state.access().write(out);
         out.finish();
     }
 
@@ -55,7 +57,8 @@ public final class CatalogSnapshot {
                     Claims.read(in),
                     Pins.read(in),
                     Horizon.read(in),
-                    Outcomes.read(in));
+                    Outcomes.read(in),
+                    Access.read(in));
             in.finish();
             verify(state);
             return new Catalog(state);

@@ -1,5 +1,6 @@
 package io.fedcat.catalog;
 
+import io.fedcat.model.access.Identity;
 import io.fedcat.model.request.Request;
 import io.fedcat.model.request.RequestId;
 
@@ -24,5 +25,9 @@ public sealed interface Command {
      *
      * @param fingerprint a hash of the request, which tells a retry from a second use of the id
      */
-    record Submit(long stampMs, RequestId id, int fingerprint, Request<?> request) implements Command {}
+    record Submit(long stampMs, RequestId id, int fingerprint, Request<?> request, Identity sender) implements Command {
+        public Submit(long stampMs, RequestId id, int fingerprint, Request<?> request) {
+            this(stampMs, id, fingerprint, request, Identity.ANYONE);
+        }
+    }
 }

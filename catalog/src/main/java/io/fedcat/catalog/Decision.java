@@ -1,11 +1,14 @@
 package io.fedcat.catalog;
 
+import io.fedcat.catalog.access.Permission;
+import io.fedcat.catalog.access.Rights;
 import io.fedcat.catalog.claims.Claims;
 import io.fedcat.catalog.rules.Committer;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
 import io.fedcat.model.request.AcquireClaim;
+import io.fedcat.model.request.ChangeAccess;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.Receipt;
@@ -21,12 +24,13 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.TableName;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** What a request comes to: the state after it, and its outcome. Deciding is pure, so a refusal leaves no trace. */
 record Decision(State state, Outcome<?> outcome, List<TableName> changed) {
-    static Decision of(State state, Request<?> request) {
+    static Decision of(State state, Request<?> request, Rights rights) {
         try {
-            return decide(state, request);
+            return decide(state, request, new Permission(rights, state.claims(), state.pins()));
         } catch (CatalogException refusal) {
             return refused(state, refusal.problem());
         } catch (BrokenInvariant broken) {
@@ -42,45 +46,55 @@ record Decision(State state, Outcome<?> outcome, List<TableName> changed) {
         }
     }
 
-    private static Decision decide(State state, Request<?> request) {
+    private static Decision decide(State state, Request<?> request, Permission permission) {
+        String principal = permission.rights().identity().recorded();
+        if (principal != null) {
+            permission.require(request);
+        }
         long now = state.clockMs();
         return switch (RequestKind.of(request)) {
-            case COMMIT -> commit(state, (Commit) request);
-            case ACQUIRE_CLAIM -> acquire(state, (AcquireClaim) request);
-            case RENEW_CLAIMS -> renew(state, ((RenewClaims) request).tokens());
+            case COMMIT -> commit(state, (Commit) request, principal);
+            case ACQUIRE_CLAIM -> acquire(state, (AcquireClaim) request, principal);
+            case RENEW_CLAIMS -> renew(state, ((RenewClaims) request).tokens(), permission);
             case RELEASE_CLAIM -> released(state.with(state.claims().release(((ReleaseClaim) request).token())));
-            case TAKE_PIN -> takePin(state, (TakePin) request);
+            case TAKE_PIN -> takePin(state, (TakePin) request, principal);
             case RENEW_PIN -> {
                 RenewPin renewal = (RenewPin) request;
                 yield pinned(state.with(state.pins().extend(renewal.name(), now + renewal.ttlMs())), renewal.name());
             }
             case RELEASE_PIN -> released(state.with(state.pins().release(((ReleasePin) request).name())));
+            case CHANGE_ACCESS ->
+                saved(state.with(state.access().change((ChangeAccess) request)), new Receipt.AccessChanged());
         };
     }
 
-    private static Decision commit(State state, Commit commit) {
+    private static Decision commit(State state, Commit commit, @Nullable String principal) {
         long version = state.version() + 1;
-        Committer.Result result = Committer.decide(commit, version, state.clockMs(), state.tables(), state.claims());
+        Committer.Result result =
+                Committer.decide(commit, principal, version, state.clockMs(), state.tables(), state.claims());
         return new Decision(state.with(result), new Outcome.Saved<>(new Receipt.Committed(version)), result.changed());
     }
 
-    private static Decision acquire(State state, AcquireClaim request) {
+    private static Decision acquire(State state, AcquireClaim request, @Nullable String principal) {
         Source source = state.tables().get(request.table()).table().source(request.source());
-        Claims claims = state.claims().grant(request, source, state.clockMs());
+        Claims claims = state.claims().grant(request, principal, source, state.clockMs());
         return saved(state.with(claims), new Receipt.Granted(claims.live(claims.lastToken())));
     }
 
-    private static Decision renew(State state, List<Long> tokens) {
+    private static Decision renew(State state, List<Long> tokens, Permission permission) {
         List<Long> ended =
-                tokens.stream().filter(token -> !state.claims().isLive(token)).toList();
-        return saved(state.with(state.claims().renew(tokens, state.clockMs())), new Receipt.Renewed(ended));
+                tokens.stream().filter(token -> !permission.mayRenew(token)).toList();
+        List<Long> own = ended.isEmpty()
+                ? tokens
+                : tokens.stream().filter(permission::mayRenew).toList();
+        return saved(state.with(state.claims().renew(own, state.clockMs())), new Receipt.Renewed(ended));
     }
 
-    private static Decision takePin(State state, TakePin request) {
+    private static Decision takePin(State state, TakePin request, @Nullable String principal) {
         long version = Objects.requireNonNullElse(request.version(), state.version());
         state.versions().requireReached(version);
         state.horizon().requireRetained(version);
-        Pin pin = new Pin(request.name(), version, request.holder(), state.clockMs() + request.ttlMs());
+        Pin pin = new Pin(request.name(), version, request.holder(), state.clockMs() + request.ttlMs(), principal);
         return pinned(state.with(state.pins().take(pin)), pin.name());
     }
 

@@ -1,5 +1,6 @@
 package io.fedcat.catalog;
 
+import io.fedcat.catalog.access.Access;
 import io.fedcat.catalog.claims.Claims;
 import io.fedcat.catalog.history.Versions;
 import io.fedcat.catalog.outcomes.Outcomes;
@@ -10,9 +11,16 @@ import io.fedcat.catalog.tables.Tables;
 
 /** All that replicas agree on. Each part is immutable and has one concern. */
 record State(
-        long clockMs, Tables tables, Versions versions, Claims claims, Pins pins, Horizon horizon, Outcomes outcomes) {
-    static final State EMPTY =
-            new State(0, Tables.EMPTY, Versions.EMPTY, Claims.EMPTY, Pins.EMPTY, Horizon.START, Outcomes.EMPTY);
+        long clockMs,
+        Tables tables,
+        Versions versions,
+        Claims claims,
+        Pins pins,
+        Horizon horizon,
+        Outcomes outcomes,
+        Access access) {
+    static final State EMPTY = new State(
+            0, Tables.EMPTY, Versions.EMPTY, Claims.EMPTY, Pins.EMPTY, Horizon.START, Outcomes.EMPTY, Access.EMPTY);
 
     long version() {
         return versions.last();
@@ -23,7 +31,8 @@ record State(
         if (stampMs <= clockMs) {
             return this;
         }
-        return new State(stampMs, tables, versions, claims.expire(stampMs), pins.expire(stampMs), horizon, outcomes);
+        return new State(
+                stampMs, tables, versions, claims.expire(stampMs), pins.expire(stampMs), horizon, outcomes, access);
     }
 
     /** Moves the horizon, and forgets what has fallen behind it. */
@@ -40,23 +49,35 @@ record State(
                 claims,
                 pins,
                 moved,
-                outcomes.forgetOld(clockMs));
+                outcomes.forgetOld(clockMs),
+                access);
     }
 
     State with(Committer.Result commit) {
         return new State(
-                clockMs, commit.tables(), versions.plus(commit.entry()), commit.claims(), pins, horizon, outcomes);
+                clockMs,
+                commit.tables(),
+                versions.plus(commit.entry()),
+                commit.claims(),
+                pins,
+                horizon,
+                outcomes,
+                access);
     }
 
     State with(Claims newClaims) {
-        return new State(clockMs, tables, versions, newClaims, pins, horizon, outcomes);
+        return new State(clockMs, tables, versions, newClaims, pins, horizon, outcomes, access);
     }
 
     State with(Pins newPins) {
-        return new State(clockMs, tables, versions, claims, newPins, horizon, outcomes);
+        return new State(clockMs, tables, versions, claims, newPins, horizon, outcomes, access);
     }
 
     State with(Outcomes newOutcomes) {
-        return new State(clockMs, tables, versions, claims, pins, horizon, newOutcomes);
+        return new State(clockMs, tables, versions, claims, pins, horizon, newOutcomes, access);
+    }
+
+    State with(Access newAccess) {
+        return new State(clockMs, tables, versions, claims, pins, horizon, outcomes, newAccess);
     }
 }

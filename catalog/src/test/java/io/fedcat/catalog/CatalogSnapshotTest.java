@@ -58,10 +58,10 @@ class CatalogSnapshotTest {
     void anotherFormatIsRefused() throws IOException {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         FrameWriter out = new FrameWriter(bytes);
-        out.item().text("fedcat catalog snapshot, format 2");
+        out.item().text("fedcat catalog snapshot, format 99");
         out.finish();
 
-        assertBroken(bytes.toByteArray(), "format 2");
+        assertBroken(bytes.toByteArray(), "format 99");
     }
 
     @Test
@@ -80,7 +80,14 @@ class CatalogSnapshotTest {
     private byte[] with(Tables tables) {
         State old = f.catalog.state();
         return Snapshots.of(new Catalog(new State(
-                old.clockMs(), tables, old.versions(), old.claims(), old.pins(), old.horizon(), old.outcomes())));
+                old.clockMs(),
+                tables,
+                old.versions(),
+                old.claims(),
+                old.pins(),
+                old.horizon(),
+                old.outcomes(),
+                old.access())));
     }
 
     private static void assertBroken(byte[] snapshot, String reason) {

@@ -34,6 +34,7 @@ class HistoryTest {
                         2,
                         500,
                         "ada",
+                        null,
                         List.of(
                                 new History.Note("publish", publish.token(), "log lane 2 [0, 10)"),
                                 new History.Note("hand_off", handOff.token(), "log lane 2 [0, 7) to files, 1 row"),

@@ -19,6 +19,9 @@ public final class Limits {
     public static final int TABLES_PER_CUT = 128;
     public static final int CLAIMED_RUNS = 1_000_000;
     public static final int PINS = 10_000;
+    public static final int PINS_PER_PRINCIPAL = 1000;
+    public static final int ACCESS_KEYS = 100_000;
+    public static final int GRANTS = 200_000;
     public static final int PAGE_SIZE = 1000;
     public static final long TTL_MS = Duration.ofDays(1).toMillis();
 

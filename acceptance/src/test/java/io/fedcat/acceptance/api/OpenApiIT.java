@@ -18,6 +18,11 @@ import io.fedcat.client.FedcatClient;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.local.LocalNode;
 import io.fedcat.model.Headers;
+import io.fedcat.model.access.AccessKey;
+import io.fedcat.model.access.Grant;
+import io.fedcat.model.access.Privilege;
+import io.fedcat.model.access.Scope;
+import io.fedcat.model.access.Secret;
 import io.fedcat.model.change.AddLanes;
 import io.fedcat.model.change.AttachSource;
 import io.fedcat.model.change.Change;
@@ -36,6 +41,7 @@ import io.fedcat.model.cluster.NodeStatus;
 import io.fedcat.model.codec.CutPart;
 import io.fedcat.model.report.Clock;
 import io.fedcat.model.request.AcquireClaim;
+import io.fedcat.model.request.ChangeAccess;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.Receipt;
@@ -90,6 +96,7 @@ class OpenApiIT {
         commitEveryKindOfChange();
         readTheCatalog();
         endClaimsPinsAndTheTable();
+        changeAccess();
         openACallStream();
         retryInVain();
         operateTheCluster();
@@ -183,6 +190,15 @@ class OpenApiIT {
                 .until(() -> expect(200, Call.get("/v1/clock")).as(Clock.class).horizon() > 1);
         commit(Events.definition(TABLE, 1));
         expect(410, Call.get(OF_TABLE + "/history?after=0"));
+    }
+
+    private void changeAccess() {
+        AccessKey key = new AccessKey(Secret.random().sha256(), "ana", 4_000_000_000L);
+        Grant grant = new Grant("ana", Privilege.READ, Scope.ALL);
+        expect(200, Call.post(ChangeAccess.addKey(key, grant)));
+        Call removal = Call.post(new ChangeAccess(List.of(), List.of(key.id()), List.of(), List.of(grant)));
+        expect(200, removal);
+        expect(409, removal);
     }
 
     private void openACallStream() throws IOException {

@@ -18,6 +18,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 import org.pcollections.TreePSet;
 
@@ -76,7 +77,7 @@ public final class Claims {
     }
 
     /** Adds a claim under the next token. */
-    public Claims grant(AcquireClaim request, Source source, long clockMs) {
+    public Claims grant(AcquireClaim request, @Nullable String principal, Source source, long clockMs) {
         Claim claim = new Claim(
                 lastToken + 1,
                 request.table(),
@@ -85,7 +86,8 @@ public final class Claims {
                 lanesFor(request, source),
                 request.holder(),
                 request.ttlMs(),
-                clockMs + request.ttlMs());
+                clockMs + request.ttlMs(),
+                principal);
         Claims cleared = this;
         for (long token : byLane.rivalsOf(claim)) {
             Claim rival = live(token);
@@ -135,7 +137,8 @@ public final class Claims {
                         old.lanes(),
                         old.holder(),
                         old.ttlMs(),
-                        clockMs + old.ttlMs());
+                        clockMs + old.ttlMs(),
+                        old.principal());
                 newByToken = newByToken.plus(token, renewed);
                 newByExpiry = newByExpiry.minus(old).minus(renewed).plus(renewed);
             }

@@ -1,5 +1,6 @@
 package io.fedcat.catalog.history;
 
+import io.fedcat.catalog.snapshot.Values;
 import io.fedcat.model.Limits;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
@@ -11,7 +12,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One commit as history keeps it: the clock, the author, and a part for each table that it touched. A part holds the
+ * One commit as history keeps it: the clock, the author, the principal, and a part for each table that it touched. A part holds the
  * table's name, the version of that name's previous commit, notes on the changes, and how to undo them.
  */
 public final class VersionEntry {
@@ -42,8 +43,9 @@ public final class VersionEntry {
             @Nullable Table before,
             @Nullable Table after) {}
 
-    public static byte[] encode(long clockMs, String author, List<Effect> effects) {
-        ByteWriter out = new ByteWriter().number(clockMs).text(author).number(effects.size());
+    public static byte[] encode(long clockMs, String author, @Nullable String principal, List<Effect> effects) {
+        ByteWriter out = Values.writePrincipal(new ByteWriter().number(clockMs).text(author), principal)
+                .number(effects.size());
         for (Effect effect : effects) {
             Limits.atMost("bytes of history from one commit", out.size(), MOST_BYTES);
             ByteWriter part = new ByteWriter().number(effect.previous);
@@ -66,13 +68,14 @@ public final class VersionEntry {
         ByteReader in = new ByteReader(bytes, offset);
         long clockMs = in.number();
         String author = in.text();
+        String principal = Values.readPrincipal(in);
         for (long left = in.number(); left > 0; left--) {
             boolean found = in.text().equals(wanted);
             int length = in.upTo(in.remaining());
             if (found) {
                 long previous = in.number();
                 List<History.Note> notes = in.list(item -> new History.Note(item.text(), item.number(), item.text()));
-                return new Part(name, previous, new History.Entry(version, clockMs, author, notes), in);
+                return new Part(name, previous, new History.Entry(version, clockMs, author, principal, notes), in);
             }
             in = new ByteReader(bytes, bytes.length - in.remaining() + length);
         }

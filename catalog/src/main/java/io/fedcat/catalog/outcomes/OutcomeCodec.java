@@ -16,6 +16,7 @@ final class OutcomeCodec {
     private static final int RENEWED = 3;
     private static final int PINNED = 4;
     private static final int RELEASED = 5;
+    private static final int ACCESS_CHANGED = 6;
 
     private OutcomeCodec() {}
 
@@ -42,18 +43,19 @@ final class OutcomeCodec {
         } else if (receipt instanceof Receipt.Pinned pinned) {
             Values.writePin(out.number(PINNED), pinned.pin());
         } else {
-            out.number(RELEASED);
+            out.number(receipt instanceof Receipt.Released ? RELEASED : ACCESS_CHANGED);
         }
     }
 
     static Outcome<?> read(ByteReader in) {
-        return switch (in.upTo(RELEASED)) {
+        return switch (in.upTo(ACCESS_CHANGED)) {
             case REFUSED -> new Outcome.Refused<>(ErrorCode.valueOf(in.text()), in.text());
             case COMMITTED -> new Outcome.Saved<>(new Receipt.Committed(in.number()));
             case GRANTED -> new Outcome.Saved<>(new Receipt.Granted(Values.readClaim(in)));
             case RENEWED -> new Outcome.Saved<>(new Receipt.Renewed(in.list(ByteReader::number)));
             case PINNED -> new Outcome.Saved<>(new Receipt.Pinned(Values.readPin(in)));
-            default -> new Outcome.Saved<>(new Receipt.Released());
+            case RELEASED -> new Outcome.Saved<>(new Receipt.Released());
+            default -> new Outcome.Saved<>(new Receipt.AccessChanged());
         };
     }
 }

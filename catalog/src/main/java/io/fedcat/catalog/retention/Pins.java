@@ -79,7 +79,9 @@ public final class Pins {
     /** Never shortens the pin: cuts read through it were promised the time that it had. */
     public Pins extend(String name, long expiresAtMs) {
         Pin old = get(name);
-        return release(name).take(new Pin(name, old.version(), old.holder(), Math.max(old.expiresAtMs(), expiresAtMs)));
+        return release(name)
+                .take(new Pin(
+                        name, old.version(), old.holder(), Math.max(old.expiresAtMs(), expiresAtMs), old.principal()));
     }
 
     public Pins release(String name) {

@@ -19,6 +19,7 @@ import io.fedcat.model.report.History;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.table.TableName;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Applies the changes of a commit in order to a draft, which becomes the next version only if all of them fit. */
 public final class Committer {
@@ -28,7 +29,8 @@ public final class Committer {
 
     private Committer() {}
 
-    public static Result decide(Commit commit, long version, long clockMs, Tables tables, Claims claims) {
+    public static Result decide(
+            Commit commit, @Nullable String principal, long version, long clockMs, Tables tables, Claims claims) {
         Draft draft = new Draft(version, tables, claims);
         List<Change> changes = commit.changes();
         for (int i = 0; i < changes.size(); i++) {
@@ -44,7 +46,7 @@ public final class Committer {
                                         i, change.table(), refusal.problem().message());
             }
         }
-        return draft.finish(clockMs, commit.author());
+        return draft.finish(clockMs, commit.author(), principal);
     }
 
     private static History.Note apply(Draft draft, Change change) {

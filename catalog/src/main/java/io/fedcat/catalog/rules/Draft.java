@@ -102,7 +102,7 @@ final class Draft {
         return touched.computeIfAbsent(name, unused -> new Touched(base.find(name)));
     }
 
-    Committer.Result finish(long clockMs, String author) {
+    Committer.Result finish(long clockMs, String author, @Nullable String principal) {
         Tables tables = base;
         List<VersionEntry.Effect> effects = new ArrayList<>(touched.size());
         for (Map.Entry<TableName, Touched> each : touched.entrySet()) {
@@ -120,7 +120,10 @@ final class Draft {
                     name, previous, change.notes, before, after == null ? null : after.table()));
         }
         return new Committer.Result(
-                tables, claims, VersionEntry.encode(clockMs, author, effects), List.copyOf(touched.keySet()));
+                tables,
+                claims,
+                VersionEntry.encode(clockMs, author, principal, effects),
+                List.copyOf(touched.keySet()));
     }
 
     private TableState stamped(TableState state) {

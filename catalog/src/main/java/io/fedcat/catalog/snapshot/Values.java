@@ -8,6 +8,7 @@ import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.retention.Pin;
 import io.fedcat.model.table.TableName;
+import org.jspecify.annotations.Nullable;
 
 /** The binary forms of the model's values that occur in several parts of a snapshot. */
 public final class Values {
@@ -31,6 +32,7 @@ public final class Values {
                 .text(claim.holder())
                 .number(claim.ttlMs())
                 .number(claim.expiresAtMs());
+        writePrincipal(out, claim.principal());
     }
 
     public static Claim readClaim(ByteReader in) {
@@ -42,15 +44,26 @@ public final class Values {
                 new LaneSet(in.list(run -> new LaneSet.Run(readLane(run), readLane(run)))),
                 in.text(),
                 in.number(),
-                in.number());
+                in.number(),
+                readPrincipal(in));
     }
 
     public static void writePin(ByteWriter out, Pin pin) {
         out.text(pin.name()).number(pin.version()).text(pin.holder()).number(pin.expiresAtMs());
+        writePrincipal(out, pin.principal());
     }
 
     public static Pin readPin(ByteReader in) {
-        return new Pin(in.text(), in.number(), in.text(), in.number());
+        return new Pin(in.text(), in.number(), in.text(), in.number(), readPrincipal(in));
+    }
+
+    public static ByteWriter writePrincipal(ByteWriter out, @Nullable String principal) {
+        return out.text(principal == null ? "" : principal);
+    }
+
+    public static @Nullable String readPrincipal(ByteReader in) {
+        String principal = in.text();
+        return principal.isEmpty() ? null : principal;
     }
 
     public static int readLane(ByteReader in) {

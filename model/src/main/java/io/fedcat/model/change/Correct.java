@@ -22,7 +22,7 @@ public record Correct(
         long end,
         long revision,
         List<Long> positions)
-        implements Change {
+        implements Change, Fenced {
     private static final int MOST_POSITIONS = 100_000;
 
     public Correct {

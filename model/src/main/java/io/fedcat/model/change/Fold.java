@@ -27,7 +27,7 @@ public record Fold(
         List<String> manifests,
         long snapshotId,
         String metadata)
-        implements Change {
+        implements Change, Fenced {
     public Fold {
         Limits.identifier("a source name", source);
         Limits.atMost("manifests", manifests.size(), Limits.MANIFESTS_PER_SOURCE);

@@ -15,7 +15,7 @@ import java.util.List;
  */
 public record HandOff(
         TableName table, String source, long token, long schemaId, List<LaneRange> ranges, Destination into)
-        implements Change {
+        implements Change, Fenced {
     public HandOff {
         Limits.identifier("a source name", source);
         ranges = Limits.some("ranges", ranges, Limits.LANES_PER_SOURCE);

@@ -17,7 +17,7 @@ public record Publish(
         String source,
         long token,
         @Omittable long schemaId,
-        List<LaneRange> ranges) implements Change {
+        List<LaneRange> ranges) implements Change, Fenced {
     public Publish {
         Limits.identifier("a source name", source);
         ranges = Limits.some("ranges", ranges, Limits.LANES_PER_SOURCE);

@@ -9,7 +9,7 @@ import io.fedcat.model.table.TableName;
  *
  * @param token of a move claim on the lane
  */
-public record Seal(TableName table, String source, long token, int lane, long to) implements Change {
+public record Seal(TableName table, String source, long token, int lane, long to) implements Change, Fenced {
     public Seal {
         Limits.identifier("a source name", source);
         Limits.notNegative("a lane", lane);

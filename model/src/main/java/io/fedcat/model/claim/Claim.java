@@ -1,6 +1,8 @@
 package io.fedcat.model.claim;
 
+import io.fedcat.model.codec.Omittable;
 import io.fedcat.model.table.TableName;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A granted claim. It is live until it is released or taken over, or the catalog clock reaches its expiry.
@@ -8,6 +10,7 @@ import io.fedcat.model.table.TableName;
  * @param token higher than that of every earlier claim in the catalog
  * @param lanes empty for a file store
  * @param expiresAtMs on the catalog clock
+ * @param principal who acquired it, and alone may use it; absent without security
  */
 public record Claim(
         long token,
@@ -17,4 +20,17 @@ public record Claim(
         LaneSet lanes,
         String holder,
         long ttlMs,
-        long expiresAtMs) {}
+        long expiresAtMs,
+        @Omittable @Nullable String principal) {
+    public Claim(
+            long token,
+            TableName table,
+            String source,
+            ClaimKind kind,
+            LaneSet lanes,
+            String holder,
+            long ttlMs,
+            long expiresAtMs) {
+        this(token, table, source, kind, lanes, holder, ttlMs, expiresAtMs, null);
+    }
+}

@@ -71,6 +71,13 @@ public enum ErrorCode {
 
     /** The voters cannot be changed that way, or the node is not in the state that the request needs. */
     BAD_MEMBERSHIP(409),
+    /** The credential is missing, unknown, revoked or expired. */
+    UNAUTHENTICATED(401),
+    /** The principal lacks a grant, or the claim or pin is another's. */
+    FORBIDDEN(403),
+    /** The key or grant to remove does not exist, or the key to add does. */
+    BAD_ACCESS(409),
+
     /** No majority was reached in time. Retry, on any node. */
     UNAVAILABLE(503),
     /** The node has too much waiting. Retry after a pause. */

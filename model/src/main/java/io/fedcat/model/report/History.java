@@ -2,6 +2,7 @@ package io.fedcat.model.report;
 
 import io.fedcat.model.codec.Omittable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Consecutive commits to one table, oldest first. History reaches back to the horizon.
@@ -14,8 +15,18 @@ public record History(long through, List<Entry> entries) {
         entries = List.copyOf(entries);
     }
 
-    /** One commit, with its changes to this table. */
-    public record Entry(long version, long clockMs, String author, List<Note> changes) {
+    /**
+     * One commit, with its changes to this table.
+     *
+     * @param author as the commit itself says
+     * @param principal whose credential it came with; absent without security
+     */
+    public record Entry(
+            long version,
+            long clockMs,
+            String author,
+            @Omittable @Nullable String principal,
+            List<Note> changes) {
         public Entry {
             changes = List.copyOf(changes);
         }

@@ -13,7 +13,8 @@ import java.util.List;
     @JsonSubTypes.Type(value = Receipt.Granted.class, name = "granted"),
     @JsonSubTypes.Type(value = Receipt.Renewed.class, name = "renewed"),
     @JsonSubTypes.Type(value = Receipt.Pinned.class, name = "pinned"),
-    @JsonSubTypes.Type(value = Receipt.Released.class, name = "released")
+    @JsonSubTypes.Type(value = Receipt.Released.class, name = "released"),
+    @JsonSubTypes.Type(value = Receipt.AccessChanged.class, name = "access_changed")
 })
 public sealed interface Receipt {
     record Committed(long version) implements Receipt {}
@@ -30,4 +31,6 @@ public sealed interface Receipt {
     record Pinned(Pin pin) implements Receipt {}
 
     record Released() implements Receipt {}
+
+    record AccessChanged() implements Receipt {}
 }

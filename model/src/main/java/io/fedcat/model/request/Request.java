@@ -6,4 +6,4 @@ package io.fedcat.model.request;
  * @param <R> what the client gets if it is saved
  */
 public sealed interface Request<R extends Receipt>
-        permits Commit, AcquireClaim, RenewClaims, ReleaseClaim, TakePin, RenewPin, ReleasePin {}
+        permits Commit, AcquireClaim, RenewClaims, ReleaseClaim, TakePin, RenewPin, ReleasePin, ChangeAccess {}

@@ -8,7 +8,8 @@ public enum RequestKind {
     RELEASE_CLAIM(ReleaseClaim.class, "/v1/claims/release"),
     TAKE_PIN(TakePin.class, "/v1/pins"),
     RENEW_PIN(RenewPin.class, "/v1/pins/renew"),
-    RELEASE_PIN(ReleasePin.class, "/v1/pins/release");
+    RELEASE_PIN(ReleasePin.class, "/v1/pins/release"),
+    CHANGE_ACCESS(ChangeAccess.class, "/v1/access");
 
     private final Class<? extends Request<?>> type;
     private final String path;

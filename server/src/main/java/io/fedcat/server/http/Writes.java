@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.fedcat.model.Headers;
 import io.fedcat.model.Limits;
+import io.fedcat.model.access.Identity;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.CatalogException;
@@ -78,7 +79,7 @@ final class Writes {
 
     private Future<Verdict> submit(Submission submission) {
         long takenAtNanos = System.nanoTime();
-        return promptly(forwarder().submit(submission, onLoop))
+        return promptly(forwarder().submit(Identity.ANYONE, submission, onLoop))
                 .onSuccess(verdict ->
                         metrics.decided(RequestKind.of(submission.request()), verdict.httpStatus(), takenAtNanos));
     }

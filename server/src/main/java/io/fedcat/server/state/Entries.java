@@ -1,14 +1,15 @@
 package io.fedcat.server.state;
 
 import io.fedcat.catalog.Command;
+import io.fedcat.model.access.Identity;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.request.Submission;
 import java.nio.ByteBuffer;
 
-/** A command as a log entry: a format, a kind, a stamp, then a tick's numbers or a request's id and JSON. */
+/** A command as a log entry: a format, a kind, a stamp, then a tick's numbers or a request's sender, id and JSON. */
 public final class Entries {
-    private static final int FORMAT = 1;
+    private static final int FORMAT = 2;
 
     private static final int SUBMIT = 0;
     private static final int TICK = 1;
@@ -27,14 +28,14 @@ public final class Entries {
         return header(end.stampMs(), END_PINS, 0).number(end.belowVersion()).toArray();
     }
 
-    public static byte[] submit(long stampMs, Submission submission) {
-        return header(stampMs, SUBMIT, submission.bytes().length)
+    public static byte[] submit(long stampMs, Identity sender, Submission submission) {
+        return sender.write(header(stampMs, SUBMIT, submission.bytes().length))
                 .raw(submission.bytes())
                 .toArray();
     }
 
-    public static Command command(long stampMs, Submission submission) {
-        return new Command.Submit(stampMs, submission.id(), submission.fingerprint(), submission.request());
+    public static Command command(long stampMs, Identity sender, Submission submission) {
+        return new Command.Submit(stampMs, submission.id(), submission.fingerprint(), submission.request(), sender);
     }
 
     public static Command decode(ByteBuffer entry) {
@@ -51,7 +52,7 @@ public final class Entries {
         return switch (kind) {
             case TICK -> new Command.Tick(stampMs, in.number(), in.number());
             case END_PINS -> new Command.EndPins(stampMs, in.number());
-            default -> command(stampMs, Submission.decode(in.rest()));
+            default -> command(stampMs, Identity.read(in), Submission.decode(in.rest()));
         };
     }
 

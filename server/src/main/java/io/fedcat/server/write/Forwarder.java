@@ -1,7 +1,10 @@
 package io.fedcat.server.write;
 
+import io.fedcat.model.access.Identity;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.Voters;
+import io.fedcat.model.codec.ByteReader;
+import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.Submission;
@@ -47,11 +50,11 @@ public final class Forwarder {
     }
 
     /** @param replyOn where to encode the answer, to spare the apply thread */
-    public CompletableFuture<Verdict> submit(Submission submission, Executor replyOn) {
+    public CompletableFuture<Verdict> submit(Identity sender, Submission submission, Executor replyOn) {
         Member leader = leader();
         return leader.equals(self)
-                ? proposer.submit(submission).thenApplyAsync(Verdict::of, replyOn)
-                : peers.call(leader, Verb.SUBMIT, submission.bytes(), SUBMIT_TIMEOUT_MS)
+                ? proposer.submit(sender, submission).thenApplyAsync(Verdict::of, replyOn)
+                : peers.call(leader, Verb.SUBMIT, withSender(sender, submission), SUBMIT_TIMEOUT_MS)
                         .thenApplyAsync(Verdict::decode, replyOn);
     }
 
@@ -64,8 +67,8 @@ public final class Forwarder {
     }
 
     public CompletableFuture<byte[]> receiveSubmission(Member unusedSender, byte[] bytes) {
-        return CompletableFuture.supplyAsync(() -> Submission.decode(bytes), worker)
-                .thenCompose(proposer::submit)
+        return CompletableFuture.completedFuture(new ByteReader(bytes))
+                .thenComposeAsync(in -> proposer.submit(Identity.read(in), Submission.decode(in.rest())), worker)
                 .thenApplyAsync(step -> Verdict.of(step).encode(), worker);
     }
 
@@ -75,6 +78,12 @@ public final class Forwarder {
 
     private CompletableFuture<Voters> changeHere(VoterChange change) {
         return membership.change(change).thenApply(voters -> new Voters(self, voters));
+    }
+
+    private static byte[] withSender(Identity sender, Submission submission) {
+        return sender.write(new ByteWriter(submission.bytes().length + 64))
+                .raw(submission.bytes())
+                .toArray();
     }
 
     private Member leader() {

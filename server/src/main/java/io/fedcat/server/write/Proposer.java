@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.fedcat.catalog.Command;
 import io.fedcat.catalog.Step;
+import io.fedcat.model.access.Identity;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
@@ -57,7 +58,7 @@ public final class Proposer {
     }
 
     /** Completes on the apply thread. */
-    CompletableFuture<Step> submit(Submission submission) {
+    CompletableFuture<Step> submit(Identity sender, Submission submission) {
         Leadership leadership = machine.leadership();
         if (leadership == null) {
             return notLeading();
@@ -75,7 +76,10 @@ public final class Proposer {
             return CompletableFuture.failedFuture(full);
         }
         long stampMs = leadership.stampMs();
-        return replica.propose(leadership, Entries.command(stampMs, submission), Entries.submit(stampMs, submission))
+        return replica.propose(
+                        leadership,
+                        Entries.command(stampMs, sender, submission),
+                        Entries.submit(stampMs, sender, submission))
                 .whenComplete((unused, failure) -> room.release(size));
     }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
+import io.fedcat.model.access.Identity;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.ErrorCode;
@@ -26,7 +27,11 @@ import org.junit.jupiter.params.provider.MethodSource;
 class PeerFuzzTest {
     static Stream<byte[]> seeds() {
         return Stream.concat(
-                LiveNode.submissions().stream(),
+                LiveNode.submissions().stream()
+                        .map(write -> Identity.ANYONE
+                                .write(new ByteWriter())
+                                .raw(write)
+                                .toArray()),
                 Stream.of(
                         hello(Verb.REPORT),
                         frame(hello(Verb.CONFIRM)),

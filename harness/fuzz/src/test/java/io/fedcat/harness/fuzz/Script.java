@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.fedcat.catalog.Catalog;
 import io.fedcat.catalog.CatalogSnapshot;
 import io.fedcat.catalog.Command;
+import io.fedcat.model.access.Identity;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.request.RequestId;
@@ -72,7 +73,8 @@ final class Script {
             return Optional.of(new Proposal(tick, Entries.tick(tick)));
         }
         return submission(line, new RequestId(now, "line" + number))
-                .map(request -> new Proposal(Entries.command(now, request), Entries.submit(now, request)));
+                .map(request -> new Proposal(
+                        Entries.command(now, Identity.ANYONE, request), Entries.submit(now, Identity.ANYONE, request)));
     }
 
     static byte[] snapshot(Catalog catalog) {

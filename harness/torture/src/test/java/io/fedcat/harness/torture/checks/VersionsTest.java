@@ -225,6 +225,6 @@ class VersionsTest {
     }
 
     private static History.Entry entry(long version) {
-        return new History.Entry(version, 0, "writer", List.of(new History.Note("publish", 1, "")));
+        return new History.Entry(version, 0, "writer", null, List.of(new History.Note("publish", 1, "")));
     }
 }

@@ -1,0 +1,153 @@
+package io.fedcat.catalog.access;
+
+import io.fedcat.catalog.snapshot.FrameReader;
+import io.fedcat.catalog.snapshot.FrameWriter;
+import io.fedcat.model.Limits;
+import io.fedcat.model.access.AccessKey;
+import io.fedcat.model.access.Grant;
+import io.fedcat.model.access.Identity;
+import io.fedcat.model.access.Privilege;
+import io.fedcat.model.access.Scope;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.report.AccessList;
+import io.fedcat.model.request.ChangeAccess;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.TreePMap;
+
+/** The access keys and the grants. It stays the same instance until they change, so what follows from it can be kept. */
+public final class Access {
+    public static final Access EMPTY = new Access(TreePMap.empty(), TreePMap.empty(), 0);
+
+    private final TreePMap<String, AccessKey> keysById;
+    private final TreePMap<String, Holdings> byGrantee;
+    private final int grantCount;
+
+    private Access(TreePMap<String, AccessKey> keysById, TreePMap<String, Holdings> byGrantee, int grantCount) {
+        this.keysById = keysById;
+        this.byGrantee = byGrantee;
+        this.grantCount = grantCount;
+    }
+
+    /** The key whose secret has this hash. */
+    public @Nullable AccessKey findKey(String sha256) {
+        AccessKey key = keysById.get(AccessKey.idOf(sha256));
+        return key != null && key.sha256().equals(sha256) ? key : null;
+    }
+
+    /** @throws CatalogException {@code unauthenticated}, if its key has been removed */
+    public Rights rightsOf(Identity identity) {
+        if (identity.isAnyone() || identity.equals(Identity.OPERATOR)) {
+            return Rights.unlimited(identity);
+        }
+        AccessKey key = keysById.get(identity.keyId());
+        if (!identity.keyId().isEmpty() && (key == null || !key.principal().equals(identity.principal()))) {
+            throw ErrorCode.UNAUTHENTICATED.exception(
+                    "expected a live access key; found %s, which was revoked", identity.keyId());
+        }
+        return Rights.of(
+                identity,
+                Stream.concat(Stream.of(identity.principal()), identity.groups().stream())
+                        .map(byGrantee::get)
+                        .filter(Objects::nonNull)
+                        .toList());
+    }
+
+    public AccessList listFor(Rights asker) {
+        Identity self = asker.identity();
+        boolean seesAllKeys = asker.has(Privilege.ADMIN, Scope.ALL);
+        return new AccessList(
+                keysById.values().stream()
+                        .filter(key -> seesAllKeys || key.principal().equals(self.principal()))
+                        .toList(),
+                grants().filter(grant -> grant.to().equals(self.principal())
+                                || self.groups().contains(grant.to())
+                                || asker.has(Privilege.ADMIN, grant.scope()))
+                        .toList());
+    }
+
+    public Access change(ChangeAccess change) {
+        Access next = this;
+        for (String id : change.removeKeys()) {
+            next = next.withoutKey(id);
+        }
+        for (Grant grant : change.removeGrants()) {
+            next = next.without(grant);
+        }
+        for (AccessKey key : change.addKeys()) {
+            next = next.with(key);
+        }
+        for (Grant grant : change.addGrants()) {
+            next = next.with(grant);
+        }
+        return next;
+    }
+
+    private Access with(AccessKey key) {
+        AccessKey old = keysById.get(key.id());
+        if (old != null && !old.equals(key)) {
+            throw ErrorCode.BAD_ACCESS.exception("expected a new secret; found that of key %s", key.id());
+        }
+        TreePMap<String, AccessKey> keys = keysById.plus(key.id(), key);
+        Limits.atMost("access keys", keys.size(), Limits.ACCESS_KEYS);
+        return new Access(keys, byGrantee, grantCount);
+    }
+
+    private Access withoutKey(String id) {
+        if (!keysById.containsKey(id)) {
+            throw ErrorCode.BAD_ACCESS.exception("expected the id of an access key; found '%.16s'", id);
+        }
+        return new Access(keysById.minus(id), byGrantee, grantCount);
+    }
+
+    private Access with(Grant grant) {
+        Holdings held = byGrantee.getOrDefault(grant.to(), Holdings.NONE);
+        if (held.contains(grant)) {
+            return this;
+        }
+        Limits.atMost("grants", grantCount + 1L, Limits.GRANTS);
+        return new Access(keysById, byGrantee.plus(grant.to(), held.with(grant)), grantCount + 1);
+    }
+
+    /** A misspelt name must not look like a revocation. */
+    private Access without(Grant grant) {
+        Holdings held = byGrantee.getOrDefault(grant.to(), Holdings.NONE);
+        if (!held.contains(grant)) {
+            throw ErrorCode.BAD_ACCESS.exception("expected a grant that exists; found no grant of %s", grant);
+        }
+        Holdings rest = held.without(grant);
+        return new Access(
+                keysById,
+                rest.isEmpty() ? byGrantee.minus(grant.to()) : byGrantee.plus(grant.to(), rest),
+                grantCount - 1);
+    }
+
+    private Stream<Grant> grants() {
+        return byGrantee.entrySet().stream().flatMap(each -> each.getValue().grantsTo(each.getKey()));
+    }
+
+    public void write(FrameWriter out) throws IOException {
+        out.items(
+                keysById.values(),
+                (item, key) -> item.text(key.sha256()).text(key.principal()).number(key.expiresAtS()));
+        out.items(
+                grants().toList(),
+                (item, grant) -> item.text(grant.to())
+                        .text(grant.privilege().name())
+                        .text(grant.scope().text()));
+    }
+
+    public static Access read(FrameReader in) throws IOException {
+        Access read = EMPTY;
+        for (AccessKey key : in.items(item -> new AccessKey(item.text(), item.text(), item.number()))) {
+            read = read.with(key);
+        }
+        for (Grant grant :
+                in.items(item -> new Grant(item.text(), Privilege.valueOf(item.text()), new Scope(item.text())))) {
+            read = read.with(grant);
+        }
+        return read;
+    }
+}

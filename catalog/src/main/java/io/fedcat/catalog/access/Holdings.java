@@ -1,0 +1,55 @@
+package io.fedcat.catalog.access;
+
+import io.fedcat.model.access.Grant;
+import io.fedcat.model.access.Privilege;
+import io.fedcat.model.access.Scope;
+import java.util.stream.Stream;
+import org.pcollections.TreePMap;
+import org.pcollections.TreePSet;
+
+/** The grants to one principal or group, by the text of their scopes. */
+record Holdings(TreePMap<String, TreePSet<Privilege>> byScope) {
+    static final Holdings NONE = new Holdings(TreePMap.empty());
+
+    boolean isEmpty() {
+        return byScope.isEmpty();
+    }
+
+    boolean contains(Grant grant) {
+        return on(grant.scope().text()).contains(grant.privilege());
+    }
+
+    /** Whether a grant on exactly this scope includes the privilege. */
+    boolean allows(Privilege wanted, String scope) {
+        for (Privilege held : on(scope)) {
+            if (held.includes(wanted)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    boolean allowsSomewhere(Privilege wanted) {
+        return byScope.keySet().stream().anyMatch(scope -> allows(wanted, scope));
+    }
+
+    Holdings with(Grant grant) {
+        String scope = grant.scope().text();
+        return new Holdings(byScope.plus(scope, on(scope).plus(grant.privilege())));
+    }
+
+    Holdings without(Grant grant) {
+        String scope = grant.scope().text();
+        TreePSet<Privilege> rest = on(scope).minus(grant.privilege());
+        return new Holdings(rest.isEmpty() ? byScope.minus(scope) : byScope.plus(scope, rest));
+    }
+
+    Stream<Grant> grantsTo(String grantee) {
+        return byScope.keySet().stream()
+                .flatMap(scope -> on(scope).stream().map(privilege -> new Grant(grantee, privilege, new Scope(scope))));
+    }
+
+    private TreePSet<Privilege> on(String scope) {
+        return byScope.getOrDefault(scope, TreePSet.empty());
+    }
+}

@@ -1,0 +1,95 @@
+package io.fedcat.catalog.access;
+
+import io.fedcat.model.access.Identity;
+import io.fedcat.model.access.Privilege;
+import io.fedcat.model.access.Scope;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.table.TableName;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What one identity may do, under one state of the grants. Each {@code require} throws {@code forbidden}. */
+public final class Rights {
+    public static final Rights OF_ANYONE = new Rights(Identity.ANYONE, List.of(), true);
+
+    private final Identity identity;
+    private final List<Holdings> held;
+    private final boolean unlimited;
+
+    private Rights(Identity identity, List<Holdings> held, boolean unlimited) {
+        this.identity = identity;
+        this.held = held;
+        this.unlimited = unlimited;
+    }
+
+    static Rights unlimited(Identity identity) {
+        return identity.isAnyone() ? OF_ANYONE : new Rights(identity, List.of(), true);
+    }
+
+    static Rights of(Identity identity, List<Holdings> held) {
+        return new Rights(identity, held, false);
+    }
+
+    public Identity identity() {
+        return identity;
+    }
+
+    public boolean has(Privilege privilege, TableName table) {
+        return unlimited
+                || holds(privilege, table.namespace())
+                || holds(privilege, Scope.ALL.text())
+                || holds(privilege, table.toString());
+    }
+
+    public boolean has(Privilege privilege, Scope scope) {
+        return scope.text().contains(".")
+                ? has(privilege, TableName.parse(scope.text()))
+                : unlimited || holds(privilege, scope.text()) || holds(privilege, Scope.ALL.text());
+    }
+
+    /** Whether it holds a claim or pin that was taken by this principal. One from before security is anybody's. */
+    public boolean owns(@Nullable String principal) {
+        return principal == null || identity.isAnyone() || principal.equals(identity.principal());
+    }
+
+    public void require(Privilege privilege, TableName table) {
+        if (!has(privilege, table)) {
+            throw lacking(privilege + " on " + table);
+        }
+    }
+
+    public void require(Privilege privilege, Scope scope) {
+        if (!has(privilege, scope)) {
+            throw lacking(privilege + " on " + scope);
+        }
+    }
+
+    public void requireSomewhere(Privilege privilege) {
+        if (!unlimited && held.stream().noneMatch(each -> each.allowsSomewhere(privilege))) {
+            throw lacking(privilege + " on some table");
+        }
+    }
+
+    /** An OIDC provider vouches for all its users, and most of them have no business with the catalog. */
+    public void requireAnyGrant() {
+        if (!unlimited && held.isEmpty()) {
+            throw lacking("any privilege");
+        }
+    }
+
+    private boolean holds(Privilege privilege, String scope) {
+        for (Holdings each : held) {
+            if (each.allows(privilege, scope)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private CatalogException lacking(String what) {
+        return ErrorCode.FORBIDDEN.exception(
+                "expected a grant of %s; found none to '%s'. An admin can add one with 'fedcat grant add'",
+                what, identity.principal());
+    }
+}

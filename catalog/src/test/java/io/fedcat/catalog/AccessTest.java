@@ -1,0 +1,230 @@
+package io.fedcat.catalog;
+
+import static io.fedcat.catalog.Fixture.EVENTS;
+import static io.fedcat.catalog.Fixture.TTL_MS;
+import static io.fedcat.catalog.Fixture.assertRefused;
+import static io.fedcat.model.access.Privilege.ADMIN;
+import static io.fedcat.model.access.Privilege.ALTER;
+import static io.fedcat.model.access.Privilege.MONITOR;
+import static io.fedcat.model.access.Privilege.READ;
+import static io.fedcat.model.access.Privilege.WRITE;
+import static io.fedcat.model.error.ErrorCode.FORBIDDEN;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fedcat.catalog.access.Rights;
+import io.fedcat.model.Limits;
+import io.fedcat.model.access.AccessKey;
+import io.fedcat.model.access.Grant;
+import io.fedcat.model.access.Identity;
+import io.fedcat.model.access.Privilege;
+import io.fedcat.model.access.Scope;
+import io.fedcat.model.access.Secret;
+import io.fedcat.model.change.Destination;
+import io.fedcat.model.change.HandOff;
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.change.Publish;
+import io.fedcat.model.claim.ClaimKind;
+import io.fedcat.model.claim.LaneSet;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.report.AccessList;
+import io.fedcat.model.request.AcquireClaim;
+import io.fedcat.model.request.ChangeAccess;
+import io.fedcat.model.request.Commit;
+import io.fedcat.model.request.Outcome;
+import io.fedcat.model.request.Receipt;
+import io.fedcat.model.request.ReleaseClaim;
+import io.fedcat.model.request.ReleasePin;
+import io.fedcat.model.request.RenewClaims;
+import io.fedcat.model.request.RenewPin;
+import io.fedcat.model.request.Request;
+import io.fedcat.model.request.RequestId;
+import io.fedcat.model.request.TakePin;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AccessTest {
+    private final Fixture f = new Fixture();
+    private int requests;
+
+    @ParameterizedTest
+    @CsvSource({
+        "ADMIN, *, READ WRITE ALTER MONITOR ADMIN",
+        "MONITOR, *, MONITOR",
+        "WRITE, tidewater, READ WRITE",
+        "ALTER, tidewater.events, READ ALTER",
+        "READ, tidewater.events, READ",
+        "ADMIN, tide, ''",
+        "ADMIN, tidewater.event, ''",
+        "ADMIN, events, ''"
+    })
+    void aGrantAllowsWhatItIncludesWithinItsScope(Privilege granted, String scope, String allowed) {
+        Identity ana = principal("ana", granted, scope);
+        Rights own = f.catalog.access().rightsOf(ana);
+
+        assertThat(Stream.of(Privilege.values())
+                        .filter(each -> own.has(each, EVENTS))
+                        .map(Privilege::name)
+                        .collect(joining(" ")))
+                .isEqualTo(allowed);
+    }
+
+    @Test
+    void aGuessedTokenIsUselessToAnotherWriter() {
+        Identity ana = principal("ana", WRITE, "tidewater");
+        Identity eve = principal("eve", WRITE, "tidewater");
+        long token = claim(ana, "log", ClaimKind.WRITE);
+        Commit publish = Commit.of("ana", publish(token));
+
+        assertRefused(submit(eve, publish), FORBIDDEN, "another principal's");
+        assertRefused(submit(eve, new ReleaseClaim(token)), FORBIDDEN);
+        f.tick(1);
+        assertThat(submit(eve, new RenewClaims(List.of(token))).orThrow().ended())
+                .containsExactly(token);
+        assertThat(f.catalog.claims(EVENTS).claims().get(0).expiresAtMs()).isEqualTo(TTL_MS);
+
+        assertThat(submit(ana, new RenewClaims(List.of(token))).orThrow().ended())
+                .isEmpty();
+        assertRefused(submit(eve, publish), FORBIDDEN);
+        submit(ana, publish).orThrow();
+        assertThat(f.catalog.history(EVENTS, null, 1).entries().get(0).principal())
+                .isEqualTo("ana");
+    }
+
+    @Test
+    void aHandOffIntoRowsNeedsBothItsClaimsToBeTheSenders() {
+        Identity ana = principal("ana", WRITE, "tidewater");
+        Identity eve = principal("eve", WRITE, "tidewater");
+        f.publish("log", 0, 10);
+        List<LaneRange> ten = List.of(LaneRange.of(0, 0, 10));
+        Destination rows = new Destination.ToRows("rows", claim(ana, "rows", ClaimKind.WRITE), ten);
+        HandOff handOff = new HandOff(EVENTS, "log", claim(eve, "log", ClaimKind.MOVE), f.schemaId(), ten, rows);
+
+        assertRefused(submit(eve, Commit.of("eve", handOff)), FORBIDDEN);
+    }
+
+    @Test
+    void everyChangeOfACommitNeedsItsOwnGrant() {
+        Identity ana = principal("ana", WRITE, "tidewater.events");
+        Publish publish = publish(claim(ana, "log", ClaimKind.WRITE));
+        long before = f.catalog.version();
+
+        assertRefused(submit(ana, Commit.of("ana", publish, f.alter(Fixture.add("note")))), FORBIDDEN, "alter");
+        assertThat(f.catalog.version()).isEqualTo(before);
+    }
+
+    @Test
+    void aRetryKeepsItsOutcomeWhenTheGrantGoesButNotForAnotherPrincipalOrARevokedKey() {
+        Identity ana = principal("ana", ALTER, "tidewater");
+        Identity eve = principal("eve", ALTER, "tidewater");
+        RequestId id = new RequestId(0, "once");
+        Commit commit = Commit.of("ana", f.alter(Fixture.add("note")));
+        Answer first = send(ana, id, commit);
+
+        operate(ChangeAccess.removeGrants(new Grant("ana", ALTER, new Scope("tidewater"))));
+        assertThat(send(ana, id, commit)).isEqualTo(first);
+        assertRefused(submit(ana, Commit.of("ana", f.alter(Fixture.add("more")))), FORBIDDEN);
+        assertRejected(send(eve, id, commit), ErrorCode.ID_REUSED);
+
+        operate(ChangeAccess.removeKey(ana.keyId()));
+        assertRejected(send(ana, id, commit), ErrorCode.UNAUTHENTICATED);
+    }
+
+    @Test
+    void anAdminOfANamespaceCannotReachBeyondIt() {
+        Identity ana = principal("ana", ADMIN, "tidewater");
+        principal("bob", READ, "other");
+        Grant within = new Grant("group:analysts", READ, new Scope("tidewater.events"));
+
+        submit(ana, ChangeAccess.addGrants(within)).orThrow();
+        for (ChangeAccess beyond : List.of(
+                ChangeAccess.addGrants(new Grant("ana", READ, Scope.ALL)),
+                ChangeAccess.addGrants(new Grant("ana", MONITOR, Scope.ALL)),
+                ChangeAccess.removeGrants(new Grant("bob", READ, new Scope("other"))),
+                ChangeAccess.addKey(Secret.random().keyFor("bob")))) {
+            assertRefused(submit(ana, beyond), FORBIDDEN);
+        }
+        AccessList seen = f.catalog.access().listFor(f.catalog.access().rightsOf(ana));
+        assertThat(seen.grants()).extracting(Grant::to).containsExactly("ana", "group:analysts");
+        assertThat(seen.keys()).extracting(AccessKey::principal).containsExactly("ana");
+    }
+
+    @Test
+    void pinsAreTheirTakersAndOnePrincipalCannotUseThemAllUp() {
+        Identity ana = principal("ana", READ, "tidewater");
+        Identity eve = principal("eve", READ, "tidewater");
+        for (int i = 0; i < Limits.PINS_PER_PRINCIPAL; i++) {
+            submit(eve, new TakePin("eve" + i, null, "job", TTL_MS)).orThrow();
+        }
+
+        assertRefused(submit(eve, new TakePin("more", null, "job", TTL_MS)), ErrorCode.TOO_LARGE);
+        submit(ana, new TakePin("ana", null, "job", TTL_MS)).orThrow();
+        submit(ana, new RenewPin("ana", TTL_MS)).orThrow();
+        assertRefused(submit(eve, new ReleasePin("ana")), FORBIDDEN);
+        assertRefused(submit(eve, new RenewPin("ana", TTL_MS)), FORBIDDEN);
+        operate(new ReleasePin("eve0"));
+    }
+
+    @Test
+    void aSnapshotKeepsKeysGrantsAndWhoHoldsWhat() {
+        Identity ana = principal("ana", WRITE, "tidewater");
+        Identity eve = principal("eve", WRITE, "tidewater");
+        Commit publish = Commit.of("ana", publish(claim(ana, "log", ClaimKind.WRITE)));
+        submit(ana, new TakePin("ana", null, "job", TTL_MS)).orThrow();
+
+        f.catalog = Snapshots.restore(Snapshots.of(f.catalog));
+
+        assertRefused(submit(eve, publish), FORBIDDEN);
+        assertRefused(submit(eve, new ReleasePin("ana")), FORBIDDEN);
+        submit(ana, publish).orThrow();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"operator", "oidc:ana", "group:analysts", "", "a b"})
+    void noKeyCanStandForTheOperatorOrAUserOfTheProvider(String principal) {
+        assertThatThrownBy(() -> Secret.random().keyFor(principal)).isInstanceOf(CatalogException.class);
+    }
+
+    private Identity principal(String name, Privilege privilege, String scope) {
+        AccessKey key = Secret.random().keyFor(name);
+        operate(ChangeAccess.addKey(key, new Grant(name, privilege, new Scope(scope))));
+        return Identity.of(key);
+    }
+
+    private long claim(Identity holder, String source, ClaimKind kind) {
+        return submit(holder, new AcquireClaim(EVENTS, source, kind, LaneSet.NONE, "worker", TTL_MS, false))
+                .orThrow()
+                .claim()
+                .token();
+    }
+
+    private Publish publish(long token) {
+        return new Publish(EVENTS, "log", token, f.schemaId(), List.of(LaneRange.of(0, 0, 10)));
+    }
+
+    private void operate(Request<?> request) {
+        submit(Identity.OPERATOR, request).orThrow();
+    }
+
+    @SuppressWarnings("unchecked") // Each kind of request has one kind of receipt.
+    private <R extends Receipt> Outcome<R> submit(Identity sender, Request<R> request) {
+        return (Outcome<R>)
+                ((Answer.Decided) send(sender, new RequestId(f.now(), "a" + ++requests), request)).outcome();
+    }
+
+    private Answer send(Identity sender, RequestId id, Request<?> request) {
+        return requireNonNull(f.apply(new Command.Submit(f.now(), id, request.hashCode(), request, sender))
+                .answer());
+    }
+
+    private static void assertRejected(Answer answer, ErrorCode code) {
+        assertThat(((Answer.Rejected) answer).problem().code()).isEqualTo(code);
+    }
+}
