@@ -572,7 +572,7 @@ components:
       description: The leader's URL. Writes sent there save a hop.
       schema: {type: string, format: uri}
     Nodes:
-      description: If the request asked, the nodes' URLs between commas.
+      description: If the request asked, the nodes between commas, each as `URL[;zone=NAME][;share=N]`. See docs/read-replicas.md.
       schema: {type: string}
 
   responses:
@@ -1330,14 +1330,16 @@ components:
         member: {$ref: "#/components/schemas/Member"}
         role:
           type: string
-          enum: [leader, follower, candidate, closed, catching_up, outsider]
+          enum: [leader, follower, candidate, closed, catching_up, outsider, replica]
           description: |
             `closed`: starting, and passing no Raft traffic until it has heard from the other voters.
-            `catching_up`: behind what the cluster may have saved with its help.
+            `catching_up`: behind what the cluster may have saved with its help, or a read replica that is loading.
             `outsider`: waiting to be added, or removed.
+            `replica`: a read replica that has caught up. Its `term` and `first_log_index` are 0.
         term: {$ref: "#/components/schemas/Number"}
         leader: {$ref: "#/components/schemas/Member"}
         voters: {type: array, items: {$ref: "#/components/schemas/Member"}}
+        replicas: {type: array, items: {$ref: "#/components/schemas/Member"}, description: The read replicas that it has heard from lately.}
         waiting_for: {type: string, description: "What keeps it from answering clients, and what to do about it."}
         version: {$ref: "#/components/schemas/Version", description: The newest that it has applied.}
         first_log_index: {$ref: "#/components/schemas/Number"}

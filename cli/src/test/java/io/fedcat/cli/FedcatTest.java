@@ -36,7 +36,6 @@ class FedcatTest {
             cut a.b --version 1 --pin nightly       | mutually exclusive
             pin take nightly --ttl soon             | expected a duration
             commit -f - --id mine                   | expected a request id
-            cluster up --dir unused --replicas 2    | read replicas are not built yet
             voter replace n1 n1@host:1:2            | expected a new name
             node vouch n1                           | add --yes
             """)

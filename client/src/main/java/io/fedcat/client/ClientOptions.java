@@ -4,6 +4,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * How a client finds the catalog and how long it tries.
@@ -12,8 +13,9 @@ import java.util.List;
  * @param timeout how long a call is retried before it fails, or its outcome is reported as unknown
  * @param discover whether to use the nodes that the cluster names too. Turn it off behind a proxy.
  * @param heldTables how many tables' last cuts are kept, so that only their changes need be sent
+ * @param zone it reads from the nodes in this zone while one of them serves; empty for no preference
  */
-public record ClientOptions(List<URI> nodes, Duration timeout, boolean discover, int heldTables) {
+public record ClientOptions(List<URI> nodes, Duration timeout, boolean discover, int heldTables, String zone) {
     public ClientOptions {
         nodes = List.copyOf(nodes);
         if (nodes.isEmpty()
@@ -23,8 +25,10 @@ public record ClientOptions(List<URI> nodes, Duration timeout, boolean discover,
         }
     }
 
+    /** With the zone that {@code FEDCAT_ZONE} names, if any. */
     public static ClientOptions of(List<URI> nodes) {
-        return new ClientOptions(nodes, Duration.ofSeconds(5), true, 64);
+        return new ClientOptions(
+                nodes, Duration.ofSeconds(5), true, 64, Objects.requireNonNullElse(System.getenv("FEDCAT_ZONE"), ""));
     }
 
     /** From URLs between commas, as in {@code FEDCAT_URL}. */
@@ -35,10 +39,18 @@ public record ClientOptions(List<URI> nodes, Duration timeout, boolean discover,
     }
 
     public ClientOptions withTimeout(Duration newTimeout) {
-        return new ClientOptions(nodes, newTimeout, discover, heldTables);
+        return new ClientOptions(nodes, newTimeout, discover, heldTables, zone);
     }
 
     public ClientOptions withoutDiscovery() {
-        return new ClientOptions(nodes, timeout, false, heldTables);
+        return new ClientOptions(nodes, timeout, false, heldTables, zone);
+    }
+
+    public ClientOptions withHeldTables(int count) {
+        return new ClientOptions(nodes, timeout, discover, count, zone);
+    }
+
+    public ClientOptions withZone(String newZone) {
+        return new ClientOptions(nodes, timeout, discover, heldTables, newZone);
     }
 }

@@ -45,7 +45,7 @@ public final class FedcatClient implements AutoCloseable {
 
     FedcatClient(Loop loop, HttpClientAgent http, ClientOptions options, Runnable onClose) {
         this.loop = loop;
-        this.caller = new Caller(loop, http, options.nodes(), options.discover(), options.timeout());
+        this.caller = new Caller(loop, http, options);
         this.cuts = new CutReader(loop, caller, options.heldTables());
         this.writer = new Writer(caller);
         this.keeper = new ClaimKeeper(loop, writer);

@@ -15,6 +15,8 @@ public final class ClusterBuilder {
     private final Path dir;
     private final List<String> jvmFlags = new ArrayList<>();
     private int nodes = 3;
+    private int replicas;
+    private List<String> zones = List.of();
     private int basePort;
     private boolean basePortRequired;
     private Duration retention = Duration.ZERO;
@@ -36,6 +38,21 @@ public final class ClusterBuilder {
             throw new LocalClusterException("Expected 1 to 7 nodes; found " + count);
         }
         nodes = count;
+        return this;
+    }
+
+    /** How many read replicas it has besides; none if not set. They come after the voters. */
+    public ClusterBuilder replicas(int count) {
+        if (count < 0 || count > 64) {
+            throw new LocalClusterException("Expected 0 to 64 read replicas; found " + count);
+        }
+        replicas = count;
+        return this;
+    }
+
+    /** Deals the nodes out to these zones in turn. */
+    public ClusterBuilder zones(String... names) {
+        zones = List.of(names);
         return this;
     }
 
@@ -129,15 +146,18 @@ public final class ClusterBuilder {
             throw new LocalClusterException(dir + " holds a cluster already");
         }
         Addresses addresses = new Addresses();
-        List<Member> founders = founders(addresses);
-        List<Member> planned = new ArrayList<>(founders);
+        List<Member> members = members(addresses);
+        List<Member> founders = members.subList(0, nodes);
+        List<Member> planned = new ArrayList<>(members);
         if (proxied) {
-            IntStream.range(nodes, nodes + spareNodes).forEach(index -> planned.add(addresses.anywhere(index)));
+            IntStream.range(members.size(), members.size() + spareNodes)
+                    .forEach(index -> planned.add(addresses.anywhere(index)));
         }
         Network network = proxied ? new Network(planned) : null;
         String id = "local-" + UUID.randomUUID().toString().substring(0, 13);
         Path root = Directories.create(dir);
-        for (Member member : founders) {
+        for (int index = 0; index < members.size(); index++) {
+            Member member = members.get(index);
             NodeHome home = new NodeHome(root.resolve(member.name()));
             NodeConfig config = new NodeConfig(
                     id,
@@ -150,23 +170,26 @@ public final class ClusterBuilder {
                     retention.toMillis(),
                     snapshotEvery,
                     Math.toIntExact(electionTimeout.toMillis()),
-                    eventLoops);
+                    eventLoops,
+                    index >= nodes,
+                    zones.isEmpty() ? null : zones.get(index % zones.size()));
             home.found(config, flags());
         }
         return new LocalCluster(root, !detached, addresses, planned, network);
     }
 
-    private List<Member> founders(Addresses addresses) {
-        List<Member> members = basePort == 0 ? List.of() : addresses.from(basePort, nodes);
+    private List<Member> members(Addresses addresses) {
+        int count = nodes + replicas;
+        List<Member> members = basePort == 0 ? List.of() : addresses.from(basePort, count);
         if (!members.isEmpty()) {
             return members;
         }
         if (basePortRequired) {
             throw new LocalClusterException(
                     "Expected ports %d to %d to be free, but one is in use; choose another base port"
-                            .formatted(basePort, basePort + 2 * nodes - 1));
+                            .formatted(basePort, basePort + 2 * count - 1));
         }
-        return IntStream.range(0, nodes).mapToObj(addresses::anywhere).toList();
+        return IntStream.range(0, count).mapToObj(addresses::anywhere).toList();
     }
 
     private List<String> flags() {

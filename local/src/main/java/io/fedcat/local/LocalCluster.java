@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,6 +88,11 @@ public final class LocalCluster implements AutoCloseable {
         return List.copyOf(nodes);
     }
 
+    /** Its read replicas, running or not. */
+    public List<LocalNode> replicas() {
+        return nodes.stream().filter(LocalNode::isReplica).toList();
+    }
+
     /** The node at that place in {@link #nodes}: n1 is at 0. */
     public LocalNode node(int index) {
         return nodes.get(index);
@@ -124,7 +130,7 @@ public final class LocalCluster implements AutoCloseable {
         return network;
     }
 
-    /** Starts every node that is down, and returns once the voters serve. */
+    /** Starts every node that is down, and returns once the voters and read replicas serve. */
     public void start() {
         nodes.stream().filter(node -> !node.isRunning()).forEach(LocalNode::start);
         // A node that dies at once is reported at once, rather than as a cluster that never found a leader.
@@ -134,9 +140,9 @@ public final class LocalCluster implements AutoCloseable {
         awaitServing();
     }
 
-    /** Waits for a leader, and until each of its voters serves, but for those that are down or frozen. */
+    /** Waits for a leader, and until each voter and read replica serves, but for those that are down or frozen. */
     public void awaitServing() {
-        votersOf(awaitLeader()).stream()
+        Stream.concat(votersOf(awaitLeader()).stream(), replicas().stream())
                 .filter(node -> node.isRunning() && !node.isFrozen())
                 .forEach(LocalNode::awaitServing);
     }
@@ -155,7 +161,16 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /** Makes and starts a node with an empty disk. It is an outsider until it is added to the voters. */
-    public synchronized LocalNode addNode() {
+    public LocalNode addNode() {
+        return add(false);
+    }
+
+    /** Makes and starts a read replica. Returns once it answers, which is before it serves. It leaves by being stopped. */
+    public LocalNode addReplica() {
+        return add(true);
+    }
+
+    private synchronized LocalNode add(boolean replica) {
         int index = nodes.size();
         if (network != null && index == planned.size()) {
             throw new LocalClusterException("The proxied cluster has no route for another node; raise spareNodes");
@@ -169,15 +184,22 @@ public final class LocalCluster implements AutoCloseable {
                         first.cluster(),
                         member,
                         home.data().toString(),
-                        nodes.stream().map(LocalNode::member).toList(),
+                        nodes.stream()
+                                .filter(node -> !node.isReplica())
+                                .map(LocalNode::member)
+                                .toList(),
                         first.witnessDir(),
                         null,
                         network == null ? Map.of() : network.routesOf(member.name()),
                         first.retentionMs(),
                         first.snapshotEvery(),
                         first.electionTimeoutMs(),
-                        first.eventLoops()));
-        IntStream.range(0, index).forEach(other -> home(dir, other).addPeer(member));
+                        first.eventLoops(),
+                        replica,
+                        null));
+        if (!replica) {
+            IntStream.range(0, index).forEach(other -> home(dir, other).addPeer(member));
+        }
         LocalNode node = new LocalNode(home, reaper);
         nodes.add(node);
         node.start();

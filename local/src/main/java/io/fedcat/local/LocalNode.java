@@ -61,6 +61,10 @@ public final class LocalNode {
         return config;
     }
 
+    public boolean isReplica() {
+        return config.replica();
+    }
+
     public Path configFile() {
         return home.config();
     }

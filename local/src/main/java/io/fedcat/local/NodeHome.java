@@ -53,10 +53,12 @@ record NodeHome(Path root) {
         }
     }
 
-    /** Creates it as one of the first voters. */
+    /** Creates it as one of the first nodes. */
     void found(NodeConfig config, List<String> jvmFlags) {
         try {
-            DataDirectory.found(config);
+            if (!config.replica()) {
+                DataDirectory.found(config);
+            }
             create(config, Jvm.nodeOptions() + "\n" + quoted(jvmFlags));
         } catch (IOException e) {
             throw new LocalClusterException("Could not found " + config.member().name(), e);
@@ -96,7 +98,7 @@ record NodeHome(Path root) {
     }
 
     private void create(NodeConfig config, String options) throws IOException {
-        Files.createDirectories(root);
+        Files.createDirectories(data());
         Files.writeString(jvmOptions(), options);
         write(config);
     }

@@ -1,84 +1,19 @@
 package io.fedcat.server;
 
-import io.fedcat.model.cluster.Member;
-import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.cluster.NodeStatus;
-import io.fedcat.model.error.ErrorCode;
-import io.fedcat.server.barrier.Barrier;
-import io.fedcat.server.disk.DiskState;
-import io.fedcat.server.gate.Gate;
-import io.fedcat.server.gate.Recovery;
-import io.fedcat.server.raft.Replica;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** What an operator can ask of this node alone. */
-public final class Operator {
-    private final NodeConfig config;
-    private final Gate gate;
-    private final DiskState disk;
-    private final Recovery recovery;
-    private final Replica replica;
-    private final Barrier barrier;
+public interface Operator {
+    NodeStatus status();
 
-    Operator(NodeConfig config, Gate gate, DiskState disk, Recovery recovery, Replica replica, Barrier barrier) {
-        this.barrier = barrier;
-        this.config = config;
-        this.gate = gate;
-        this.disk = disk;
-        this.recovery = recovery;
-        this.replica = replica;
-    }
+    /** Whether it has caught up since it started. */
+    boolean isCleared();
 
-    public NodeStatus status() {
-        return new NodeStatus(
-                config.cluster(),
-                config.member(),
-                role(),
-                disk.term(),
-                replica.machine().leader(),
-                voters(),
-                isOutsider() ? "to be made a voter: fedcat voter add " + config.member() : recovery.waitingFor(),
-                replica.machine().catalog().version(),
-                disk.firstIndex(),
-                disk.position().index());
-    }
+    /** Turns a client's request away, unless this node has caught up and belongs to the cluster. */
+    void requireServing();
 
-    /** Turns a client's request away, unless this node is a voter that has caught up. */
-    public void requireServing() {
-        if (!gate.isCleared() || isOutsider()) {
-            throw ErrorCode.UNAVAILABLE.exception(
-                    "this node is recovering, or is not a voter; GET /v1/node says what it waits for");
-        }
-    }
+    CompletableFuture<NodeStatus> vouch();
 
-    public List<Member> voters() {
-        return disk.voters();
-    }
-
-    public CompletableFuture<NodeStatus> vouch() {
-        return recovery.vouch().thenApplyAsync(voters -> {
-            replica.assumeVoters(voters);
-            return status();
-        });
-    }
-
-    public CompletableFuture<NodeStatus> snapshot() {
-        return replica.snapshot().thenApply(unused -> status());
-    }
-
-    private boolean isOutsider() {
-        return recovery.isOutsider()
-                || (barrier.isLeftOut() && replica.machine().leader() == null);
-    }
-
-    private NodeStatus.Role role() {
-        if (!gate.isOpen()) {
-            return NodeStatus.Role.CLOSED;
-        }
-        if (isOutsider()) {
-            return NodeStatus.Role.OUTSIDER;
-        }
-        return gate.isCleared() ? replica.role() : NodeStatus.Role.CATCHING_UP;
-    }
+    CompletableFuture<NodeStatus> snapshot();
 }

@@ -3,8 +3,11 @@ package io.fedcat.server;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.server.barrier.Barrier;
 import io.fedcat.server.barrier.Confirmer;
+import io.fedcat.server.barrier.VoterRounds;
 import io.fedcat.server.disk.DataDirectory;
 import io.fedcat.server.disk.DiskState;
+import io.fedcat.server.feed.Feed;
+import io.fedcat.server.feed.Tail;
 import io.fedcat.server.gate.Gate;
 import io.fedcat.server.gate.Recovery;
 import io.fedcat.server.gate.Witness;
@@ -13,11 +16,11 @@ import io.fedcat.server.http.Services;
 import io.fedcat.server.peer.Peers;
 import io.fedcat.server.peer.Verb;
 import io.fedcat.server.raft.Replica;
-import io.fedcat.server.watch.HandOffLags;
-import io.fedcat.server.watch.Roll;
+import io.fedcat.server.roster.Roster;
 import io.fedcat.server.watch.Watch;
 import io.fedcat.server.write.Forwarder;
 import io.fedcat.server.write.Membership;
+import io.fedcat.server.write.Office;
 import io.fedcat.server.write.Proposer;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -25,7 +28,7 @@ import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Wires the parts of a node together. */
+/** Wires the parts of a voter together. */
 final class Server {
     private static final Logger LOG = LoggerFactory.getLogger(Server.class);
 
@@ -40,29 +43,28 @@ final class Server {
         this.replica = replica;
     }
 
-    static Server start(Path configFile) throws IOException {
-        NodeConfig config = ConfigFile.read(configFile);
+    static Server start(NodeConfig config, Path configFile) throws IOException {
         DataDirectory directory = DataDirectory.open(config);
         Peers peers = new Peers(config);
         Gate gate = new Gate(Witness.at(config.witnessFile()));
         DiskState disk = new DiskState(directory.founders(), gate);
 
-        Replica replica = Replica.start(config, directory, disk, gate, peers);
+        Tail tail = new Tail();
+        Replica replica = Replica.start(config, directory, disk, gate, peers, tail);
         Confirmer confirmer = new Confirmer(config.member(), peers, gate, disk, replica.machine());
         Recovery recovery = new Recovery(config, peers, gate, disk, confirmer);
-        Barrier barrier = new Barrier(config.member(), peers.loop(), confirmer, replica);
+        VoterRounds rounds = new VoterRounds(config.member(), confirmer, replica);
+        Barrier barrier = new Barrier(peers.loop(), rounds, replica.machine());
+        Roster roster = Roster.ofVoter(config, peers, disk::voters);
+        Operator operator = new VoterOperator(config, gate, disk, recovery, replica, rounds, roster);
+        Feed feed = new Feed(peers, barrier, replica.machine(), tail, operator);
         Proposer proposer = new Proposer(config, replica);
         Forwarder forwarder = new Forwarder(
                 config.member(),
                 peers,
                 replica.machine(),
-                proposer,
-                new Membership(configFile, replica, proposer, recovery));
-        Operator operator = new Operator(config, gate, disk, recovery, replica, barrier);
-        Watch watch = new Watch(
-                new Roll(config, peers, operator::status),
-                new HandOffLags(),
-                replica.machine().refusals());
+                new Office(proposer, new Membership(configFile, replica, proposer, recovery)));
+        Watch watch = Watch.start(config, peers, operator::status, replica.machine());
 
         gate.start(disk.term(), disk.position(), disk.voters().isEmpty());
         peers.listen(Map.of(
@@ -77,18 +79,24 @@ final class Server {
                 Verb.CHANGE_VOTERS,
                 forwarder::receiveVoterChange,
                 Verb.STATUS,
-                watch.roll()::answer));
+                watch.roll()::answer,
+                Verb.ANNOUNCE,
+                roster::answer,
+                Verb.FEED,
+                feed::answerPull,
+                Verb.COPY,
+                feed::answerCopy));
         recovery.start();
+        roster.start(operator);
         proposer.startTicking();
-        watch.lags().watch(replica.machine()::catalog);
         HttpApi.start(
                 config,
                 new Services(
                         replica.machine(),
-                        gate,
                         barrier,
                         forwarder,
                         operator,
+                        roster,
                         new Usage(Path.of(config.dataDir()), peers),
                         watch));
         LOG.info(

@@ -1,5 +1,6 @@
 package io.fedcat.server;
 
+import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.error.CatalogException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -25,8 +26,11 @@ public final class ServerMain {
     public static void run(Path configFile) throws IOException, InterruptedException {
         Thread.setDefaultUncaughtExceptionHandler(
                 (thread, e) -> Halt.because("thread " + thread.getName() + " died", e));
-        Server server = Server.start(configFile);
-        Runtime.getRuntime().addShutdownHook(new Thread(server::handOverLeadership, "fedcat-shutdown"));
+        NodeConfig config = ConfigFile.read(configFile);
+        Runnable leave = config.replica()
+                ? ReadReplica.start(config)::leave
+                : Server.start(config, configFile)::handOverLeadership;
+        Runtime.getRuntime().addShutdownHook(new Thread(leave, "fedcat-shutdown"));
         new CountDownLatch(1).await();
     }
 }

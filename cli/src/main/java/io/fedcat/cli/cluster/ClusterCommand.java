@@ -53,6 +53,21 @@ public final class ClusterCommand extends CatalogCommand {
                 "Started %s. To make it a voter:\n\nfedcat voter add %s".formatted(node.name(), node.member()));
     }
 
+    @Command(name = "stop-node", description = "Stop one node of a local cluster. That is how a read replica leaves.")
+    void stopNode(@Parameters(paramLabel = "NAME") String name, @Mixin Local local) {
+        local.open().node(name).stop();
+        print(Map.of("name", name), "Stopped " + name);
+    }
+
+    @Command(
+            name = "add-replica",
+            description = "Start one more read replica in a local cluster. Returns once it serves.")
+    void addReplica(@Mixin Local local) {
+        LocalNode replica = local.open().addReplica();
+        replica.awaitServing();
+        print(Map.of("member", replica.member()), "%s serves at %s".formatted(replica.name(), replica.url()));
+    }
+
     @Command(description = "Show each node's role, and what it waits for. It needs no majority.")
     void status(
             @Option(names = "--dir", paramLabel = "DIR", description = "A local cluster. Default: ask the catalog.")

@@ -62,14 +62,15 @@ record ClusterReport(List<Node> nodes) {
         return new ClusterReport(nodes.stream().map(CompletableFuture::join).toList());
     }
 
-    /** The nodes that the user named and that answer, and the voters that any of those knows of. */
+    /** The nodes that the user named and that answer, and the voters and read replicas that any of those knows of. */
     static ClusterReport of(NodeSurvey survey) {
         List<URI> named = survey.options().nodes();
         Map<Member, NodeStatus> answers = new HashMap<>();
         Stream.concat(Stream.of(survey.any()), survey.of(named).stream())
                 .forEach(status -> answers.put(status.member(), status));
         List<Member> members = answers.values().stream()
-                .flatMap(status -> Stream.concat(Stream.of(status.member()), status.voters().stream()))
+                .flatMap(status -> Stream.of(List.of(status.member()), status.voters(), status.replicas()))
+                .flatMap(List::stream)
                 .distinct()
                 .sorted(Comparator.comparing(Member::name))
                 .toList();

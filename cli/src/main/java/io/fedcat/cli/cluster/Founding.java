@@ -18,8 +18,9 @@ final class Founding {
     @Nullable
     Integer nodes;
 
-    @Option(names = "--replicas", paramLabel = "N", description = "How many read replicas. Only 0 so far.")
-    int replicas;
+    @Option(names = "--replicas", paramLabel = "N", description = "How many read replicas. Default: 0.")
+    @Nullable
+    Integer replicas;
 
     @Option(
             names = "--base-port",
@@ -38,15 +39,13 @@ final class Founding {
 
     /** Founds the cluster unless it exists, starts the nodes that are down, and waits until they serve. */
     LocalCluster bringUp(Path dir) {
-        if (replicas != 0) {
-            throw ExitCode.USAGE.failure("read replicas are not built yet, so --replicas must be 0; found " + replicas);
-        }
         if (!LocalCluster.existsIn(dir)) {
             return builder(dir).start();
         }
         LocalCluster cluster = LocalCluster.open(dir);
         NodeConfig first = cluster.node(0).config();
         requireAsFounded("--nodes", nodes, first.peers().size() + 1);
+        requireAsFounded("--replicas", replicas, cluster.replicas().size());
         requireAsFounded("--base-port", basePort, first.member().httpPort());
         requireAsFounded("--retention", retention, Duration.ofMillis(first.retentionMs()));
         cluster.start();
@@ -56,6 +55,7 @@ final class Founding {
     private ClusterBuilder builder(Path dir) {
         ClusterBuilder builder = LocalCluster.in(dir).detached().preferBasePort(USUAL_BASE_PORT);
         Optional.ofNullable(nodes).ifPresent(builder::nodes);
+        Optional.ofNullable(replicas).ifPresent(builder::replicas);
         Optional.ofNullable(basePort).ifPresent(builder::basePort);
         Optional.ofNullable(retention).ifPresent(builder::retention);
         Optional.ofNullable(heap).ifPresent(builder::heap);

@@ -14,13 +14,14 @@ import java.net.URI;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "node", description = "Look at one node, or tell it something. None of this needs a majority.")
 public final class NodeCommand extends CatalogCommand {
-    private static final String NODE = "A voter's name, or any node's URL.";
+    private static final String NODE = "A node's name, or any node's URL.";
 
     @Command(description = "Show what a node knows by itself.")
     void status(@Parameters(paramLabel = "NODE", description = NODE) String node) {
@@ -57,11 +58,13 @@ public final class NodeCommand extends CatalogCommand {
 
     private URI urlOf(String name) {
         NodeStatus any = new NodeSurvey(catalog(), clientOptions()).any();
-        return any.voters().stream()
-                .filter(voter -> voter.name().equals(name))
+        List<Member> nodes =
+                Stream.concat(any.voters().stream(), any.replicas().stream()).toList();
+        return nodes.stream()
+                .filter(node -> node.name().equals(name))
                 .findFirst()
                 .orElseThrow(() -> ExitCode.USAGE.failure(
-                        "expected a URL, or one of the voters " + names(any.voters()) + "; found " + name))
+                        "expected a URL, or one of the nodes " + names(nodes) + "; found " + name))
                 .url();
     }
 
@@ -73,6 +76,7 @@ public final class NodeCommand extends CatalogCommand {
                 .row("term", status.term())
                 .row("leader", status.leader() == null ? null : status.leader().name())
                 .row("voters", String.join(", ", names(status.voters())))
+                .row("replicas", status.replicas().isEmpty() ? null : String.join(", ", names(status.replicas())))
                 .row("version", status.version())
                 .row("log", status.firstLogIndex() + " to " + status.lastLogIndex())
                 .row("waiting for", status.waitingFor());

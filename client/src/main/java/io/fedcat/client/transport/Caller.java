@@ -2,10 +2,9 @@ package io.fedcat.client.transport;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.fedcat.client.ClientOptions;
 import io.fedcat.model.codec.Json;
 import io.vertx.core.http.HttpClientAgent;
-import java.net.URI;
-import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -20,10 +19,10 @@ public final class Caller {
     private final Set<Exchange> underWay = new HashSet<>(4);
     private boolean closed;
 
-    public Caller(Loop loop, HttpClientAgent http, List<URI> urls, boolean discover, Duration timeout) {
+    public Caller(Loop loop, HttpClientAgent http, ClientOptions options) {
         this.loop = loop;
-        this.nodes = new Nodes(urls, discover, url -> new NodeConnections(loop, http, url));
-        this.timeoutNanos = timeout.toNanos();
+        this.nodes = new Nodes(options, url -> new NodeConnections(loop, http, url));
+        this.timeoutNanos = options.timeout().toNanos();
     }
 
     public <T> CompletableFuture<T> get(Query query, Class<T> type) {

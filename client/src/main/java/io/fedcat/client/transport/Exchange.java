@@ -81,9 +81,10 @@ final class Exchange {
             return;
         }
         if (failure == null && !reply.asksForRetry()) {
-            nodes.answered(node, node.equals(first), call, reply);
+            long tookNanos = System.nanoTime() - startedAtNanos;
+            nodes.answered(node, node.equals(first), call, reply, tookNanos);
             if (failures == 0 && node.equals(first)) {
-                patience.answered(call, System.nanoTime() - startedAtNanos);
+                patience.answered(call, tookNanos);
             }
             end();
             result.complete(reply);

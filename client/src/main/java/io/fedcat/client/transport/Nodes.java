@@ -1,7 +1,8 @@
 package io.fedcat.client.transport;
 
+import io.fedcat.client.ClientOptions;
+import io.fedcat.model.cluster.Listing;
 import java.net.URI;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,15 +13,25 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The nodes that a client knows, and which to ask. Reads go to a home node picked at random, so that clients spread
- * evenly; writes go to the leader. A client that has had to leave home looks in now and then, and returns when it can.
+ * The nodes that a client knows, and which to ask. Reads go to its home, the first in its {@link Ranking}; writes go to
+ * the leader. A client that is away from home, or whose reads are slow, looks at one other node every few seconds, and
+ * moves if that does better. So a node that comes, goes or slows down moves its own readers and no others.
  */
 final class Nodes {
     private static final long NEWS_EVERY_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final long PROBE_EVERY_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final Call PROBE = Call.read(new Query("/readyz"));
 
+    /** Far above a healthy wait within one region. */
+    private static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    /** A process may hold thousands of clients, which are all told the same. */
+    private static volatile News lastNews = new News("", List.of());
+
+    private record News(String text, List<Listing> nodes) {}
+
     private final List<URI> given;
+    private final Ranking ranking;
     private final boolean discover;
     private final Function<URI, NodeConnections> open;
 
@@ -28,23 +39,23 @@ final class Nodes {
     private final Map<URI, NodeConnections> connections = new HashMap<>(4);
 
     private List<URI> known;
-    private URI home;
     private URI reader;
     private URI writer;
     private String leaderHint = "";
     private long hintDueNanos = System.nanoTime();
-    private boolean hadNews;
+    private List<Listing> listed = List.of();
+    private long usualReadNanos;
     private long newsDueNanos = System.nanoTime();
     private long probeDueNanos = System.nanoTime();
 
-    Nodes(List<URI> given, boolean discover, Function<URI, NodeConnections> open) {
-        this.given = given;
-        this.discover = discover;
+    Nodes(ClientOptions options, Function<URI, NodeConnections> open) {
+        this.given = options.nodes();
+        this.discover = options.discover();
+        this.ranking = new Ranking(ThreadLocalRandom.current().nextLong(), options.zone());
         this.open = open;
-        known = given;
-        home = anyOf(given);
-        reader = home;
-        writer = home;
+        known = ranking.of(given.stream().map(Listing::of).toList());
+        reader = home();
+        writer = home();
     }
 
     int count() {
@@ -58,7 +69,7 @@ final class Nodes {
             return last == null ? at(call.node()) : null;
         }
         if (last == null) {
-            probeHomeIfAway();
+            lookAround();
             return at(call.isWrite() ? writer : reader);
         }
         int from = known.indexOf(last.url());
@@ -76,19 +87,21 @@ final class Nodes {
     }
 
     /** @param first whether it was the first node that the call was sent to */
-    void answered(NodeConnections node, boolean first, Call call, Reply reply) {
+    void answered(NodeConnections node, boolean first, Call call, Reply reply, long tookNanos) {
         if (call.node() != null) {
             return;
         }
         if (call.isWrite()) {
             followLeader(node.url(), first, discover ? reply.hints().leader() : "");
         } else if (!first && !reader.equals(node.url())) {
-            reader = node.url();
-            probeDueNanos = System.nanoTime() + ThreadLocalRandom.current().nextLong(PROBE_EVERY_NANOS);
+            moveTo(node.url());
+        } else if (first && call.extraMs() == 0) {
+            // Capped, so that one long wait, as for an election, does not make a node look slow.
+            usualReadNanos += (Math.min(tookNanos, 4 * Math.max(usualReadNanos, SLOW_NANOS)) - usualReadNanos) / 8;
         }
         String news = reply.hints().nodes();
         if (!news.isEmpty() && wantsNews()) {
-            learn(Arrays.stream(news.split(",", -1)).map(URI::create).toList());
+            learn(news);
         }
     }
 
@@ -107,36 +120,57 @@ final class Nodes {
         }
     }
 
-    private void learn(List<URI> serving) {
+    private void learn(String text) {
         newsDueNanos = System.nanoTime() + NEWS_EVERY_NANOS;
-        List<URI> before = known;
-        known = Stream.concat(serving.stream(), given.stream()).distinct().toList();
-        // Clients that were all given the same node must not all stay with it, and a new node must get its share.
-        URI drawn = anyOf(serving);
-        if (!serving.contains(home) || !before.contains(drawn) || (!hadNews && !given.containsAll(serving))) {
-            home = drawn;
+        News news = lastNews;
+        if (!news.text.equals(text)) {
+            news = new News(text, Listing.parseAll(text));
+            lastNews = news;
         }
-        hadNews = true;
+        if (!news.nodes.equals(listed)) {
+            listed = news.nodes;
+            known = Stream.concat(ranking.of(listed).stream(), given.stream())
+                    .distinct()
+                    .toList();
+        }
     }
 
-    private void probeHomeIfAway() {
-        if (reader.equals(home) || System.nanoTime() - probeDueNanos < 0) {
+    private void lookAround() {
+        boolean away = !reader.equals(home());
+        boolean slow = usualReadNanos > SLOW_NANOS && known.size() > 1;
+        long now = System.nanoTime();
+        if (!(away || slow) || now - probeDueNanos < 0) {
             return;
         }
-        probeDueNanos = System.nanoTime() + PROBE_EVERY_NANOS;
-        URI probed = home;
-        at(probed).send(PROBE, false).onSuccess(reply -> {
-            if (reply.status() == 200) {
-                reader = probed;
-            }
+        probeDueNanos = now + PROBE_EVERY_NANOS;
+        // With both reasons to look, it takes turns by chance, since home may be down.
+        boolean homeward = away && (!slow || ThreadLocalRandom.current().nextBoolean());
+        URI other = homeward ? home() : known.get((known.indexOf(reader) + 1) % known.size());
+        // Where all nodes are slow, none is twice as quick, and nobody moves.
+        long goodNanos = homeward ? Math.max(SLOW_NANOS, 2 * usualReadNanos) : usualReadNanos / 2;
+        NodeConnections node = at(other);
+        // The first probe opens the connection, and the second is timed.
+        node.send(PROBE, false).onSuccess(opened -> {
+            long sentNanos = System.nanoTime();
+            node.send(PROBE, false).onSuccess(reply -> {
+                if (reply.status() == 200 && System.nanoTime() - sentNanos < goodNanos) {
+                    moveTo(other);
+                }
+            });
         });
+    }
+
+    private void moveTo(URI node) {
+        reader = node;
+        usualReadNanos = 0;
+        probeDueNanos = System.nanoTime() + ThreadLocalRandom.current().nextLong(PROBE_EVERY_NANOS);
+    }
+
+    private URI home() {
+        return known.get(0);
     }
 
     private NodeConnections at(URI url) {
         return connections.computeIfAbsent(url, open);
-    }
-
-    private static URI anyOf(List<URI> urls) {
-        return urls.get(ThreadLocalRandom.current().nextInt(urls.size()));
     }
 }

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param snapshotEvery how many log entries pass between snapshots; 200,000 if 0
  * @param electionTimeoutMs how long a follower waits for its leader; 300 if 0
  * @param eventLoops how many threads serve HTTP; chosen from the cores if 0
+ * @param replica whether it is a read replica, which never votes and keeps nothing in {@code dataDir}
+ * @param zone where it is. Clients and read replicas prefer the nodes in their own zone.
  */
 public record NodeConfig(
         String cluster,
@@ -37,8 +39,11 @@ public record NodeConfig(
         @Omittable long retentionMs,
         @Omittable long snapshotEvery,
         @Omittable int electionTimeoutMs,
-        @Omittable int eventLoops) {
+        @Omittable int eventLoops,
+        @Omittable boolean replica,
+        @Omittable @Nullable String zone) {
     private static final Pattern CLUSTER = Pattern.compile("[\\w-]{1,64}");
+    private static final Pattern ZONE = Pattern.compile("[\\w.-]{0,64}");
 
     public NodeConfig {
         if (!CLUSTER.matcher(cluster).matches()) {
@@ -54,6 +59,24 @@ public record NodeConfig(
         snapshotEvery = orDefault("snapshot_every", snapshotEvery, 200_000);
         electionTimeoutMs = (int) orDefault("election_timeout_ms", electionTimeoutMs, 300);
         Limits.between("event_loops", eventLoops, 0, 256);
+        if (zone != null) {
+            checkZone(zone);
+        }
+        if (replica && peers.isEmpty()) {
+            throw ErrorCode.MALFORMED.exception("expected a read replica's peers to name a voter; found none");
+        }
+    }
+
+    public static String checkZone(String zone) {
+        if (!ZONE.matcher(zone).matches()) {
+            throw ErrorCode.MALFORMED.exception("expected a zone that matches %s; found '%.200s'", ZONE, zone);
+        }
+        return zone;
+    }
+
+    /** Empty if it has none. */
+    public String zoneName() {
+        return zone == null ? "" : zone;
     }
 
     public NodeConfig withPeer(Member peer) {
@@ -68,7 +91,9 @@ public record NodeConfig(
                 retentionMs,
                 snapshotEvery,
                 electionTimeoutMs,
-                eventLoops);
+                eventLoops,
+                replica,
+                zone);
     }
 
     public String bindAddress() {

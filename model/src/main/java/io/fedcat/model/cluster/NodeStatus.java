@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * What one node knows by itself. No majority has confirmed it, so it is for operators and for finding nodes.
  *
  * @param leader the leader that it follows, or is
+ * @param replicas the read replicas that it has heard from lately
  * @param waitingFor what keeps it from answering clients, and what to do about it; absent once it is cleared
  * @param version the newest that it has applied
  * @param firstLogIndex where its Raft log begins; it rises as snapshots let the log be truncated
@@ -21,6 +22,7 @@ public record NodeStatus(
         long term,
         @Omittable @Nullable Member leader,
         List<Member> voters,
+        @Omittable List<Member> replicas,
         @Omittable @Nullable String waitingFor,
         long version,
         long firstLogIndex,
@@ -31,10 +33,12 @@ public record NodeStatus(
         CANDIDATE,
         /** Starting, and passing no Raft traffic until it has heard from the other voters. */
         CLOSED,
-        /** Open, but behind what the cluster may have saved with its help. */
+        /** A voter that is behind what the cluster may have saved with its help, or a read replica that is loading. */
         CATCHING_UP,
         /** Not a voter: waiting to be added, or removed. */
-        OUTSIDER;
+        OUTSIDER,
+        /** A read replica that has caught up. */
+        REPLICA;
 
         @JsonValue
         @Override
@@ -45,5 +49,6 @@ public record NodeStatus(
 
     public NodeStatus {
         voters = List.copyOf(voters);
+        replicas = List.copyOf(replicas);
     }
 }

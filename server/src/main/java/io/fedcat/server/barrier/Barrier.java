@@ -3,9 +3,6 @@ package io.fedcat.server.barrier;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.fedcat.model.cluster.Member;
-import io.fedcat.server.raft.RaftInbox;
-import io.fedcat.server.raft.Replica;
 import io.fedcat.server.state.Machine;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
@@ -34,17 +31,14 @@ public final class Barrier {
 
     private record Confirmed(long round, long index) {}
 
-    private final Member self;
     private final EventLoop loop;
-    private final Confirmer confirmer;
+    private final Rounds rounds;
     private final Machine machine;
-    private final RaftInbox inbox;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
 
     private final AtomicBoolean wanted = new AtomicBoolean();
     private volatile long started;
     private volatile long passed;
-    private volatile boolean leftOut;
 
     /** Rounds that wait for this node to apply what they confirmed. Guarded by this. */
     private final Deque<Confirmed> unapplied = new ArrayDeque<>();
@@ -53,15 +47,13 @@ public final class Barrier {
 
     // These belong to the peer loop.
     private @Nullable ScheduledFuture<?> followUp;
-    private @Nullable Confirmation last;
+    private boolean troubled = true;
     private long lastWantedNanos = System.nanoTime();
 
-    public Barrier(Member self, EventLoop loop, Confirmer confirmer, Replica replica) {
-        this.self = self;
+    public Barrier(EventLoop loop, Rounds rounds, Machine machine) {
         this.loop = loop;
-        this.confirmer = confirmer;
-        this.machine = replica.machine();
-        this.inbox = replica.inbox();
+        this.rounds = rounds;
+        this.machine = machine;
         machine.onApply(this::applied);
     }
 
@@ -77,11 +69,6 @@ public final class Barrier {
     /** Requests with tickets up to this may be answered. */
     public long passed() {
         return passed;
-    }
-
-    /** Whether the last round showed that this node is not a voter, which its own log may never tell it. */
-    public boolean isLeftOut() {
-        return leftOut;
     }
 
     void onPass(Runnable listener) {
@@ -109,23 +96,23 @@ public final class Barrier {
         long round = started + 1;
         started = round;
         followUp = loop.schedule(this::retry, STALL_MS, MILLISECONDS);
-        confirmer.confirmAfter(last).whenComplete((confirmation, failure) -> {
+        rounds.begin(troubled).whenComplete((index, failure) -> {
             if (failure == null) {
-                confirmed(round, confirmation);
+                confirmed(round, index);
             }
             if (round == started) {
-                ended(confirmation);
+                ended(failure != null);
             }
         });
     }
 
-    private void ended(@Nullable Confirmation confirmation) {
+    private void ended(boolean failed) {
         if (followUp != null) {
             followUp.cancel(false);
         }
-        last = confirmation;
-        followUp = confirmation == null ? loop.schedule(this::retry, RETRY_MS, MILLISECONDS) : null;
-        if (confirmation != null && wanted.get()) {
+        troubled = failed;
+        followUp = failed ? loop.schedule(this::retry, RETRY_MS, MILLISECONDS) : null;
+        if (!failed && wanted.get()) {
             // Through the queue, because a lone voter's rounds end at once and would recurse.
             loop.execute(this::startIfWanted);
         }
@@ -133,22 +120,13 @@ public final class Barrier {
 
     private void retry() {
         followUp = null;
-        last = null;
+        troubled = true;
         if (wanted.get() || System.nanoTime() - lastWantedNanos < PATIENCE_NANOS) {
             start();
         }
     }
 
-    private void confirmed(long round, Confirmation confirmation) {
-        // No leader sends it entries any more, so it would never catch up.
-        leftOut = !confirmation.voters().contains(self.name());
-        if (leftOut) {
-            return;
-        }
-        long index = confirmation.committed().index();
-        if (machine.appliedIndex() < index && machine.leadership() == null) {
-            inbox.learnCommit(confirmation.committed());
-        }
+    private void confirmed(long round, long index) {
         synchronized (this) {
             // A round with an index no higher makes the earlier ones pointless, which keeps this queue short.
             while (!unapplied.isEmpty() && unapplied.getLast().index >= index && unapplied.getLast().round < round) {

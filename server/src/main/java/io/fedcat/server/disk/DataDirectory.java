@@ -54,6 +54,9 @@ public final class DataDirectory implements AutoCloseable {
 
     /** Makes this node one of the first voters of a new cluster, together with its configured peers. */
     public static void found(NodeConfig config) throws IOException {
+        if (config.replica()) {
+            throw new IOException("A read replica founds nothing. Just start it.");
+        }
         List<Member> founders = Stream.concat(Stream.of(config.member()), config.peers().stream())
                 .sorted(Comparator.comparing(Member::name))
                 .toList();

@@ -20,7 +20,6 @@ import io.vertx.ext.web.Router;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 
 /** One event loop's share of the API: its listener, and the way from each route to its endpoint. */
 final class ApiLoop extends VerticleBase {
@@ -46,7 +45,7 @@ final class ApiLoop extends VerticleBase {
         Reads reads = new Reads(context, lobby, services);
         Cuts cuts = new Cuts(reads, metrics);
         Writes writes = new Writes(context, services, metrics);
-        Router router = router(new CallStream.Endpoints(loop, reads, cuts, writes, this::nodeUrls));
+        Router router = router(new CallStream.Endpoints(loop, reads, cuts, writes, services.roster()::listings));
         HttpServerOptions options = new HttpServerOptions()
                 .setMaxInitialLineLength(LONGEST_REQUEST_LINE)
                 .setAcceptBacklog(BACKLOG)
@@ -56,7 +55,8 @@ final class ApiLoop extends VerticleBase {
         return vertx.createHttpServer(options)
                 .requestHandler(request -> {
                     if (request.headers().contains(Headers.NODES)) {
-                        request.response().putHeader(Headers.NODES, nodeUrls());
+                        request.response()
+                                .putHeader(Headers.NODES, services.roster().listings());
                     }
                     router.handle(request);
                 })
@@ -130,11 +130,5 @@ final class ApiLoop extends VerticleBase {
     private static void add(Router router, String method, String path, Consumer<Exchange> endpoint) {
         router.route(HttpMethod.valueOf(method), path.replaceAll("\\{(\\w+)}", ":$1"))
                 .handler(routing -> Exchange.of(routing).handleWith(endpoint));
-    }
-
-    private String nodeUrls() {
-        return services.operator().voters().stream()
-                .map(voter -> voter.url().toString())
-                .collect(Collectors.joining(","));
     }
 }

@@ -100,13 +100,13 @@ final class Metrics {
         gauge(
                 "fedcat.voters",
                 "The voters that this node knows of",
-                () -> services.operator().voters().size());
+                () -> services.roster().voters().size());
         gauge("fedcat.leading", "1 while this node leads", () -> machine.leadership() == null ? 0 : 1);
         gauge("fedcat.leader.known", "1 while it knows of a leader", () -> machine.leader() == null ? 0 : 1);
         gauge(
                 "fedcat.cleared",
                 "1 once it has caught up after a start",
-                () -> services.gate().isCleared() ? 1 : 0);
+                () -> services.operator().isCleared() ? 1 : 0);
         total("fedcat.barrier.rounds", "Majority rounds that reads have passed", services.barrier()::passed);
     }
 

@@ -3,7 +3,7 @@ package io.fedcat.server.http;
 import io.fedcat.server.Operator;
 import io.fedcat.server.Usage;
 import io.fedcat.server.barrier.Barrier;
-import io.fedcat.server.gate.Gate;
+import io.fedcat.server.roster.Roster;
 import io.fedcat.server.state.Machine;
 import io.fedcat.server.watch.Watch;
 import io.fedcat.server.write.Forwarder;
@@ -11,9 +11,9 @@ import io.fedcat.server.write.Forwarder;
 /** The parts of a node that the API is served from. */
 public record Services(
         Machine machine,
-        Gate gate,
         Barrier barrier,
         Forwarder forwarder,
         Operator operator,
+        Roster roster,
         Usage usage,
         Watch watch) {}

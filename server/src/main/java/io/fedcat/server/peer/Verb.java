@@ -13,5 +13,11 @@ public enum Verb {
     /** An operator's, likewise. */
     CHANGE_VOTERS,
     /** The console's question: how are you? */
-    STATUS
+    STATUS,
+    /** Any node's word to a voter that it is there, and its question: who else is? */
+    ANNOUNCE,
+    /** A read replica's round: what has been committed since the last entry that I have? */
+    FEED,
+    /** A read replica's request for the whole catalog. */
+    COPY
 }

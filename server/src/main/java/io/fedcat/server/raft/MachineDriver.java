@@ -19,6 +19,7 @@ import io.fedcat.server.Halt;
 import io.fedcat.server.disk.DataDirectory;
 import io.fedcat.server.disk.DiskState;
 import io.fedcat.server.disk.Position;
+import io.fedcat.server.feed.Tail;
 import io.fedcat.server.state.Entries;
 import io.fedcat.server.state.Leadership;
 import io.fedcat.server.state.Machine;
@@ -46,6 +47,7 @@ final class MachineDriver extends StateMachineAdapter {
     private static final int MOST_SNAPSHOTS_PUT_OFF = 20;
 
     private final Machine machine;
+    private final Tail tail;
     private final Node node;
     private final DiskState disk;
     private final RaftOutbox outbox;
@@ -57,8 +59,9 @@ final class MachineDriver extends StateMachineAdapter {
     private long bytesSinceSnapshot;
     private volatile long snapshotBytes;
 
-    MachineDriver(Machine machine, Node node, DiskState disk, RaftOutbox outbox, long snapshotEvery) {
+    MachineDriver(Machine machine, Tail tail, Node node, DiskState disk, RaftOutbox outbox, long snapshotEvery) {
         this.machine = machine;
+        this.tail = tail;
         this.node = node;
         this.disk = disk;
         this.outbox = outbox;
@@ -98,6 +101,7 @@ final class MachineDriver extends StateMachineAdapter {
     private void apply(Iterator entry) {
         entriesSinceSnapshot++;
         bytesSinceSnapshot += entry.getData().remaining();
+        tail.add(entry.getIndex(), entry.getData());
         if (entry.done() instanceof Proposal proposal) {
             proposal.step().complete(machine.apply(entry.getTerm(), entry.getIndex(), proposal.command()));
         } else {
@@ -131,6 +135,7 @@ final class MachineDriver extends StateMachineAdapter {
         try (InputStream in = new BufferedInputStream(Files.newInputStream(file), 1 << 16)) {
             SnapshotMeta meta = reader.load();
             snapshotBytes = Files.size(file);
+            tail.restartAfter(meta.getLastIncludedIndex());
             machine.restore(meta.getLastIncludedIndex(), CatalogSnapshot.read(in));
             Stream<PeerId> peers = Stream.concat(meta.getPeersList().stream(), meta.getOldPeersList().stream())
                     .map(PeerId::parsePeer);

@@ -20,6 +20,7 @@ import io.fedcat.model.cluster.NodeStatus;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.server.disk.DataDirectory;
 import io.fedcat.server.disk.DiskState;
+import io.fedcat.server.feed.Tail;
 import io.fedcat.server.gate.Gate;
 import io.fedcat.server.peer.Peers;
 import io.fedcat.server.state.Leadership;
@@ -49,7 +50,8 @@ public final class Replica {
     }
 
     /** Loads the disk. No message passes until the gate opens. */
-    public static Replica start(NodeConfig config, DataDirectory directory, DiskState disk, Gate gate, Peers peers)
+    public static Replica start(
+            NodeConfig config, DataDirectory directory, DiskState disk, Gate gate, Peers peers, Tail tail)
             throws IOException {
         System.setProperty("jraft.available_processors", Integer.toString(LIBRARY_THREADS));
         PeerId self = PeerIds.of(config.member());
@@ -58,7 +60,7 @@ public final class Replica {
         RaftOutbox outbox =
                 new RaftOutbox(peers, gate, disk, machine, () -> node.transferLeadershipTo(PeerId.ANY_PEER));
         NodeOptions options = new RaftClient.Options(outbox);
-        options.setFsm(new MachineDriver(machine, node, disk, outbox, config.snapshotEvery()));
+        options.setFsm(new MachineDriver(machine, tail, node, disk, outbox, config.snapshotEvery()));
         options.setServiceFactory(new Stores(config.member(), disk, gate));
         options.setInitialConf(PeerIds.configuration(directory.founders()));
         options.setLogUri(directory.subdirectory("log").toString());

@@ -20,14 +20,16 @@ public final class Machine {
         void changed(@Nullable Member old, @Nullable Member leader);
     }
 
+    /** A catalog, and the last entry that it includes. */
+    public record Applied(long index, Catalog catalog) {}
+
     private final Member self;
     private final Watchers watchers = new Watchers();
     private final Refusals refusals = new Refusals();
     private final List<LeaderListener> leaderListeners = new CopyOnWriteArrayList<>();
     private volatile Runnable applyListener = () -> {};
 
-    private volatile Catalog catalog = Catalog.EMPTY;
-    private volatile long appliedIndex;
+    private volatile Applied applied = new Applied(0, Catalog.EMPTY);
     private volatile @Nullable Member leader;
     private volatile @Nullable Leadership leadership;
 
@@ -37,11 +39,15 @@ public final class Machine {
 
     /** It may be stale. Only after a read barrier is it fit for a client. */
     public Catalog catalog() {
-        return catalog;
+        return applied.catalog;
     }
 
     public long appliedIndex() {
-        return appliedIndex;
+        return applied.index;
+    }
+
+    public Applied applied() {
+        return applied;
     }
 
     public @Nullable Member leader() {
@@ -71,7 +77,7 @@ public final class Machine {
     }
 
     public Step apply(long term, long index, Command command) {
-        Step step = catalog.apply(command);
+        Step step = catalog().apply(command);
         // Before the state can be served, so that no barrier that starts afterwards settles for less.
         Leadership own = leadership;
         if (own != null && own.term() == term) {
@@ -90,7 +96,7 @@ public final class Machine {
 
     /** Every entry of earlier terms has been applied by now, so the catalog's clock is the last stamp in the log. */
     public void lead(long term, List<Member> voters) {
-        leadership = new Leadership(term, catalog.clock().clockMs(), voters);
+        leadership = new Leadership(term, catalog().clock().clockMs(), voters);
         LOG.info("Leading in term {}", term);
         changeLeader(self);
     }
@@ -102,8 +108,7 @@ public final class Machine {
     }
 
     private void publish(long index, Catalog next) {
-        catalog = next;
-        appliedIndex = index;
+        applied = new Applied(index, next);
         applyListener.run();
     }
 

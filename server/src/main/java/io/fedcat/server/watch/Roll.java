@@ -32,7 +32,8 @@ public final class Roll {
     public CompletableFuture<NodeList> call() {
         NodeStatus own = ownStatus.get();
         List<Member> others = own.voters().isEmpty() ? config.peers() : own.voters();
-        List<CompletableFuture<NodeList.Entry>> answers = Stream.concat(Stream.of(own.member()), others.stream())
+        List<CompletableFuture<NodeList.Entry>> answers = Stream.of(List.of(own.member()), others, own.replicas())
+                .flatMap(List::stream)
                 .distinct()
                 .sorted(Comparator.comparing(Member::name))
                 .map(member ->

@@ -1,5 +1,7 @@
 package io.fedcat.server.write;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fedcat.model.access.Identity;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.Voters;
@@ -16,6 +18,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets any node take any write, by passing it to the leader. It never retries: a failure may or may not have reached the
@@ -32,15 +35,14 @@ public final class Forwarder {
     private final Member self;
     private final Peers peers;
     private final Machine machine;
-    private final Proposer proposer;
-    private final Membership membership;
+    private final @Nullable Office office;
 
-    public Forwarder(Member self, Peers peers, Machine machine, Proposer proposer, Membership membership) {
+    /** @param office absent on a read replica */
+    public Forwarder(Member self, Peers peers, Machine machine, @Nullable Office office) {
         this.self = self;
         this.peers = peers;
         this.machine = machine;
-        this.proposer = proposer;
-        this.membership = membership;
+        this.office = office;
         machine.onLeaderChange((old, leader) -> {
             if (old != null) {
                 peers.abandon(old, Verb.SUBMIT, "it no longer leads");
@@ -53,7 +55,7 @@ public final class Forwarder {
     public CompletableFuture<Verdict> submit(Identity sender, Submission submission, Executor replyOn) {
         Member leader = leader();
         return leader.equals(self)
-                ? proposer.submit(sender, submission).thenApplyAsync(Verdict::of, replyOn)
+                ? office().proposer().submit(sender, submission).thenApplyAsync(Verdict::of, replyOn)
                 : peers.call(leader, Verb.SUBMIT, withSender(sender, submission), SUBMIT_TIMEOUT_MS)
                         .thenApplyAsync(Verdict::decode, replyOn);
     }
@@ -68,7 +70,8 @@ public final class Forwarder {
 
     public CompletableFuture<byte[]> receiveSubmission(Member unusedSender, byte[] bytes) {
         return CompletableFuture.completedFuture(new ByteReader(bytes))
-                .thenComposeAsync(in -> proposer.submit(Identity.read(in), Submission.decode(in.rest())), worker)
+                .thenComposeAsync(
+                        in -> office().proposer().submit(Identity.read(in), Submission.decode(in.rest())), worker)
                 .thenApplyAsync(step -> Verdict.of(step).encode(), worker);
     }
 
@@ -77,13 +80,17 @@ public final class Forwarder {
     }
 
     private CompletableFuture<Voters> changeHere(VoterChange change) {
-        return membership.change(change).thenApply(voters -> new Voters(self, voters));
+        return office().membership().change(change).thenApply(voters -> new Voters(self, voters));
     }
 
     private static byte[] withSender(Identity sender, Submission submission) {
         return sender.write(new ByteWriter(submission.bytes().length + 64))
                 .raw(submission.bytes())
                 .toArray();
+    }
+
+    private Office office() {
+        return requireNonNull(office, "a read replica never leads");
     }
 
     private Member leader() {

@@ -88,7 +88,8 @@ class PeersTest {
     }
 
     private Peers start(Member member, String cluster) {
-        Peers peers = new Peers(new NodeConfig(cluster, member, "", List.of(), null, null, Map.of(), 0, 0, 0, 0));
+        Peers peers = new Peers(
+                new NodeConfig(cluster, member, "", List.of(), null, null, Map.of(), 0, 0, 0, 0, false, null));
         started.add(peers);
         return peers;
     }

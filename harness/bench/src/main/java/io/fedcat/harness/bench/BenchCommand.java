@@ -91,6 +91,12 @@ public final class BenchCommand implements Callable<Integer> {
     int nodes = 3;
 
     @Option(
+            names = "--replicas",
+            paramLabel = "N",
+            description = "How many read replicas of fedcat to start besides. Default: 0.")
+    int replicas;
+
+    @Option(
             names = "--node-cores",
             paramLabel = "N",
             description = "Each node's own cores, or 0 to share all. Default: 4, if there are enough.")
@@ -143,6 +149,7 @@ public final class BenchCommand implements Callable<Integer> {
         require(
                 listen == null || (generators != null && !running.isEmpty()),
                 "--listen needs --generators and --catalog");
+        require(replicas == 0 || (replicas > 0 && system.equals("fedcat")), "only fedcat has read replicas");
         require(nodes > 0 && (generators == null || generators > 0), "expected at least one node and one generator");
         Report report = running.isEmpty() ? onOwnNodes(workload) : run(workload, running, null, Cores.divide(0, 0));
         Path page = ReportFiles.write(report, reportFile);
@@ -154,17 +161,18 @@ public final class BenchCommand implements Callable<Integer> {
 
     private Report onOwnNodes(Workload workload) throws IOException, InterruptedException {
         Subject subject = Subject.named(system);
-        Cores cores = Cores.divide(nodes, nodeCores);
+        Cores cores = Cores.divide(nodes + replicas, nodeCores);
         Path home = dir == null ? Files.createTempDirectory("fedcat-bench-") : Files.createDirectories(dir);
         progress("starting %d nodes of %s in %s, %s"
                 .formatted(
-                        nodes,
+                        nodes + replicas,
                         system,
                         home,
                         cores.pinned() ? "on " + cores.nodes().get(0).size() + " cores each" : "sharing all cores"));
         ClusterPlan plan = new ClusterPlan(
                 home.toAbsolutePath(),
                 cores.nodes().stream().map(cores::prefix).toList(),
+                replicas,
                 Stream.concat(Stream.of("-Xmx5g"), nodeJvmOptions.stream()).toList(),
                 workload.faults().stream().anyMatch(fault -> fault.action() == Fault.Action.ISOLATE));
         Report report;

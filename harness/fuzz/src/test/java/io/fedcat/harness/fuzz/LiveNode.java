@@ -65,7 +65,9 @@ final class LiveNode {
                 1000,
                 0,
                 0,
-                1);
+                1,
+                false,
+                null);
         DataDirectory.found(config);
         Path file = Files.write(home.resolve("config.json"), Json.write(config));
         Executors.newSingleThreadExecutor(task -> {

@@ -24,7 +24,8 @@ final class FedcatCluster implements Cluster {
 
     static FedcatCluster start(ClusterPlan plan) {
         ClusterBuilder builder = LocalCluster.in(plan.dir())
-                .nodes(plan.nodes())
+                .nodes(plan.nodes() - plan.replicas())
+                .replicas(plan.replicas())
                 .jvmFlags(plan.jvmOptions().toArray(String[]::new));
         LocalCluster cluster = (plan.cuttableLinks() ? builder.proxied().spareNodes(0) : builder).found();
         try {

@@ -18,7 +18,7 @@ public final class FedcatTarget implements Target {
     private final EventLoopGroup slowLoop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
 
     public FedcatTarget(List<URI> nodes, int threads) {
-        this.options = new ClientOptions(nodes, Session.PATIENCE, true, Session.HELD_TABLES);
+        this.options = ClientOptions.of(nodes).withTimeout(Session.PATIENCE).withHeldTables(Session.HELD_TABLES);
         this.threads = new ClientThreads(threads);
     }
 

@@ -7,10 +7,12 @@ import java.util.List;
  * How to start a system's nodes.
  *
  * @param prefixes for each node, the words to put before its command, which keep it to its cores
+ * @param replicas how many of the nodes, counted from the last, are read replicas
  * @param jvmOptions for the nodes that are JVMs
  * @param cuttableLinks whether nodes will be isolated. That takes proxies between them, which cost time.
  */
-public record ClusterPlan(Path dir, List<List<String>> prefixes, List<String> jvmOptions, boolean cuttableLinks) {
+public record ClusterPlan(
+        Path dir, List<List<String>> prefixes, int replicas, List<String> jvmOptions, boolean cuttableLinks) {
     public int nodes() {
         return prefixes.size();
     }

@@ -35,7 +35,8 @@ public final class CeilingSubject implements Subject, Recipe {
     @Override
     public Target connect(List<URI> nodes, int threads) {
         ClientThreads loops = new ClientThreads(threads);
-        ClientOptions options = new ClientOptions(nodes, Session.PATIENCE, true, Session.HELD_TABLES);
+        ClientOptions options =
+                ClientOptions.of(nodes).withTimeout(Session.PATIENCE).withHeldTables(Session.HELD_TABLES);
         HttpClient pushes = Loop.threads(1)
                 .httpClientBuilder()
                 .with(new PoolOptions().setHttp1MaxSize(64))

@@ -1,0 +1,62 @@
+package io.fedcat.server;
+
+import io.fedcat.model.cluster.NodeConfig;
+import io.fedcat.server.barrier.Barrier;
+import io.fedcat.server.feed.Subscription;
+import io.fedcat.server.http.HttpApi;
+import io.fedcat.server.http.Services;
+import io.fedcat.server.peer.Peers;
+import io.fedcat.server.peer.Verb;
+import io.fedcat.server.roster.Roster;
+import io.fedcat.server.state.Machine;
+import io.fedcat.server.watch.Watch;
+import io.fedcat.server.write.Forwarder;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Wires together a node that never votes. It keeps the catalog in memory only, and is fed by a voter. */
+final class ReadReplica {
+    private static final Logger LOG = LoggerFactory.getLogger(ReadReplica.class);
+
+    private final Roster roster;
+
+    private ReadReplica(Roster roster) {
+        this.roster = roster;
+    }
+
+    static ReadReplica start(NodeConfig config) throws IOException {
+        Peers peers = new Peers(config);
+        Machine machine = new Machine(config);
+        Roster roster = Roster.ofReplica(config, peers);
+        Subscription subscription = new Subscription(config, peers, roster, machine);
+        Operator operator = new ReplicaOperator(config, machine, subscription, roster);
+        Watch watch = Watch.start(config, peers, operator::status, machine);
+        peers.listen(Map.of(Verb.STATUS, watch.roll()::answer));
+        HttpApi.start(
+                config,
+                new Services(
+                        machine,
+                        new Barrier(peers.loop(), subscription, machine),
+                        new Forwarder(config.member(), peers, machine, null),
+                        operator,
+                        roster,
+                        new Usage(Path.of(config.dataDir()), peers),
+                        watch));
+        roster.start(operator);
+        subscription.start();
+        LOG.info(
+                "{} of cluster {} is listening at {}, as a read replica",
+                config.member().name(),
+                config.cluster(),
+                config.member().url());
+        return new ReadReplica(roster);
+    }
+
+    /** Has the voters stop naming it to clients. */
+    void leave() {
+        roster.leave().join();
+    }
+}

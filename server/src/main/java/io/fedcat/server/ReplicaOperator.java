@@ -1,0 +1,57 @@
+package io.fedcat.server;
+
+import io.fedcat.model.cluster.NodeConfig;
+import io.fedcat.model.cluster.NodeStatus;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.server.feed.Subscription;
+import io.fedcat.server.roster.Roster;
+import io.fedcat.server.state.Machine;
+import java.util.concurrent.CompletableFuture;
+
+/** What an operator can ask of a read replica. */
+record ReplicaOperator(NodeConfig config, Machine machine, Subscription subscription, Roster roster)
+        implements Operator {
+    @Override
+    public NodeStatus status() {
+        return new NodeStatus(
+                config.cluster(),
+                config.member(),
+                isCleared() ? NodeStatus.Role.REPLICA : NodeStatus.Role.CATCHING_UP,
+                0,
+                machine.leader(),
+                roster.voters(),
+                roster.replicas(),
+                subscription.waitingFor(),
+                machine.catalog().version(),
+                0,
+                machine.appliedIndex());
+    }
+
+    @Override
+    public boolean isCleared() {
+        return subscription.hasCaughtUp();
+    }
+
+    @Override
+    public void requireServing() {
+        if (!isCleared()) {
+            throw ErrorCode.UNAVAILABLE.exception(
+                    "this read replica is catching up; GET /v1/node says what it waits for");
+        }
+    }
+
+    @Override
+    public CompletableFuture<NodeStatus> vouch() {
+        throw hasNoDisk();
+    }
+
+    @Override
+    public CompletableFuture<NodeStatus> snapshot() {
+        throw hasNoDisk();
+    }
+
+    private static CatalogException hasNoDisk() {
+        return ErrorCode.BAD_MEMBERSHIP.exception("expected a voter; found a read replica, which has no disk");
+    }
+}

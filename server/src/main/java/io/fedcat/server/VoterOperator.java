@@ -1,0 +1,96 @@
+package io.fedcat.server;
+
+import io.fedcat.model.cluster.NodeConfig;
+import io.fedcat.model.cluster.NodeStatus;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.server.barrier.VoterRounds;
+import io.fedcat.server.disk.DiskState;
+import io.fedcat.server.gate.Gate;
+import io.fedcat.server.gate.Recovery;
+import io.fedcat.server.raft.Replica;
+import io.fedcat.server.roster.Roster;
+import java.util.concurrent.CompletableFuture;
+
+/** What an operator can ask of a voter. */
+final class VoterOperator implements Operator {
+    private final NodeConfig config;
+    private final Gate gate;
+    private final DiskState disk;
+    private final Recovery recovery;
+    private final Replica replica;
+    private final VoterRounds rounds;
+    private final Roster roster;
+
+    VoterOperator(
+            NodeConfig config,
+            Gate gate,
+            DiskState disk,
+            Recovery recovery,
+            Replica replica,
+            VoterRounds rounds,
+            Roster roster) {
+        this.rounds = rounds;
+        this.roster = roster;
+        this.config = config;
+        this.gate = gate;
+        this.disk = disk;
+        this.recovery = recovery;
+        this.replica = replica;
+    }
+
+    @Override
+    public NodeStatus status() {
+        return new NodeStatus(
+                config.cluster(),
+                config.member(),
+                role(),
+                disk.term(),
+                replica.machine().leader(),
+                disk.voters(),
+                roster.replicas(),
+                isOutsider() ? "to be made a voter: fedcat voter add " + config.member() : recovery.waitingFor(),
+                replica.machine().catalog().version(),
+                disk.firstIndex(),
+                disk.position().index());
+    }
+
+    @Override
+    public void requireServing() {
+        if (!gate.isCleared() || isOutsider()) {
+            throw ErrorCode.UNAVAILABLE.exception(
+                    "this node is recovering, or is not a voter; GET /v1/node says what it waits for");
+        }
+    }
+
+    @Override
+    public boolean isCleared() {
+        return gate.isCleared();
+    }
+
+    @Override
+    public CompletableFuture<NodeStatus> vouch() {
+        return recovery.vouch().thenApplyAsync(voters -> {
+            replica.assumeVoters(voters);
+            return status();
+        });
+    }
+
+    @Override
+    public CompletableFuture<NodeStatus> snapshot() {
+        return replica.snapshot().thenApply(unused -> status());
+    }
+
+    private boolean isOutsider() {
+        return recovery.isOutsider() || (rounds.isLeftOut() && replica.machine().leader() == null);
+    }
+
+    private NodeStatus.Role role() {
+        if (!gate.isOpen()) {
+            return NodeStatus.Role.CLOSED;
+        }
+        if (isOutsider()) {
+            return NodeStatus.Role.OUTSIDER;
+        }
+        return gate.isCleared() ? replica.role() : NodeStatus.Role.CATCHING_UP;
+    }
+}

@@ -1,0 +1,34 @@
+package io.fedcat.server.feed;
+
+import io.fedcat.model.codec.ByteReader;
+import io.fedcat.model.codec.ByteWriter;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A voter's answer to a {@link Pull}.
+ *
+ * @param confirmed what the voter had applied once the request had passed its barrier
+ * @param leader the member that it follows; empty if none
+ * @param run the entries above {@code after}; absent if the voter no longer has them
+ */
+record Delivery(long confirmed, String leader, long after, Tail.@Nullable Run run) {
+    static Delivery decode(byte[] bytes) {
+        ByteReader in = new ByteReader(bytes);
+        return new Delivery(
+                in.number(),
+                in.text(),
+                in.number(),
+                in.flag() ? new Tail.Run(in.number(), ByteBuffer.wrap(in.rest())) : null);
+    }
+
+    @SuppressWarnings("ByteBufferBackingArray") // A run's buffer is the whole of its array.
+    byte[] encode() {
+        ByteWriter out = new ByteWriter(128 + (run == null ? 0 : run.entries().limit()))
+                .number(confirmed)
+                .text(leader)
+                .number(after)
+                .flag(run != null);
+        return (run == null ? out : out.number(run.through()).raw(run.entries().array())).toArray();
+    }
+}

@@ -1,0 +1,85 @@
+package io.fedcat.server.feed;
+
+import io.fedcat.model.cluster.Member;
+import io.fedcat.model.codec.ByteReader;
+import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.server.Operator;
+import io.fedcat.server.barrier.Barrier;
+import io.fedcat.server.barrier.Lobby;
+import io.fedcat.server.peer.Network;
+import io.fedcat.server.state.Machine;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * A voter's service to read replicas, on the peer loop. It sends nothing unasked and keeps nothing for a replica's sake,
+ * so a slow one costs it less than a quick one.
+ */
+public final class Feed {
+    /** Barriers run on this loop too, so a replica that is behind catches up in small steps. */
+    private static final int ENOUGH_BYTES = 512 << 10;
+
+    private static final int MOST_CURSORS = 1024;
+
+    private record Cursor(long series, long sent) {}
+
+    private final Machine machine;
+    private final Tail tail;
+    private final Operator operator;
+    private final Lobby lobby;
+    private final Copies copies;
+    private final Map<Member, Cursor> cursors = new HashMap<>();
+
+    public Feed(Network peers, Barrier barrier, Machine machine, Tail tail, Operator operator) {
+        this.machine = machine;
+        this.tail = tail;
+        this.operator = operator;
+        this.lobby = new Lobby(peers.loop(), barrier, machine);
+        this.copies = new Copies(peers.loop());
+    }
+
+    public CompletableFuture<byte[]> answerPull(Member replica, byte[] request) {
+        Pull pull = Pull.decode(request);
+        return whenFresh(() -> deliver(replica, pull).encode());
+    }
+
+    /** An empty request opens a copy of the catalog. Each further one names that copy, and gets its next bytes. */
+    public CompletableFuture<byte[]> answerCopy(Member unusedReplica, byte[] request) {
+        return request.length == 0
+                ? whenFresh(() -> {
+                    Machine.Applied applied = machine.applied();
+                    long id = copies.open(applied.catalog());
+                    return new ByteWriter().number(id).number(applied.index()).toArray();
+                })
+                : copies.next(new ByteReader(request).number());
+    }
+
+    private Delivery deliver(Member replica, Pull pull) {
+        Cursor cursor = cursors.get(replica);
+        long after =
+                cursor != null && cursor.series == pull.series() ? Math.max(cursor.sent, pull.after()) : pull.after();
+        // The tail may be an entry ahead of this. Nobody else's barrier would wait for that entry yet.
+        long applied = machine.appliedIndex();
+        Tail.Run run = tail.read(after, applied, ENOUGH_BYTES);
+        if (cursors.size() >= MOST_CURSORS) {
+            cursors.clear();
+        }
+        cursors.put(replica, new Cursor(pull.series(), run == null ? after : run.through()));
+        return new Delivery(applied, Objects.toString(machine.leader(), ""), after, run);
+    }
+
+    private CompletableFuture<byte[]> whenFresh(Supplier<byte[]> answer) {
+        CompletableFuture<byte[]> reply = new CompletableFuture<>();
+        try {
+            operator.requireServing();
+            lobby.enter(unused -> reply.complete(answer.get()), reply::completeExceptionally);
+        } catch (CatalogException e) {
+            reply.completeExceptionally(e);
+        }
+        return reply;
+    }
+}

@@ -1,0 +1,93 @@
+package io.fedcat.server.feed;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.fedcat.catalog.BrokenInvariant;
+import io.fedcat.catalog.CatalogSnapshot;
+import io.fedcat.server.state.Entries;
+import io.fedcat.server.state.Machine;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One copy of the catalog and the entries after it, on their way into a replica's machine. Entries queue up behind the
+ * copy while it loads, so the voter need not keep them. The peer loop adds to it, and the apply thread does the work.
+ */
+final class Mirror {
+    private static final Logger LOG = LoggerFactory.getLogger(Mirror.class);
+    private static final long MOST_QUEUED_BYTES = Runtime.getRuntime().maxMemory() / 4;
+
+    /** It has caught up once the newest entries are applied this soon after they arrive. */
+    private static final long PROMPT_NANOS = MILLISECONDS.toNanos(100);
+
+    private final Executor applyThread;
+    private final Machine machine;
+    private final AtomicLong queuedBytes = new AtomicLong();
+
+    private long received;
+    private volatile boolean caughtUp;
+    private volatile boolean abandoned;
+
+    /** @param index the last entry that the copy includes */
+    Mirror(Executor applyThread, Machine machine, long index, InputStream copy) {
+        this.applyThread = applyThread;
+        this.machine = machine;
+        this.received = index;
+        applyThread.execute(() -> {
+            try {
+                machine.restore(index, CatalogSnapshot.read(copy));
+            } catch (IOException | UncheckedIOException | BrokenInvariant e) {
+                abandon("its copy did not arrive whole: " + e.getMessage());
+            }
+        });
+    }
+
+    long received() {
+        return received;
+    }
+
+    boolean hasCaughtUp() {
+        return caughtUp && !abandoned;
+    }
+
+    boolean isFull() {
+        return queuedBytes.get() > MOST_QUEUED_BYTES;
+    }
+
+    boolean isAbandoned() {
+        return abandoned;
+    }
+
+    void abandon(String why) {
+        LOG.warn("This replica starts again from a new copy of the catalog, because {}", why);
+        abandoned = true;
+    }
+
+    /**
+     * @param run it must begin at or before {@link #received}
+     * @param newest whether its voter had nothing more
+     */
+    void add(Tail.Run run, boolean newest) {
+        long after = received;
+        if (run.through() <= after && caughtUp) {
+            return;
+        }
+        received = Math.max(after, run.through());
+        long arrivedNanos = System.nanoTime();
+        queuedBytes.addAndGet(run.entries().limit());
+        applyThread.execute(() -> {
+            if (!abandoned) {
+                run.forEach(after, (index, entry) -> machine.apply(0, index, Entries.decode(entry)));
+                queuedBytes.addAndGet(-run.entries().limit());
+                if (newest && System.nanoTime() - arrivedNanos < PROMPT_NANOS) {
+                    caughtUp = true;
+                }
+            }
+        });
+    }
+}

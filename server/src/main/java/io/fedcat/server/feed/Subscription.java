@@ -1,0 +1,196 @@
+package io.fedcat.server.feed;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.fedcat.model.cluster.Member;
+import io.fedcat.model.cluster.NodeConfig;
+import io.fedcat.model.codec.ByteReader;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.error.Problem;
+import io.fedcat.server.Halt;
+import io.fedcat.server.barrier.Rounds;
+import io.fedcat.server.peer.Network;
+import io.fedcat.server.peer.Verb;
+import io.fedcat.server.roster.Roster;
+import io.fedcat.server.state.Machine;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A read replica's pulls, on the peer loop. A pull is its round: the voter answers only after a majority round that
+ * began after the pull arrived, so the answer covers all that was saved or served before the pull was sent.
+ */
+public final class Subscription implements Rounds {
+    private static final long TIMEOUT_MS = 1500;
+
+    /** Without readers it pulls this often, to keep up and to wake those who wait for a table's next change. */
+    private static final long IDLE_MS = 50;
+
+    /** A voter that owes an answer for this long may be frozen or cut off. Its answer still counts if it comes. */
+    private static final long SILENCE_NANOS = MILLISECONDS.toNanos(80);
+
+    private final Network peers;
+    private final Machine machine;
+    private final Feeders feeders;
+    private final Executor applyThread =
+            Executors.newSingleThreadExecutor(new DefaultThreadFactory("fedcat-apply", true));
+
+    private volatile @Nullable Mirror mirror;
+    private volatile @Nullable String trouble = "no voter has answered yet";
+    private boolean openingCopy;
+    private @Nullable Series series;
+    private long pulledAtNanos = System.nanoTime();
+    private String leader = "";
+
+    /** Pulls to one voter, of which no reply has been lost. */
+    private static final class Series {
+        final long id = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
+        final Member voter;
+        final Mirror mirror;
+        int unanswered;
+        long silentSinceNanos;
+
+        Series(Member voter, Mirror mirror) {
+            this.voter = voter;
+            this.mirror = mirror;
+        }
+    }
+
+    public Subscription(NodeConfig config, Network peers, Roster roster, Machine machine) {
+        this.peers = peers;
+        this.machine = machine;
+        this.feeders = new Feeders(config, roster);
+    }
+
+    public void start() {
+        peers.loop().scheduleWithFixedDelay(this::keepUp, 0, IDLE_MS, MILLISECONDS);
+    }
+
+    public boolean hasCaughtUp() {
+        Mirror current = mirror;
+        return current != null && current.hasCaughtUp();
+    }
+
+    /** What keeps it from answering clients, if anything. */
+    public @Nullable String waitingFor() {
+        String why = trouble;
+        if (why != null) {
+            return "a voter that reaches a majority: " + why;
+        }
+        return hasCaughtUp() ? null : "its copy of the catalog to load";
+    }
+
+    @Override
+    public CompletableFuture<Long> begin(boolean troubled) {
+        Series current = series();
+        if (current == null || current.mirror.isFull()) {
+            return CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.exception("this replica is behind"));
+        }
+        pulledAtNanos = System.nanoTime();
+        if (current.unanswered++ == 0) {
+            current.silentSinceNanos = pulledAtNanos;
+        }
+        Pull pull = new Pull(current.id, current.mirror.received());
+        return peers.call(current.voter, Verb.FEED, pull.encode(), TIMEOUT_MS)
+                .thenApply(reply -> take(current, pull, Delivery.decode(reply)))
+                .whenComplete((confirmed, failure) -> {
+                    current.unanswered--;
+                    current.silentSinceNanos = System.nanoTime();
+                    if (failure == null) {
+                        trouble = null;
+                    } else if (current.equals(series)) {
+                        giveUpOn(current.voter, Problem.of(failure).message());
+                    }
+                });
+    }
+
+    private void keepUp() {
+        Mirror current = mirror;
+        if (current == null || current.isAbandoned()) {
+            openCopy();
+        } else if (System.nanoTime() - pulledAtNanos >= MILLISECONDS.toNanos(IDLE_MS)) {
+            begin(false);
+        }
+    }
+
+    private void openCopy() {
+        Member voter = feeders.best();
+        if (voter == null || openingCopy) {
+            return;
+        }
+        openingCopy = true;
+        peers.call(voter, Verb.COPY, new byte[0], TIMEOUT_MS).whenComplete((reply, failure) -> {
+            openingCopy = false;
+            if (failure == null) {
+                ByteReader in = new ByteReader(reply);
+                Download copy = new Download(peers, voter, in.number());
+                long index = in.number();
+                requireNotAhead(machine.appliedIndex(), index);
+                mirror = new Mirror(applyThread, machine, index, copy);
+                begin(false);
+            } else {
+                giveUpOn(voter, Problem.of(failure).message());
+            }
+        });
+    }
+
+    /** The series that the next pull belongs to; null if there is no copy to add entries to. */
+    private @Nullable Series series() {
+        if (series != null && series.unanswered > 0 && System.nanoTime() - series.silentSinceNanos > SILENCE_NANOS) {
+            giveUpOn(series.voter, "it is silent");
+        }
+        Mirror current = mirror;
+        Member voter = feeders.best();
+        if (current == null || current.isAbandoned() || voter == null) {
+            return null;
+        }
+        if (series == null || !series.voter.equals(voter) || !series.mirror.equals(current)) {
+            series = new Series(voter, current);
+        }
+        return series;
+    }
+
+    private void giveUpOn(Member voter, String why) {
+        trouble = voter.name() + " failed it (" + why + ")";
+        feeders.shun(voter);
+        series = null;
+    }
+
+    private long take(Series from, Pull pull, Delivery delivery) {
+        requireNotAhead(pull.after(), delivery.confirmed());
+        Mirror into = from.mirror;
+        Tail.Run run = delivery.run();
+        if (run == null && delivery.after() == into.received() && !into.isAbandoned()) {
+            into.abandon("it has fallen further behind than " + from.voter.name() + " remembers");
+        }
+        if (run == null || delivery.after() > into.received()) {
+            throw ErrorCode.UNAVAILABLE.exception("entries after %d are missing", into.received());
+        }
+        into.add(run, run.through() == delivery.confirmed());
+        if (from.equals(series)) {
+            follow(delivery.leader());
+        }
+        if (into.received() < delivery.confirmed() && from.unanswered == 1) {
+            begin(false);
+        }
+        return delivery.confirmed();
+    }
+
+    private void follow(String newLeader) {
+        if (!newLeader.equals(leader)) {
+            leader = newLeader;
+            machine.follow(newLeader.isEmpty() ? null : Member.parse(newLeader));
+        }
+    }
+
+    /** Only an operator who vouches for disks that lack saved commits can bring this about. */
+    private static void requireNotAhead(long held, long confirmed) {
+        if (held > confirmed) {
+            throw Halt.because("it holds entry " + held + ", but the voters' log ends at " + confirmed, null);
+        }
+    }
+}
