@@ -51,7 +51,7 @@ class ManyFilesMeasurement {
     private static final int FILES_PER_FOLD = 1000;
 
     @ParameterizedTest
-    @ValueSource(ints = {1000, 20_000, 200_000})
+    @ValueSource(ints = {1000, 20_000, 60_000, 200_000})
     void measure(int files, @TempDir Path dir) throws IOException {
         try (LocalCluster cluster =
                         LocalCluster.in(dir.resolve("cluster")).nodes(1).start();
@@ -67,7 +67,7 @@ class ManyFilesMeasurement {
             long start = System.nanoTime();
             // The line is split at spaces, so the query has none.
             String line = "sql --csv --threads 4 SELECT(sum(id))FROM/**/" + TABLE;
-            try (FedcatProcess query = new FedcatProcess(cluster, line, "-Xmx512m", "-XX:+UseSerialGC")) {
+            try (FedcatProcess query = new FedcatProcess(cluster, line, "-Xmx96m", "-XX:+UseSerialGC")) {
                 long peakKb = 0;
                 while (query.handle().isAlive()) {
                     peakKb = Math.max(peakKb, Memory.peakResidentKb(query.handle()));

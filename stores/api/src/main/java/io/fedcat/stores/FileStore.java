@@ -34,8 +34,11 @@ public interface FileStore extends Store {
     /** Checks one file, and streams its rows. */
     RowReader read(DataFile file, Projection columns);
 
+    /** For an engine with a Parquet reader of its own. */
+    FileBytes open(DataFile file);
+
     /**
-     * For an engine with a Parquet reader of its own, to call first. It reads the file's footer and these columns.
+     * For an engine that insists on opening the file by itself, to call first. It reads the file's footer and these columns.
      *
      * @throws io.fedcat.stores.error.MissingDataException if they do not match their checksums. Attached files have none.
      */

@@ -2,9 +2,11 @@ package io.fedcat.engines.splits;
 
 import io.fedcat.model.schema.Column;
 import io.fedcat.stores.DataFile;
+import io.fedcat.stores.row.Values;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -21,6 +23,22 @@ public sealed interface Filter {
     /** The columns that it looks at. */
     Stream<Column> columns();
 
+    /** The same conditions, with each column replaced by one of the same type. */
+    Filter map(UnaryOperator<Column> replace);
+
+    /**
+     * A comparison, or else {@link #ANY_ROW} if no row could hold the constant, such as a date in the year 10000.
+     *
+     * @param value of the column's {@link Values class}, or one that stands for it
+     */
+    static Filter compare(Column column, Operator operator, Object value) {
+        try {
+            return new Compare(column, operator, Values.fit(value, column.type()));
+        } catch (IllegalArgumentException beyondTheType) {
+            return ANY_ROW;
+        }
+    }
+
     record And(List<Filter> parts) implements Filter {
         public And {
             parts = List.copyOf(parts);
@@ -34,6 +52,11 @@ public sealed interface Filter {
         @Override
         public Stream<Column> columns() {
             return parts.stream().flatMap(Filter::columns);
+        }
+
+        @Override
+        public Filter map(UnaryOperator<Column> replace) {
+            return new And(parts.stream().map(part -> part.map(replace)).toList());
         }
     }
 
@@ -50,6 +73,11 @@ public sealed interface Filter {
         @Override
         public Stream<Column> columns() {
             return parts.stream().flatMap(Filter::columns);
+        }
+
+        @Override
+        public Filter map(UnaryOperator<Column> replace) {
+            return new Or(parts.stream().map(part -> part.map(replace)).toList());
         }
     }
 
@@ -85,6 +113,11 @@ public sealed interface Filter {
         @Override
         public Stream<Column> columns() {
             return Stream.of(column);
+        }
+
+        @Override
+        public Filter map(UnaryOperator<Column> replace) {
+            return new Compare(replace.apply(column), operator, value);
         }
 
         /** Engines and file writers differ on where NaN and -0.0 go, and on whether bytes have a sign. */

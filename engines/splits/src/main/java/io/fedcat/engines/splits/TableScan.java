@@ -1,16 +1,19 @@
 package io.fedcat.engines.splits;
 
 import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.FileBytes;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.RowReader;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -48,6 +51,23 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
         return new TableScan(table, columns, wanted);
     }
 
+    /**
+     * The same scan of the table as another version has it. It is for engines that plan against a schema before they know
+     * all of a query's tables, and so before they can take its one cut. A column that was renamed meanwhile is followed.
+     *
+     * @throws io.fedcat.model.error.CatalogException if the table was replaced, or one of these columns dropped or widened
+     */
+    public TableScan on(Table other) {
+        UnaryOperator<Column> follow = column -> other.schema().columns().stream()
+                .filter(same -> same.id() == column.id() && same.type().equals(column.type()))
+                .findAny()
+                .orElseThrow(() -> changed("the column '%s' of %s".formatted(column.name(), table.name())));
+        if (other.id() != table.id()) {
+            throw changed(table.name().toString());
+        }
+        return new TableScan(other, columns.stream().map(follow).toList(), filter.map(follow));
+    }
+
     /** The splits of every source. Close the stream. */
     public Stream<Split> splits(Stores stores) {
         // With flatMap, an iterator would take in all the files of a source at once.
@@ -68,7 +88,18 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
         return stores.lanes(table, source).read(((Split.OfLane) split).range(), projection);
     }
 
-    /** For an engine that reads a file by itself, to call first. It fails if the scan's columns are damaged there. */
+    /** For an engine's own reader of Parquet, which must find each column by its {@link #fieldId}. */
+    public FileBytes open(Stores stores, Split.OfFile split) {
+        return stores.files(table, table.source(split.source())).open(split.file());
+    }
+
+    /** A file may lack this field, or hold it under any name, or in a narrower type. */
+    public int fieldId(Split.OfFile split, Column column) {
+        Projection one = Projection.of(table, table.source(split.source()), List.of(column));
+        return Integer.parseInt(one.fields().get(0).name());
+    }
+
+    /** For an engine that opens a file by itself, to call first. It fails if the scan's columns are damaged there. */
     public void check(Stores stores, Split.OfFile split) {
         Source source = table.source(split.source());
         stores.files(table, source).check(split.file(), Projection.of(table, source, columns));
@@ -79,6 +110,12 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
         try (Stream<Split> splits = splits(stores)) {
             return RowReader.concat(splits.toList(), split -> read(stores, split));
         }
+    }
+
+    private static RuntimeException changed(String what) {
+        return ErrorCode.SCHEMA_CHANGED.exception(
+                "expected %s as it was when the query was planned; found it changed or dropped. Plan the query again",
+                what);
     }
 
     private Stream<Split> fileSplits(Stores stores, Source source) {

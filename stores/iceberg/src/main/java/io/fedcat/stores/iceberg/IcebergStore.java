@@ -4,10 +4,11 @@ import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;
+import io.fedcat.stores.FileBytes;
 import io.fedcat.stores.FileStore;
 import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.error.StoreException;
-import io.fedcat.stores.iceberg.parquet.Checksums;
+import io.fedcat.stores.iceberg.parquet.CheckedFile;
 import io.fedcat.stores.iceberg.parquet.FileField;
 import io.fedcat.stores.iceberg.parquet.ParquetReader;
 import io.fedcat.stores.iceberg.parquet.ParquetWriter;
@@ -87,13 +88,18 @@ final class IcebergStore implements FileStore {
 
     @Override
     public RowReader read(io.fedcat.stores.DataFile file, Projection columns) {
-        Checksums.check(io.newInputFile(file.path()), FileField.of(columns));
+        CheckedFile.check(io.newInputFile(file.path()), FileField.of(columns));
         return new ParquetReader(file, columns);
     }
 
     @Override
+    public FileBytes open(io.fedcat.stores.DataFile file) {
+        return CheckedFile.open(io.newInputFile(file.path()));
+    }
+
+    @Override
     public void check(io.fedcat.stores.DataFile file, Projection columns) {
-        Checksums.check(io.newInputFile(file.path()), FileField.of(columns).subList(0, columns.size()));
+        CheckedFile.check(io.newInputFile(file.path()), FileField.of(columns).subList(0, columns.size()));
     }
 
     @Override

@@ -11,6 +11,7 @@ import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.stores.DataFile;
+import io.fedcat.stores.FileBytes;
 import io.fedcat.stores.FileStore;
 import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.contract.Fixture;
@@ -126,9 +127,11 @@ class IcebergStoreTest {
                 assertThatExceptionOfType(MissingDataException.class)
                         .as("byte %d", at)
                         .isThrownBy(() -> store.read(file, events.all()));
+                assertThatExceptionOfType(MissingDataException.class).isThrownBy(() -> bytesOf(file));
                 flip(bytes, at);
             }
         }
+        assertThat(Path.of(file.path())).hasBinaryContent(bytesOf(file));
         assertThat(store.read(file, events.all()).toList()).hasSize(50);
     }
 
@@ -143,6 +146,16 @@ class IcebergStoreTest {
         assertThatExceptionOfType(StoreException.class)
                 .isThrownBy(() -> store.collect(events.retaining(9, List.of(), bounds(null, manifest))));
         assertThat(files()).isEqualTo(before);
+    }
+
+    /** In two reads, which meet inside a part. */
+    private byte[] bytesOf(DataFile file) {
+        try (FileBytes opened = store.open(file)) {
+            byte[] bytes = new byte[(int) opened.length()];
+            opened.read(9, bytes, 9, bytes.length - 9);
+            opened.read(0, bytes, 0, 9);
+            return bytes;
+        }
     }
 
     private static void flip(RandomAccessFile file, long at) throws IOException {

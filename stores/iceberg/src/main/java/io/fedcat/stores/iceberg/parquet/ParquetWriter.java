@@ -62,7 +62,7 @@ public final class ParquetWriter {
     public DataFile merge(List<DataFile> files) {
         List<String> paths = files.stream().map(DataFile::location).toList();
         // Otherwise damage would get a good checksum, and the files that show it would be collected.
-        paths.forEach(path -> Checksums.check(Files.localInput(new File(path)), fields));
+        paths.forEach(path -> CheckedFile.check(Files.localInput(new File(path)), fields));
         long count = files.stream().mapToLong(DataFile::recordCount).sum();
         try (DuckDBConnection database = Sql.connect()) {
             return save(database, "FROM " + Sql.readParquet(paths, fields), count);

@@ -1,0 +1,87 @@
+package io.fedcat.engines.splits;
+
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.codec.ByteReader;
+import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.codec.Json;
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.DataFile;
+import io.fedcat.stores.row.Values;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Scans and splits as bytes, which an engine can send to its workers in whatever way it has. A worker needs nothing else
+ * to read them, and never calls the catalog. Both ends must run the same build.
+ */
+@SuppressWarnings("EnumOrdinal") // Nothing is stored, and both ends have the same enums.
+public final class Wire {
+    private enum FilterKind {
+        AND,
+        OR,
+        COMPARE
+    }
+
+    private Wire() {}
+
+    public static byte[] encode(TableScan scan) {
+        List<Column> schema = scan.table().schema().columns();
+        ByteWriter out = new ByteWriter()
+                .bytes(Json.write(scan.table()))
+                .list(scan.columns(), (same, column) -> same.number(schema.indexOf(column)));
+        write(out, scan.filter(), schema);
+        return out.toArray();
+    }
+
+    public static TableScan decodeScan(byte[] bytes) {
+        ByteReader in = new ByteReader(bytes);
+        Table table = Json.readReply(in.bytes(), Table.class);
+        List<Column> schema = table.schema().columns();
+        return new TableScan(table, in.list(same -> same.oneOf(schema)), readFilter(in, schema));
+    }
+
+    /** A file's ranges stay behind, since they have done their work. */
+    public static byte[] encode(Split split) {
+        ByteWriter out = new ByteWriter().text(split.source()).flag(split instanceof Split.OfFile);
+        if (split instanceof Split.OfFile ofFile) {
+            DataFile file = ofFile.file();
+            out.text(file.path()).number(file.rows()).number(file.bytes());
+        } else {
+            LaneRange range = ((Split.OfLane) split).range();
+            out.number(range.lane()).number(range.from()).number(range.to()).number(range.revision());
+        }
+        return out.toArray();
+    }
+
+    public static Split decodeSplit(byte[] bytes) {
+        ByteReader in = new ByteReader(bytes);
+        String source = in.text();
+        return in.flag()
+                ? new Split.OfFile(source, new DataFile(in.text(), in.number(), in.number(), Map.of()))
+                : new Split.OfLane(
+                        source, new LaneRange(in.upTo(Integer.MAX_VALUE), in.number(), in.number(), in.number()));
+    }
+
+    private static void write(ByteWriter out, Filter filter, List<Column> schema) {
+        if (filter instanceof Filter.And and) {
+            out.number(FilterKind.AND.ordinal()).list(and.parts(), (same, part) -> write(same, part, schema));
+        } else if (filter instanceof Filter.Or or) {
+            out.number(FilterKind.OR.ordinal()).list(or.parts(), (same, part) -> write(same, part, schema));
+        } else {
+            Filter.Compare compare = (Filter.Compare) filter;
+            out.number(FilterKind.COMPARE.ordinal())
+                    .number(schema.indexOf(compare.column()))
+                    .number(compare.operator().ordinal())
+                    .text(Values.text(compare.value()));
+        }
+    }
+
+    private static Filter readFilter(ByteReader in, List<Column> schema) {
+        return switch (in.oneOf(List.of(FilterKind.values()))) {
+            case AND -> new Filter.And(in.list(same -> readFilter(same, schema)));
+            case OR -> new Filter.Or(in.list(same -> readFilter(same, schema)));
+            case COMPARE -> Filter.compare(in.oneOf(schema), in.oneOf(List.of(Filter.Operator.values())), in.text());
+        };
+    }
+}

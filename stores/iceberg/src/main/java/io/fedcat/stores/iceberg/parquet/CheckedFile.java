@@ -1,0 +1,129 @@
+package io.fedcat.stores.iceberg.parquet;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
+
+import io.fedcat.stores.FileBytes;
+import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.iceberg.parquet.Checksums.Part;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.apache.iceberg.exceptions.NotFoundException;
+import org.apache.iceberg.io.IOUtil;
+import org.apache.iceberg.io.InputFile;
+import org.apache.iceberg.io.SeekableInputStream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a Parquet file a whole part at a time, and hands out no byte of a part that fails its {@link Checksums checksum}. */
+public final class CheckedFile implements FileBytes {
+    private final String path;
+    private final long length;
+    private final SeekableInputStream in;
+    /** By where they start. A file without checksums has none. */
+    private final NavigableMap<Long, Part> parts = new TreeMap<>();
+
+    private @Nullable Part loaded;
+    private byte[] buffer = new byte[0];
+
+    private CheckedFile(InputFile file) {
+        this.path = file.location();
+        this.length = file.getLength();
+        this.in = file.newStream();
+    }
+
+    public static CheckedFile open(InputFile input) {
+        CheckedFile file;
+        try {
+            file = new CheckedFile(input);
+        } catch (NotFoundException e) {
+            throw new MissingDataException("expected the file %s; found none".formatted(input.location()), e);
+        } catch (UncheckedIOException e) {
+            throw new MissingDataException("could not open " + input.location(), e);
+        }
+        try {
+            Checksums.tailOf(file.path, file.length).ifPresent(file::learnParts);
+            return file;
+        } catch (RuntimeException e) {
+            file.close();
+            throw e;
+        }
+    }
+
+    /** Reads the footer and these fields, for a reader that will open the file by itself. */
+    public static void check(InputFile input, List<FileField> fields) {
+        Set<Integer> wanted = fields.stream().map(FileField::id).collect(toSet());
+        try (CheckedFile file = open(input)) {
+            // The tail comes last, and was checked on opening.
+            file.parts.pollLastEntry();
+            file.parts.values().stream().filter(part -> part.mattersTo(wanted)).forEach(file::load);
+        }
+    }
+
+    @Override
+    public long length() {
+        return length;
+    }
+
+    @Override
+    public void read(long position, byte[] into, int offset, int count) {
+        Objects.checkFromIndexSize(position, count, length);
+        if (parts.isEmpty()) {
+            readUnchecked(position, into, offset, count);
+            return;
+        }
+        int done = 0;
+        while (done < count) {
+            Part part = requireNonNull(parts.floorEntry(position + done)).getValue();
+            load(part);
+            int skipped = (int) (position + done - part.start());
+            int step = Math.min(count - done, part.length() - skipped);
+            System.arraycopy(buffer, skipped, into, offset + done, step);
+            done += step;
+        }
+    }
+
+    @Override
+    public void close() {
+        try {
+            in.close();
+        } catch (IOException e) {
+            throw new MissingDataException("could not close " + path, e);
+        }
+    }
+
+    private void learnParts(Part tail) {
+        load(tail);
+        Checksums.partsIn(buffer).forEach(part -> parts.put(part.start(), part));
+        parts.put(tail.start(), tail);
+    }
+
+    private void load(Part part) {
+        if (part.equals(loaded)) {
+            return;
+        }
+        loaded = null;
+        if (buffer.length < part.length()) {
+            buffer = new byte[part.length()];
+        }
+        readUnchecked(part.start(), buffer, 0, part.length());
+        if (Checksums.of(buffer, part.length()) != part.checksum()) {
+            throw new MissingDataException(
+                    "expected %s to match its checksums; found it damaged. Restore it from a copy".formatted(path));
+        }
+        loaded = part;
+    }
+
+    private void readUnchecked(long position, byte[] into, int offset, int count) {
+        try {
+            in.seek(position);
+            IOUtil.readFully(in, into, offset, count);
+        } catch (IOException | UncheckedIOException | NotFoundException e) {
+            throw new MissingDataException("could not read " + path, e);
+        }
+    }
+}
