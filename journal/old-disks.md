@@ -38,6 +38,8 @@ The code in `io.fedcat.server.gate` cites these clauses.
 8. With no witness and a voter missing, it waits. It can be removed and added again while a majority serves; otherwise an
    operator must vouch for the disks.
 9. Founding is a command of its own. An empty directory can only join.
+10. A voter that is joining or leaving counts a vote or an acknowledgement only after a **recount**: every process that has
+    replied in its term is still running.
 
 ## What the model left out
 
@@ -64,6 +66,38 @@ library's source beside the rule, not from a failed run.
   vouches.
 - **The witness carries the kernel's boot id**, in case its directory turns out to survive a reboot.
 
+## While the voters change
+
+At first we listed a disk that goes back during a change of the voters as not covered, and guessed that it took a
+message delayed for a whole restart. Written out for the simulation, it was worse. `ChangingVotersTest` has each case,
+and each failed on the code as it was.
+
+| What happened | Now |
+|---|---|
+| **A saved commit was lost.** The voter that was leaving had won an election midway. It counted an acknowledgement whose giver then went back, and the survey did not ask it, because the best log no longer named it. | Clause 10 |
+| **Two leaders in one term.** Only the newcomer held the entry that added it. It stood, and counted a vote that was then forgotten and given again. Nobody knew to ask it. | Clause 10 |
+| A newcomer that went back was told that it was no voter, and opened without a survey. Its leader had not yet applied the change. | It must also have seen the logs of a cleared majority |
+| A leader reported the position that it had sent with the voters that it had synced, so the survey left out the newcomer. | The voters come from the best *durable* log |
+| Two former voters, erased and running, answered for a disk from their days, and it opened. | If half the voters answer with empty disks, the configured peers must answer too |
+
+The first two have one cause: the survey cannot ask everyone who may be counting. These were the ways out. We built only
+the last.
+
+| Way | Verdict, by reasoning |
+|---|---|
+| Survey the leaving voter too | Removing a dead voter is how a rebooted one gets going. And nobody knows of the newcomer |
+| A voter that is joining or leaving never stands | With four voters and one dead, its vote is needed. If its log is the longest, nobody wins |
+| Replies carry the start ids that their senders know of, as in published work on diskless recovery | The library cannot be told to take a vote back |
+| Hold each reply until all that have replied prove to be the same processes | A majority then held its promises at one moment, so any survey meets one of them. Two more round trips, for that one node and only during the change |
+
+A leader no longer removes itself. It hands over first, so a leaving voter leads only if it wins an election midway.
+
+With disks going back during changes, the random walks found no loss, before the fixes or after. The written cases did.
+The walks found a stall instead. The voter that was leaving had the last entry of the change on its own disk alone. The
+library would not let it stand, and its longer log kept it from voting. We had known that only for two voters, and had
+left it to the operator. Such a voter now grants any candidate that has the first half of the change. That half is
+committed by then, so the remaining voters decide alone. The walks now go down to one voter, and 3,000 for each size passed.
+
 ## What it costs
 
 One write of 128 bytes to memory-backed storage for each log sync. After a reboot, a voter needs all the others. With one
@@ -74,17 +108,14 @@ of three rebooted and another down there is no service, which is the price of no
 A majority of disks going back at once, with their witnesses gone too, cannot be noticed by anyone. A removed voter must
 be erased before it is started again. A witness must not be carried over from another run of the same node elsewhere.
 
-A disk that goes back *while* a voter is being added or removed is not covered. The survey may leave out the one that is
-joining or leaving, who could still count a forgotten vote or acknowledgement. That takes a message which is delayed
-for the whole of a restart. We reasoned this out, and have not seen it.
+A disk from before most of today's voters joined finds them only through its configured peers. Keep that list up to date,
+and do not leave removed voters running.
 
-Three cases lose nothing, but stop service until an operator acts:
+Two cases lose nothing, but stop service until an operator vouches:
 
-- One of two voters knows that it has lost data. It casts no vote, and the other cannot win alone. Vouch for it.
-- The best log is on a voter that knows it once had a better one, so nobody can stand. Vouch for it. It could instead
-  hide its log from the others, but if a second disk were bad, that would throw away saved commits that it still holds.
-- The leader of two voters is removed, and dies with the last configuration entry on its own disk alone. The library
-  will not let it stand, and its longer log keeps it from voting for the other. Empty its directory and vouch for it.
-  Removing the follower instead cannot end this way, unless the leader changes meanwhile.
+- One of two voters knows that it has lost data. It casts no vote, and the other cannot win alone.
+- The best log is on a voter that knows it once had a better one, and the others have rebooted, so nobody can stand. It
+  could hide its log from them, but if a second disk were bad, that would throw away saved commits that it still holds.
 
-[Testing the gate](testing-the-gate.md) says how the last two were found.
+Ending either by itself means that a voter which knows of a loss votes or stands before it has caught up. We would rather stop.
+[Testing the gate](testing-the-gate.md) says how the second was found.

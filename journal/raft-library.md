@@ -45,3 +45,17 @@ Found by reading its source, unless a test is named.
 
 It had 26 commits in its last year, from maintainers in their spare time. We lean on two things that are not its API: that
 a peer id's host is opaque, and that a heartbeat may be handed to it from our side. An upgrade must check both.
+
+## A follower that is sent only heartbeats
+
+In one run of `OldDisksIT` a follower never caught up. The library's source gave a cause. A leader may start a snapshot
+while appends are unanswered. If one of those is then refused, it forgets all that is under way, but stays in its state for
+snapshots, and ignores every later wish to send one. `CatchingUpTest` now stages that on the real library, by holding 257
+appends. Without a cure the follower stays behind.
+
+| Cure | Verdict |
+|---|---|
+| After three quiet seconds, hand the leadership over (`0b533bd`) | Built, and removed. It needs a third voter, and every writer feels it |
+| Turn a refusal into a failure while a snapshot is under way | The library queues replies that come out of order, so a refusal may be past us before the snapshot starts |
+| Turn every refusal of entries into a failure | A probe can be crossed too, and its refusal is needed |
+| If only heartbeats follow a snapshot, fail one and refuse the next | Built. The failure ends the wait, and the refusal asks for a probe. It has no timer, and where nothing was wrong it costs one probe |

@@ -16,7 +16,8 @@ give us. So neither the model nor torture said much about the code that ships.
 
 `Gate`, `Witness`, `Recovery`, `Survey`, `DiskState`, `Confirmer`, `Tally` and `Machine` run unchanged. The price in the
 server was one interface with two methods, `Network`. What the simulation cannot see is the library itself, and the
-code that joins it to the gate. That is left to the acceptance tests and to torture.
+code that joins it to the gate. That is left to the acceptance tests, to torture, and to `raft/Group`, which
+runs the library in one JVM and lets a test hold or lose single messages.
 
 ## What was found
 
@@ -35,8 +36,8 @@ By the random walks, all of them stalls:
   synced, the power failed, and then every voter waited for an entry that only an outsider held. Fixed.
 - A voter that was added before it had caught up could leave a cluster of two without a leader. Adding now waits until
   the newcomer is cleared, and the walks add only cleared nodes.
-- Two cases that we left, and [list](old-disks.md#what-it-does-not-cover). The walks vouch in the one, and never go down
-  to one voter because of the other.
+- One case that we left, and [list](old-disks.md#what-it-does-not-cover). The walks vouch in it.
+- A voter that was leaving could block every election. [Fixed](old-disks.md#while-the-voters-change).
 
 No walk found two leaders in a term, a lost commit or a stale read.
 

@@ -111,6 +111,6 @@ final class Server {
 
     /** Spares the others the wait for an election timeout. */
     void handOverLeadership() {
-        replica.handOverLeadership();
+        replica.handOverLeadership().join();
     }
 }

@@ -2,6 +2,7 @@ package io.fedcat.server.disk;
 
 import io.fedcat.model.cluster.Member;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -19,8 +20,8 @@ public final class DiskState {
 
     private final Listener listener;
 
-    /** The voters that each configuration entry names, by its index. During a change they are the old and the new. */
-    private final NavigableMap<Long, List<Member>> configurations = new TreeMap<>();
+    /** Each configuration entry, by its index. */
+    private final NavigableMap<Long, Lineup> configurations = new TreeMap<>();
 
     private Position logEnd = Position.NONE;
     private Position snapshotEnd = Position.NONE;
@@ -28,12 +29,14 @@ public final class DiskState {
     private volatile long firstIndex = 1;
     private volatile Position position = Position.NONE;
     private volatile Position sent = Position.NONE;
+    private volatile Lineup lineup;
     private volatile List<Member> voters;
 
     public DiskState(List<Member> founders, Listener listener) {
         this.listener = listener;
         this.voters = founders;
-        configurations.put(0L, founders);
+        this.lineup = Lineup.of(founders);
+        configurations.put(0L, lineup);
     }
 
     /** It shows no write that the listener has yet to hear of. */
@@ -63,9 +66,28 @@ public final class DiskState {
         return firstIndex;
     }
 
-    /** The voters of the last configuration, committed or not, by name. Empty on an empty disk. */
+    /** The voters of the last configuration, committed or not, and on either side of a change. Empty on an empty disk. */
     public List<Member> voters() {
         return voters;
+    }
+
+    public Lineup lineup() {
+        return lineup;
+    }
+
+    /**
+     * Whether this log has finished removing the node, and the candidate's ends in the middle of that change. The first half
+     * is committed then, so the remaining voters decide alone, and the node may grant a vote that promises nothing. It must,
+     * too: it can no longer stand, and might be needed by a candidate that its longer log would make it refuse.
+     */
+    public synchronized boolean waivesVote(Member node, Position candidate) {
+        Map.Entry<Long, Lineup> shared = configurations.floorEntry(candidate.index());
+        return shared != null
+                && candidate.term() == position.term()
+                && shared.getValue().outgoing().contains(node)
+                && shared.getValue().current().equals(voters)
+                && !voters.contains(node)
+                && configurations.tailMap(candidate.index(), false).size() == 1;
     }
 
     /** Called by the leader before it sends entries. */
@@ -78,7 +100,7 @@ public final class DiskState {
         listener.stored(term, position);
     }
 
-    public synchronized void configurationStored(long index, List<Member> members) {
+    public synchronized void configurationStored(long index, Lineup members) {
         configurations.put(index, members);
     }
 
@@ -95,7 +117,7 @@ public final class DiskState {
         firstIndex = index;
     }
 
-    public synchronized void snapshotStored(Position end, List<Member> members) {
+    public synchronized void snapshotStored(Position end, Lineup members) {
         if (end.index() > snapshotEnd.index()) {
             snapshotEnd = end;
             configurations.put(end.index(), members);
@@ -106,7 +128,11 @@ public final class DiskState {
 
     private void publish() {
         position = logEnd.max(snapshotEnd);
-        voters = configurations.lastEntry().getValue();
+        Lineup last = configurations.lastEntry().getValue();
+        if (!last.equals(lineup)) {
+            lineup = last;
+            voters = last.all();
+        }
         listener.stored(term, position);
     }
 }

@@ -8,7 +8,6 @@ import io.fedcat.model.error.ErrorCode;
 import io.fedcat.server.barrier.Confirmer;
 import io.fedcat.server.disk.DiskState;
 import io.fedcat.server.peer.Network;
-import io.fedcat.server.peer.Verb;
 import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.List;
@@ -24,7 +23,6 @@ import org.slf4j.LoggerFactory;
 public final class Recovery {
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
     private static final long PAUSE_MS = 25;
-    private static final long QUERY_TIMEOUT_MS = 1000;
 
     /** Any ordinary start waits this long, so it is not worth a warning. */
     private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -62,8 +60,7 @@ public final class Recovery {
         if (voter.equals(config.member())) {
             return CompletableFuture.completedFuture(null);
         }
-        return peers.call(voter, Verb.REPORT, new byte[0], QUERY_TIMEOUT_MS)
-                .thenApply(Report::decode)
+        return Report.ask(peers, voter)
                 .thenComposeAsync(
                         report -> report.cleared() && report.voters().contains(voter)
                                 ? CompletableFuture.completedFuture(null)
@@ -119,7 +116,10 @@ public final class Recovery {
     }
 
     private Report report() {
-        return new Report(startId, disk.term(), disk.positionInUse(), disk.voters(), gate.isCleared());
+        // Read first, or the view could be from before this node had caught up.
+        boolean cleared = gate.isCleared();
+        DiskState.View view = disk.view();
+        return new Report(startId, view.term(), view.position(), disk.positionInUse(), view.voters(), cleared);
     }
 
     private void round() {
@@ -131,8 +131,7 @@ public final class Recovery {
                 .flatMap(List::stream)
                 .distinct()
                 .filter(node -> !node.name().equals(config.member().name()))
-                .map(node -> peers.call(node, Verb.REPORT, new byte[0], QUERY_TIMEOUT_MS)
-                        .thenAccept(bytes -> answers.put(node, Report.decode(bytes))))
+                .map(node -> Report.ask(peers, node).thenAccept(report -> answers.put(node, report)))
                 .toArray(CompletableFuture<?>[]::new);
         CompletableFuture.allOf(queries).whenComplete((unused, someFailure) -> {
             peers.loop().schedule(this::round, PAUSE_MS, MILLISECONDS);
@@ -146,7 +145,7 @@ public final class Recovery {
         if (survey.countsAfter(previous)) {
             gate.learn(survey.highestTerm(), survey.bestPosition());
         } else if (!gate.isOpen() && isOutsider()) {
-            openIfNotCountedOn(survey.voters());
+            openIfNotCountedOn(survey);
         }
         if (!gate.isCleared() && !isOutsider() && System.nanoTime() - warnAtNanos > 0) {
             warnAtNanos = System.nanoTime() + 10 * QUIET_NANOS;
@@ -156,11 +155,12 @@ public final class Recovery {
 
     /**
      * Once a majority confirms that this node is not a voter, nothing rests on what it may have promised before. That
-     * is how a dead voter can be replaced, though it will never answer (clause 8).
+     * is how a dead voter can be replaced, though it will never answer (clause 8). A leader names a newcomer
+     * only once the change is over, so the survey must also have seen enough logs to know of one that is under way.
      */
-    private void openIfNotCountedOn(List<Member> voters) {
-        confirmer.confirm(voters).thenAccept(confirmed -> {
-            if (!confirmed.voters().contains(config.member().name())) {
+    private void openIfNotCountedOn(Survey survey) {
+        confirmer.confirm(survey.voters()).thenAccept(confirmed -> {
+            if (!confirmed.voters().contains(config.member().name()) && survey.heardMajorityOf(confirmed.voters())) {
                 gate.learn(confirmed.committed().term(), confirmed.committed());
             }
         });

@@ -26,8 +26,8 @@ record Survey(Member self, List<Member> peers, Report own, Map<Member, Report> a
     Position bestPosition() {
         return answers.entrySet().stream()
                 .filter(answer -> voters().contains(answer.getKey()))
-                .map(answer -> answer.getValue().position())
-                .reduce(own.position(), Position::max);
+                .map(answer -> answer.getValue().inUse())
+                .reduce(own.inUse(), Position::max);
     }
 
     long highestTerm() {
@@ -51,12 +51,30 @@ record Survey(Member self, List<Member> peers, Report own, Map<Member, Report> a
                 });
     }
 
-    /** A disk that says "you are alone" has nobody to contradict it, so then the configured peers are asked. */
+    /** Whether most of these nodes answered, and were cleared. Then one of them holds each committed entry. */
+    boolean heardMajorityOf(List<String> names) {
+        long cleared = answers.entrySet().stream()
+                .filter(answer -> answer.getValue().cleared()
+                        && names.contains(answer.getKey().name()))
+                .count();
+        return cleared > names.size() / 2;
+    }
+
+    /**
+     * Nobody contradicts a disk that says "you are alone", or whose other voters have since been removed and erased. So
+     * then the configured peers are asked too.
+     */
     private Stream<Member> others() {
-        if (voters().equals(List.of(self))) {
-            return peers.stream();
-        }
-        return voters().stream().filter(voter -> !voter.name().equals(self.name()));
+        List<Member> others = voters().stream()
+                .filter(voter -> !voter.name().equals(self.name()))
+                .toList();
+        long erased = others.stream()
+                .map(answers::get)
+                .filter(report -> report != null && report.voters().isEmpty())
+                .count();
+        return others.isEmpty() || 2 * erased >= voters().size()
+                ? Stream.concat(others.stream(), peers.stream()).distinct()
+                : others.stream();
     }
 
     private Report best() {

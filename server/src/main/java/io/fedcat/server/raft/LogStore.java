@@ -13,6 +13,7 @@ import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import io.fedcat.server.Halt;
 import io.fedcat.server.disk.DiskState;
+import io.fedcat.server.disk.Lineup;
 import io.fedcat.server.disk.Position;
 import io.fedcat.server.disk.SegmentLog;
 import java.io.IOException;
@@ -136,8 +137,12 @@ final class LogStore implements LogStorage {
     }
 
     private void reportConfiguration(LogEntry entry) {
+        ConfigurationEntry configuration = configurationOf(entry);
         disk.configurationStored(
-                entry.getId().getIndex(), PeerIds.members(configurationOf(entry).listPeers().stream()));
+                entry.getId().getIndex(),
+                new Lineup(
+                        PeerIds.members(configuration.getConf().getPeers().stream()),
+                        PeerIds.members(configuration.getOldConf().getPeers().stream())));
     }
 
     private static ConfigurationEntry configurationOf(LogEntry entry) {

@@ -8,7 +8,6 @@ import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.StateMachineAdapter;
 import com.alipay.sofa.jraft.entity.LeaderChangeContext;
-import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
@@ -18,6 +17,7 @@ import io.fedcat.catalog.CatalogSnapshot;
 import io.fedcat.server.Halt;
 import io.fedcat.server.disk.DataDirectory;
 import io.fedcat.server.disk.DiskState;
+import io.fedcat.server.disk.Lineup;
 import io.fedcat.server.disk.Position;
 import io.fedcat.server.feed.Tail;
 import io.fedcat.server.state.Entries;
@@ -33,7 +33,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.stream.Stream;
 
 /** Feeds the {@link Machine} with the library's events, all on its apply thread. Any failure here stops the node. */
 final class MachineDriver extends StateMachineAdapter {
@@ -137,10 +136,9 @@ final class MachineDriver extends StateMachineAdapter {
             snapshotBytes = Files.size(file);
             tail.restartAfter(meta.getLastIncludedIndex());
             machine.restore(meta.getLastIncludedIndex(), CatalogSnapshot.read(in));
-            Stream<PeerId> peers = Stream.concat(meta.getPeersList().stream(), meta.getOldPeersList().stream())
-                    .map(PeerId::parsePeer);
             disk.snapshotStored(
-                    new Position(meta.getLastIncludedTerm(), meta.getLastIncludedIndex()), PeerIds.members(peers));
+                    new Position(meta.getLastIncludedTerm(), meta.getLastIncludedIndex()),
+                    new Lineup(PeerIds.parse(meta.getPeersList()), PeerIds.parse(meta.getOldPeersList())));
             return true;
         } catch (Throwable e) {
             throw Halt.because("the snapshot " + file + " cannot be read", e);

@@ -34,6 +34,14 @@ final class PeerIds {
                 .toList();
     }
 
+    static Member parse(String peer) {
+        return member(PeerId.parsePeer(peer));
+    }
+
+    static List<Member> parse(List<String> peers) {
+        return members(peers.stream().map(PeerId::parsePeer));
+    }
+
     static String name(Endpoint endpoint) {
         return endpoint.getIp().substring(0, endpoint.getIp().indexOf('@'));
     }

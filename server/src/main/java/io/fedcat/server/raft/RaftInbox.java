@@ -120,6 +120,12 @@ public final class RaftInbox {
             return response;
         }
         if (request instanceof RequestVoteRequest vote) {
+            if (disk.waivesVote(self, new Position(vote.getLastLogTerm(), vote.getLastLogIndex()))) {
+                return RequestVoteResponse.newBuilder()
+                        .setTerm(0)
+                        .setGranted(true)
+                        .build();
+            }
             return vote.getPreVote() ? preVote(vote) : library.handleRequestVoteRequest(vote);
         }
         if (request instanceof InstallSnapshotRequest install) {

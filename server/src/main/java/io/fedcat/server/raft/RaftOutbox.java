@@ -1,19 +1,21 @@
 package io.fedcat.server.raft;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
-import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.util.Endpoint;
 import com.google.protobuf.Message;
+import io.fedcat.model.cluster.Member;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.server.disk.DiskState;
 import io.fedcat.server.disk.Position;
 import io.fedcat.server.gate.Gate;
+import io.fedcat.server.gate.Recount;
 import io.fedcat.server.peer.Peers;
 import io.fedcat.server.peer.Verb;
 import io.fedcat.server.state.Leadership;
 import io.fedcat.server.state.Machine;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 
 /** Sends the library's requests that the gate lets through, and notes what they give away. */
 final class RaftOutbox {
@@ -21,16 +23,15 @@ final class RaftOutbox {
     private final Gate gate;
     private final DiskState disk;
     private final Machine machine;
-    private final Runnable resign;
-    private final StalledFollowers stalls = new StalledFollowers();
-    private final AtomicInteger snapshotsUnderWay = new AtomicInteger();
+    private final Recount recount;
+    private final SnapshotSends snapshots = new SnapshotSends();
 
-    RaftOutbox(Peers peers, Gate gate, DiskState disk, Machine machine, Runnable resign) {
-        this.resign = resign;
+    RaftOutbox(Member self, Peers peers, Gate gate, DiskState disk, Machine machine) {
         this.peers = peers;
         this.gate = gate;
         this.disk = disk;
         this.machine = machine;
+        this.recount = new Recount(self, peers, disk);
     }
 
     CompletableFuture<Message> send(Endpoint to, Message request, long timeoutMs) {
@@ -40,31 +41,27 @@ final class RaftOutbox {
         if (request instanceof AppendEntriesRequest append) {
             note(append);
         }
-        if (stalls.isShownBy(to.getIp(), request, System.nanoTime())) {
-            // Only a new term makes the library start afresh. Not on this thread, which holds its locks.
-            CompletableFuture.runAsync(resign);
-        }
-        CompletableFuture<Message> reply = peers.call(
-                        PeerIds.name(to),
-                        PeerIds.host(to),
-                        to.getPort(),
-                        Verb.RAFT,
-                        RaftCodec.encode(request),
-                        timeoutMs)
-                .thenApply(RaftCodec::decode);
-        if (request instanceof InstallSnapshotRequest install) {
-            snapshotsUnderWay.incrementAndGet();
-            return reply.whenComplete((unused, failure) -> {
-                stalls.snapshotEnded(to.getIp(), install.getTerm(), System.nanoTime());
-                snapshotsUnderWay.decrementAndGet();
-            });
-        }
-        return reply;
+        byte[] bytes = RaftCodec.encode(request);
+        Supplier<CompletableFuture<Message>> call =
+                () -> peers.call(PeerIds.name(to), PeerIds.host(to), to.getPort(), Verb.RAFT, bytes, timeoutMs)
+                        .thenApply(RaftCodec::decode);
+        return snapshots.follow(request, recount.isNeeded() ? recounted(request, call) : call.get());
     }
 
     /** Whether a follower is copying or loading this node's snapshot. */
     boolean isSendingSnapshot() {
-        return snapshotsUnderWay.get() > 0;
+        return snapshots.areUnderWay();
+    }
+
+    /** Only the replies to appends and to requests for votes are counted towards a majority. */
+    private CompletableFuture<Message> recounted(Message request, Supplier<CompletableFuture<Message>> call) {
+        if (request instanceof AppendEntriesRequest append) {
+            return recount.call(append.getTerm(), PeerIds.parse(append.getPeerId()), call);
+        }
+        if (request instanceof RequestVoteRequest vote && !vote.getPreVote()) {
+            return recount.call(vote.getTerm(), PeerIds.parse(vote.getPeerId()), call);
+        }
+        return call.get();
     }
 
     private void note(AppendEntriesRequest append) {

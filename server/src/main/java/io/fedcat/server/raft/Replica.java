@@ -57,8 +57,7 @@ public final class Replica {
         PeerId self = PeerIds.of(config.member());
         Node node = RaftServiceFactory.createRaftNode(GROUP, self);
         Machine machine = new Machine(config);
-        RaftOutbox outbox =
-                new RaftOutbox(peers, gate, disk, machine, () -> node.transferLeadershipTo(PeerId.ANY_PEER));
+        RaftOutbox outbox = new RaftOutbox(config.member(), peers, gate, disk, machine);
         NodeOptions options = new RaftClient.Options(outbox);
         options.setFsm(new MachineDriver(machine, tail, node, disk, outbox, config.snapshotEvery()));
         options.setServiceFactory(new Stores(config.member(), disk, gate));
@@ -141,17 +140,17 @@ public final class Replica {
         return whenDone(node::snapshot);
     }
 
-    /** If this node leads, makes another one the leader. Waits for that a second at most. */
-    public void handOverLeadership() {
-        if (node.isLeader() && node.transferLeadershipTo(PeerId.ANY_PEER).isOk()) {
-            CompletableFuture<Void> succeeded = new CompletableFuture<>();
-            machine.onLeaderChange((old, leader) -> {
-                if (leader != null) {
-                    succeeded.complete(null);
-                }
-            });
-            succeeded.completeOnTimeout(null, 1, TimeUnit.SECONDS).join();
-        }
+    /** If this node leads, asks the follower with the longest log to. Completes once somebody leads, or after a second. */
+    public CompletableFuture<Void> handOverLeadership() {
+        CompletableFuture<Void> succeeded = machine.nextLeader();
+        return node.isLeader() && node.transferLeadershipTo(PeerId.ANY_PEER).isOk()
+                ? succeeded.copy().completeOnTimeout(null, 1, TimeUnit.SECONDS)
+                : CompletableFuture.completedFuture(null);
+    }
+
+    /** Stops the library's threads, and closes the log. */
+    void close() {
+        whenDone(node::shutdown).join();
     }
 
     private static CompletableFuture<Void> whenDone(Consumer<Closure> operation) {

@@ -7,6 +7,7 @@ import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.server.watch.Refusals;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,6 +33,7 @@ public final class Machine {
     private volatile Applied applied = new Applied(0, Catalog.EMPTY);
     private volatile @Nullable Member leader;
     private volatile @Nullable Leadership leadership;
+    private volatile CompletableFuture<Void> nextLeader = new CompletableFuture<>();
 
     public Machine(NodeConfig config) {
         this.self = config.member();
@@ -65,6 +67,11 @@ public final class Machine {
 
     public Refusals refusals() {
         return refusals;
+    }
+
+    /** Completes on the apply thread, when this node next begins to lead or to follow somebody. Callers share it. */
+    public CompletableFuture<Void> nextLeader() {
+        return nextLeader;
     }
 
     public void onLeaderChange(LeaderListener listener) {
@@ -116,5 +123,10 @@ public final class Machine {
         Member old = leader;
         leader = newLeader;
         leaderListeners.forEach(listener -> listener.changed(old, newLeader));
+        if (newLeader != null) {
+            CompletableFuture<Void> awaited = nextLeader;
+            nextLeader = new CompletableFuture<>();
+            awaited.complete(null);
+        }
     }
 }

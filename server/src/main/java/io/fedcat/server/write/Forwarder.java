@@ -80,7 +80,12 @@ public final class Forwarder {
     }
 
     private CompletableFuture<Voters> changeHere(VoterChange change) {
-        return office().membership().change(change).thenApply(voters -> new Voters(self, voters));
+        Membership membership = office().membership();
+        return membership
+                .stepAsideFor(change, self)
+                .thenCompose(handedOver -> handedOver
+                        ? change(change)
+                        : membership.change(change).thenApply(voters -> new Voters(self, voters)));
     }
 
     private static byte[] withSender(Identity sender, Submission submission) {

@@ -29,6 +29,19 @@ public final class Membership {
         this.recovery = recovery;
     }
 
+    /**
+     * A leader never removes itself. Recovering voters would stop asking it while it still counted what they had
+     * acknowledged. So it hands over, and the next leader removes it.
+     *
+     * @return whether it has handed over
+     */
+    CompletableFuture<Boolean> stepAsideFor(VoterChange change, Member self) {
+        return self.name().equals(change.remove())
+                ? replica.handOverLeadership()
+                        .thenApply(unused -> replica.machine().leadership() == null)
+                : CompletableFuture.completedFuture(false);
+    }
+
     CompletableFuture<List<Member>> change(VoterChange change) {
         Leadership leadership = replica.machine().leadership();
         if (leadership == null) {
@@ -86,6 +99,9 @@ public final class Membership {
                 .filter(voter -> before.contains(voter) != after.contains(voter))
                 .findFirst()
                 .orElseThrow();
+        if (changed.equals(replica.machine().leader())) {
+            throw ErrorCode.UNAVAILABLE.exception("%s could not hand its leadership over", changed.name());
+        }
         // Readers wait for entries that hold commands, so one must follow the configuration entries promptly.
         return (after.contains(changed) ? replica.addVoter(changed) : replica.removeVoter(changed))
                 .thenApply(unused -> {

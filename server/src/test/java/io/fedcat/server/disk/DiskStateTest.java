@@ -19,7 +19,7 @@ class DiskStateTest {
         disk.logEndsAt(new Position(2, 10));
         heard.clear();
 
-        disk.snapshotStored(snapshot, voters(5));
+        disk.snapshotStored(snapshot, Lineup.of(voters(5)));
         disk.logEndsAt(Position.NONE);
 
         assertThat(heard).containsOnly(snapshot);
@@ -28,17 +28,17 @@ class DiskStateTest {
 
     @Test
     void theSnapshotThatIsLoadedAtAStartHidesNothingLater() {
-        disk.configurationStored(120, voters(4));
+        disk.configurationStored(120, Lineup.of(voters(4)));
         disk.logEndsAt(new Position(3, 130));
 
-        disk.snapshotStored(new Position(3, 100), voters(3));
+        disk.snapshotStored(new Position(3, 100), Lineup.of(voters(3)));
 
         assertThat(disk.view()).isEqualTo(new DiskState.View(0, new Position(3, 130), voters(4)));
     }
 
     @Test
     void aTruncatedConfigurationIsForgotten() {
-        disk.configurationStored(5, voters(4));
+        disk.configurationStored(5, Lineup.of(voters(4)));
         disk.logEndsAt(new Position(1, 5));
 
         disk.logEndsAt(new Position(1, 4));

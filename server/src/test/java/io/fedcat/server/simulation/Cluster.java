@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeConfig;
+import io.fedcat.server.disk.Lineup;
 import io.fedcat.server.simulation.Wire.Kind;
 import io.fedcat.server.simulation.Wire.Message;
 import java.nio.file.Path;
@@ -71,6 +72,12 @@ final class Cluster {
         deliver(kind, asker, others);
         deliverReplies(kind, asker, others);
         wire.lose(between(kind, List.of(asker), nodes));
+    }
+
+    /** All that is under way between the asker and these nodes arrives, and all that it leads to. Nothing is lost. */
+    void talk(Node asker, List<Node> others) {
+        wire.drain(message -> (message.from().equals(asker.member) && others.contains(node(message.to())))
+                || (message.to().equals(asker.member) && others.contains(node(message.from()))));
     }
 
     /** One round of recovery queries, which only these nodes answer. */
@@ -157,7 +164,7 @@ final class Cluster {
     }
 
     private boolean isServingEverywhere(Node leader) {
-        Entry.Voters voters = leader.raft().voters();
+        Lineup voters = leader.raft().voters();
         return !voters.isJoint()
                 && ledger.committed().equals(leader.raft().log())
                 && voters.all().stream()
@@ -167,9 +174,7 @@ final class Cluster {
     }
 
     private void drain() {
-        while (!wire.isQuiet()) {
-            wire.deliver(message -> true);
-        }
+        wire.drain(message -> true);
     }
 
     private Predicate<Message> between(Kind kind, List<Node> from, List<Node> to) {

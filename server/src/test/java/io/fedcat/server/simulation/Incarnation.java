@@ -8,6 +8,7 @@ import io.fedcat.server.barrier.Confirmation;
 import io.fedcat.server.barrier.Confirmer;
 import io.fedcat.server.disk.DiskState;
 import io.fedcat.server.gate.Gate;
+import io.fedcat.server.gate.Recount;
 import io.fedcat.server.gate.Recovery;
 import io.fedcat.server.gate.Witness;
 import io.fedcat.server.peer.Network;
@@ -18,7 +19,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +49,7 @@ final class Incarnation implements Network {
     final DiskState disk;
     final Machine machine;
     final Recovery recovery;
+    final Recount recount;
     final Raft raft;
 
     private final Confirmer confirmer;
@@ -67,6 +68,7 @@ final class Incarnation implements Network {
         gate = new Gate(Witness.at(config.witnessFile()));
         disk = new DiskState(disks.get(disks.size() - 1).founders(), gate);
         machine = new Machine(config);
+        recount = new Recount(self, this, disk);
         raft = new Raft(this, new Storage(disks, disk), wire, ledger);
         confirmer = new Confirmer(self, this, gate, disk, machine);
         recovery = new Recovery(config, this, gate, disk, confirmer);
@@ -110,15 +112,7 @@ final class Incarnation implements Network {
 
     @Override
     public CompletableFuture<byte[]> call(Member peer, Verb verb, byte[] request, long timeoutMs) {
-        CompletableFuture<byte[]> reply = new CompletableFuture<>();
-        wire.call(
-                Wire.Kind.valueOf(verb.name()),
-                this,
-                peer,
-                other -> other.answer(self, verb, request),
-                reply::complete,
-                () -> reply.completeExceptionally(new CancellationException()));
-        return reply;
+        return wire.ask(Wire.Kind.valueOf(verb.name()), this, peer, other -> other.answer(self, verb, request));
     }
 
     private Optional<byte[]> answer(Member asker, Verb verb, byte[] request) {

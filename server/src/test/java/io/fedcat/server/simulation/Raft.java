@@ -2,8 +2,9 @@ package io.fedcat.server.simulation;
 
 import io.fedcat.catalog.Command;
 import io.fedcat.model.cluster.Member;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.server.disk.Lineup;
 import io.fedcat.server.disk.Position;
-import io.fedcat.server.simulation.Entry.Voters;
 import io.fedcat.server.state.Leadership;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,6 +14,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Plain Raft, which trusts its disk. Each message goes through the gate, on the way out and on the way in. */
 final class Raft {
@@ -59,9 +62,9 @@ final class Raft {
         return log;
     }
 
-    Voters voters() {
+    Lineup voters() {
         return log.size() == 0
-                ? Voters.of(storage.now().founders())
+                ? Lineup.of(storage.now().founders())
                 : log.at(log.size()).voters();
     }
 
@@ -94,7 +97,7 @@ final class Raft {
     /** Begins a change, if this leader has finished the last one. */
     void changeVoters(List<Member> next) {
         if (leads() && !voters().isJoint() && applied == log.size()) {
-            add(new Voters(next, voters().current()), true);
+            add(new Lineup(next, voters().current()), true);
         }
     }
 
@@ -143,15 +146,15 @@ final class Raft {
         }
     }
 
-    private void configured(Voters voters) {
+    private void configured(Lineup voters) {
         Leadership leadership = node.machine.leadership();
         if (leadership == null) {
             node.machine.lead(term(), voters.current());
-        } else {
+        } else if (!voters.isJoint()) {
             leadership.votersCommitted(voters.current());
         }
         if (voters.isJoint()) {
-            add(Voters.of(voters.current()), true);
+            add(Lineup.of(voters.current()), true);
         } else if (!voters.current().contains(node.self)) {
             follow(term());
         }
@@ -160,6 +163,9 @@ final class Raft {
     private Reply vote(Member candidate, long term, Position end) {
         if (!node.gate.passesVote(term, end)) {
             return new Reply(0, false);
+        }
+        if (node.disk.waivesVote(node.self, end)) {
+            return new Reply(0, true);
         }
         if (term > term()) {
             follow(term);
@@ -196,12 +202,24 @@ final class Raft {
                 ifGranted.run();
             }
         };
-        wire.call(kind, node, to, other -> Optional.of(request.apply(other.raft)), onReply, () -> {});
+        Function<Incarnation, Optional<Reply>> handler = other -> Optional.of(request.apply(other.raft));
+        if (!node.recount.isNeeded()) {
+            wire.call(kind, node, to, handler, onReply, () -> {});
+            return;
+        }
+        node.recount.call(term, to, () -> wire.ask(kind, node, to, handler)).whenComplete((reply, failure) -> {
+            if (failure == null) {
+                wire.post(kind, to, node, () -> onReply.accept(reply));
+            } else if (failure.getCause() instanceof CatalogException && term == term()) {
+                // The library would time out, since no reply reaches it any more.
+                follow(term);
+            }
+        });
     }
 
     private void countVote(Member voter) {
         votes.add(voter);
-        if (role == Role.CANDIDATE && voters().agree(votes::contains)) {
+        if (role == Role.CANDIDATE && agree(voters(), votes::contains)) {
             role = Role.LEADER;
             acknowledged.clear();
             ledger.elected(term(), log);
@@ -215,14 +233,14 @@ final class Raft {
                 leads() && index > committed && log.at(index).term() == term();
                 index--) {
             int needed = index;
-            if (log.at(index).voters().agree(each -> acknowledged.getOrDefault(each, 0) >= needed)) {
+            if (agree(log.at(index).voters(), each -> acknowledged.getOrDefault(each, 0) >= needed)) {
                 committed = index;
                 ledger.declaredCommitted(log.upTo(index).end());
             }
         }
     }
 
-    private void add(Voters voters, boolean configures) {
+    private void add(Lineup voters, boolean configures) {
         log = log.plus(new Entry(term(), voters, configures));
         ledger.wrote(term(), log);
     }
@@ -234,6 +252,11 @@ final class Raft {
             storage.store(term, null);
         }
         sync();
+    }
+
+    private static boolean agree(Lineup voters, Predicate<Member> agrees) {
+        return Stream.of(voters.current(), voters.outgoing())
+                .allMatch(side -> side.isEmpty() || side.stream().filter(agrees).count() > side.size() / 2);
     }
 
     private List<Member> others() {

@@ -44,7 +44,7 @@ final class Storage {
         Log log = now().log();
         for (int index = known + 1; index <= log.size(); index++) {
             if (log.at(index).configures()) {
-                state.configurationStored(index, log.at(index).voters().all());
+                state.configurationStored(index, log.at(index).voters());
             }
         }
         state.logEndsAt(log.end());

@@ -1,7 +1,7 @@
 package io.fedcat.server.simulation;
 
 import io.fedcat.model.cluster.Member;
-import io.fedcat.server.simulation.Entry.Voters;
+import io.fedcat.server.disk.Lineup;
 import io.fedcat.server.simulation.Wire.Message;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -32,12 +32,14 @@ final class Walk {
     /** The voters as of the last change to have finished everywhere. */
     private List<Member> settled;
 
-    private boolean changing;
+    /** The voters once the change under way has finished; the same if there is none. */
+    private List<Member> coming;
 
     Walk(long seed, int voters, Path witnesses) {
         random = new SplittableRandom(seed);
         cluster = new Cluster(voters, Math.max(1, 3 - voters), witnesses);
         settled = cluster.nodes.get(0).disk().founders();
+        coming = settled;
         allow(100, 300, node -> cluster.wire.deliver(this::isChosen));
         allow(0, 15, node -> cluster.wire.lose(this::isChosen));
         allow(0, 10, this::slowDown);
@@ -100,9 +102,11 @@ final class Walk {
         return random.nextBoolean() ? node.kill() : node.powerOff();
     }
 
-    /** Within what is promised: a minority of the voters at most, and not during a change of them. */
+    /** Within what is promised: a minority of the voters at most, both before and after a change. */
     private void goBack(Node node) {
-        if (changing || !settled.contains(node.member) || !isMinority(Scene.with(bad(), node), settled)) {
+        List<Node> bad = Scene.with(bad(), node);
+        boolean votes = settled.contains(node.member) || coming.contains(node.member);
+        if (!votes || !isMinority(bad, settled) || !isMinority(bad, coming)) {
             return;
         }
         List<Disk> backups = node.backups();
@@ -143,31 +147,32 @@ final class Walk {
                 || (other.isUp()
                         && other.gate().isCleared()
                         && other.disk().log().size() > 0);
-        // Going down to one voter can stall: see "What it does not cover" in journal/old-disks.md.
-        if (!changing
+        // A leader hands over rather than remove itself, but the voter that is leaving may win an election midway.
+        if (coming.equals(settled)
                 && ready
-                && next.size() > 1
-                && bad().isEmpty()
-                && leader.raft().voters().equals(Voters.of(settled))) {
+                && !other.equals(leader)
+                && !next.isEmpty()
+                && isMinority(bad(), next)
+                && leader.raft().voters().equals(Lineup.of(settled))) {
             leader.raft().changeVoters(next);
-            changing = leader.raft().voters().isJoint();
+            coming = leader.raft().voters().current();
         }
     }
 
     /** A change is over once it is committed and its leader has moved on. Then the operator erases a removed voter. */
     private void settle() {
         Log committed = cluster.ledger.committed();
-        if (!changing || committed.size() == 0) {
+        if (coming.equals(settled) || committed.size() == 0) {
             return;
         }
-        Voters voters = committed.at(committed.size()).voters();
+        Lineup voters = committed.at(committed.size()).voters();
         if (!voters.isJoint() && !voters.current().equals(settled)) {
             settled.stream()
                     .filter(voter -> !voters.current().contains(voter))
                     .map(cluster::node)
                     .forEach(Node::erase);
             settled = voters.current();
-            changing = false;
+            coming = settled;
             voterChanges++;
         }
     }

@@ -4,6 +4,8 @@ import io.fedcat.model.cluster.Member;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -53,8 +55,23 @@ final class Wire {
         underWay.add(new Message(kind, asker.self, to, arrival, loss));
     }
 
-    boolean isQuiet() {
-        return underWay.isEmpty();
+    /** A call for code that breaks no promise by itself. */
+    <T> CompletableFuture<T> ask(Kind kind, Incarnation asker, Member to, Function<Incarnation, Optional<T>> handler) {
+        CompletableFuture<T> reply = new CompletableFuture<>();
+        call(kind, asker, to, handler, reply::complete, () -> reply.completeExceptionally(new CancellationException()));
+        return reply;
+    }
+
+    /** Puts a reply under way again, which takes it out of the future that it came in. */
+    void post(Kind kind, Member from, Incarnation asker, Runnable arrival) {
+        underWay.add(new Message(kind, from, asker.self, ifRunning(asker, arrival), () -> {}));
+    }
+
+    /** Delivers these messages, and the replies and further requests that are among them too. */
+    void drain(Predicate<Message> which) {
+        while (underWay.stream().anyMatch(which)) {
+            deliver(which);
+        }
     }
 
     /** Delivers these messages, but not the replies to them. */

@@ -1,0 +1,118 @@
+package io.fedcat.server.raft;
+
+import static io.fedcat.server.raft.Group.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.google.protobuf.Message;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Ways in which a follower once failed to catch up. */
+class CatchingUpTest {
+    private static final int NEVER = 1_000_000;
+
+    @Test
+    void aVoterThatMayHaveVotedInALaterTermThanTheLeadersRejoins(@TempDir Path directory) throws IOException {
+        try (Group group = new Group(directory, 3, NEVER)) {
+            Voter leader = group.elect(2);
+
+            group.last().start(leader.disk.term() + 5);
+
+            eventually("it is cleared", group.last().gate::isCleared);
+            group.last().awaitLogOf(leader);
+        }
+    }
+
+    @Test
+    void theLogAfterASnapshotIsKeptWhileAFollowerInstallsIt(@TempDir Path directory) throws IOException {
+        try (Group group = new Group(directory, 3, 10)) {
+            Voter leader = group.elect(2);
+            truncate(leader);
+            Voter follower = group.last();
+            AtomicInteger installs = new AtomicInteger();
+            CompletableFuture<Void> slowly = new CompletableFuture<>();
+            follower.tap = (request, deliver) -> {
+                if (!(request instanceof InstallSnapshotRequest)) {
+                    return deliver.get();
+                }
+                installs.incrementAndGet();
+                return slowly.thenCompose(unused -> deliver.get());
+            };
+            follower.start(0);
+            eventually("a snapshot is sent", () -> installs.get() > 0);
+
+            leader.write(150);
+            slowly.complete(null);
+
+            follower.awaitLogOf(leader);
+            assertThat(installs).hasValue(1);
+        }
+    }
+
+    @Test
+    void aLateRefusalThatCrossesASnapshotDoesNotStallTheFollower(@TempDir Path directory) throws IOException {
+        try (Group group = new Group(directory, 3, NEVER)) {
+            Voter leader = group.elect(2);
+            Voter follower = group.last();
+            follower.start(0);
+            leader.write(1);
+            follower.awaitLogOf(leader);
+            long term = leader.disk.term();
+
+            // The leader sends as many appends as it may leave unanswered. Then it truncates what it has yet to send.
+            List<Held> appends = new CopyOnWriteArrayList<>();
+            CompletableFuture<Void> snapshotSent = new CompletableFuture<>();
+            follower.tap = (request, deliver) -> {
+                if (request instanceof AppendEntriesRequest append && append.getEntriesCount() > 0) {
+                    Held held = new Held(deliver, new CompletableFuture<>());
+                    appends.add(held);
+                    return held.reply;
+                }
+                return request instanceof InstallSnapshotRequest && snapshotSent.complete(null)
+                        ? Voter.lost()
+                        : deliver.get();
+            };
+            while (appends.size() <= new RaftOptions().getMaxReplicatorInflightMsgs()) {
+                leader.write(1);
+            }
+            truncate(leader);
+
+            // One answer makes room for the snapshot. The next is a refusal, as when an append has gone missing.
+            appends.get(0).answerLike(appends.get(0));
+            eventually("a snapshot is sent", snapshotSent::isDone);
+            follower.tap = Voter.Tap.NONE;
+            appends.get(1).answerLike(appends.get(2));
+
+            follower.awaitLogOf(leader);
+            assertThat(leader.disk.term())
+                    .as("the term, if no election was needed")
+                    .isEqualTo(term);
+        }
+    }
+
+    private record Held(Supplier<CompletableFuture<Message>> deliver, CompletableFuture<Message> reply) {
+        void answerLike(Held delivered) {
+            reply.complete(delivered.deliver.get().join());
+        }
+    }
+
+    /** The library keeps the log back to the snapshot before the last. */
+    private static void truncate(Voter leader) {
+        long end = leader.disk.position().index();
+        for (int i = 0; i < 2; i++) {
+            leader.write(2);
+            leader.snapshot();
+        }
+        eventually("the log is truncated", () -> leader.disk.firstIndex() > end + 1);
+    }
+}

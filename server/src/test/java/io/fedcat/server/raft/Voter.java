@@ -1,0 +1,131 @@
+package io.fedcat.server.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.Message;
+import io.fedcat.catalog.Command;
+import io.fedcat.model.cluster.Member;
+import io.fedcat.model.cluster.NodeConfig;
+import io.fedcat.model.codec.Json;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.server.barrier.Confirmer;
+import io.fedcat.server.disk.DataDirectory;
+import io.fedcat.server.disk.DiskState;
+import io.fedcat.server.disk.Position;
+import io.fedcat.server.feed.Tail;
+import io.fedcat.server.gate.Gate;
+import io.fedcat.server.gate.Recovery;
+import io.fedcat.server.gate.Witness;
+import io.fedcat.server.peer.Peers;
+import io.fedcat.server.peer.Verb;
+import io.fedcat.server.state.Entries;
+import io.fedcat.server.state.Leadership;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+
+/** One node of a {@link Group}. It has no clients and does not tick, so its log grows only when a test says so. */
+@SuppressWarnings("NullAway.Init") // The rest is set when it starts.
+final class Voter {
+    /** So long that a busy machine does not cause an election which the test did not ask for. */
+    private static final int ELECTION_TIMEOUT_MS = 1000;
+
+    /** Stands between the network and the node. */
+    interface Tap {
+        Tap NONE = (request, deliver) -> deliver.get();
+
+        CompletableFuture<Message> receive(Message request, Supplier<CompletableFuture<Message>> deliver);
+    }
+
+    final NodeConfig config;
+    final AtomicInteger reportsGiven = new AtomicInteger();
+    volatile Tap tap = Tap.NONE;
+    Gate gate;
+    DiskState disk;
+    Replica replica;
+    private DataDirectory directory;
+    private Peers peers;
+    private volatile boolean running;
+
+    Voter(Path home, Member member, List<Member> founders, int snapshotEvery) throws IOException {
+        config = Json.read(
+                Json.write(Map.of(
+                        "cluster", "test",
+                        "member", member,
+                        "peers", founders,
+                        "data_dir", home.resolve(member.name()).toString(),
+                        "witness_dir", home.toString(),
+                        "election_timeout_ms", ELECTION_TIMEOUT_MS,
+                        "snapshot_every", snapshotEvery)),
+                NodeConfig.class);
+        DataDirectory.found(config);
+    }
+
+    /** Opens its gate at once, as if it had learnt that it may have voted in terms up to this one. */
+    void start(long leastTerm) throws IOException {
+        directory = DataDirectory.open(config);
+        peers = new Peers(config);
+        gate = new Gate(Witness.at(config.witnessFile()));
+        disk = new DiskState(directory.founders(), gate);
+        replica = Replica.start(config, directory, disk, gate, peers, new Tail());
+        Recovery recovery = new Recovery(
+                config, peers, gate, disk, new Confirmer(config.member(), peers, gate, disk, replica.machine()));
+        gate.start(disk.term(), disk.position(), false);
+        gate.learn(leastTerm, Position.NONE);
+        peers.listen(Map.of(Verb.RAFT, this::receive, Verb.REPORT, (asker, query) -> {
+            reportsGiven.incrementAndGet();
+            return recovery.answer(asker, query);
+        }));
+        running = true;
+    }
+
+    static CompletableFuture<Message> lost() {
+        return CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.exception("the test has lost this message"));
+    }
+
+    boolean leads() {
+        return running && replica.machine().leadership() != null;
+    }
+
+    /** Commits entries one by one, so that each is an append of its own. */
+    void write(int entries) {
+        Leadership leadership = requireNonNull(replica.machine().leadership(), "it no longer leads");
+        Command.Tick tick = new Command.Tick(0, 0, 1);
+        for (int i = 0; i < entries; i++) {
+            replica.propose(leadership, tick, Entries.tick(tick)).join();
+        }
+    }
+
+    /** Writes a snapshot, once the one that may be under way has ended. */
+    void snapshot() {
+        Group.eventually(
+                "a snapshot",
+                () -> replica.snapshot()
+                        .handle((unused, failure) -> failure == null)
+                        .join());
+    }
+
+    void awaitLogOf(Voter leader) {
+        Group.eventually("it catches up", () -> !disk.position().isBehind(leader.disk.position()));
+    }
+
+    void stop() throws IOException {
+        if (running) {
+            running = false;
+            replica.close();
+            peers.close();
+            directory.close();
+        }
+    }
+
+    private CompletableFuture<byte[]> receive(Member sender, byte[] request) {
+        return tap.receive(
+                        RaftCodec.decode(request),
+                        () -> replica.inbox().receive(sender, request).thenApply(RaftCodec::decode))
+                .thenApply(RaftCodec::encode);
+    }
+}
