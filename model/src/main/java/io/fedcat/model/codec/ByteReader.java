@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntToLongFunction;
 
 /** Reads what a {@link ByteWriter} wrote. Input that ends early or overstates a length is {@code malformed}. */
 public final class ByteReader {
@@ -30,6 +31,10 @@ public final class ByteReader {
     }
 
     public long number() {
+        return position < end && bytes[position] >= 0 ? bytes[position++] : longNumber();
+    }
+
+    private long longNumber() {
         long value = 0;
         for (int shift = 0; shift < Long.SIZE && position < end; shift += 7) {
             byte next = bytes[position++];
@@ -61,6 +66,24 @@ public final class ByteReader {
         return new String(bytes, position - length, length, UTF_8);
     }
 
+    void skipText() {
+        int length = length();
+        position += length;
+    }
+
+    /** Passes over {@code count} numbers of {@code width} bytes each, and returns a way to read them in place. */
+    IntToLongFunction fixed(int count, int width) {
+        int first = position;
+        position += (int) Limits.between("an encoded length", (long) count * width, 0, remaining());
+        long mask = width == Long.BYTES ? -1 : (1L << (Byte.SIZE * width)) - 1;
+        return index -> eightBytesAt(first + index * width) & mask;
+    }
+
+    /** The last {@code count} bytes that were read. */
+    byte[] last(int count) {
+        return Arrays.copyOfRange(bytes, position - count, position);
+    }
+
     public byte[] bytes() {
         int length = length();
         position += length;
@@ -90,6 +113,12 @@ public final class ByteReader {
 
     public int remaining() {
         return end - position;
+    }
+
+    private long eightBytesAt(int at) {
+        return at + Long.BYTES <= bytes.length
+                ? (long) ByteWriter.EIGHT_BYTES.get(bytes, at)
+                : (long) ByteWriter.EIGHT_BYTES.get(Arrays.copyOfRange(bytes, at, at + Long.BYTES), 0);
     }
 
     private int length() {

@@ -2,12 +2,17 @@ package io.fedcat.model.codec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.BiConsumer;
 
 /** Builds the compact binary forms. {@link ByteReader} reads them. */
 public final class ByteWriter {
+    static final VarHandle EIGHT_BYTES = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
     private static final int LONGEST_NUMBER = 10;
 
     private byte[] bytes;
@@ -36,6 +41,13 @@ public final class ByteWriter {
     /** A number that is short when it is near 0, on either side. */
     public ByteWriter signed(long value) {
         return number((value << 1) ^ (value >> 63));
+    }
+
+    /** The lowest {@code width} bytes of a number, lowest first. */
+    void fixed(long value, int width) {
+        reserve(Long.BYTES);
+        EIGHT_BYTES.set(bytes, size, value);
+        size += width;
     }
 
     public ByteWriter flag(boolean value) {

@@ -15,7 +15,7 @@ public enum CutPart {
     UNCHANGED,
     /** The difference from the table that the client holds. */
     DELTA,
-    /** All the bounds. The schema and mappings are those that the client holds. */
+    /** All the bounds, and the difference from the schema and mappings that the client holds. */
     BOUNDS,
     WHOLE;
 
@@ -23,11 +23,11 @@ public enum CutPart {
 
     private static final List<CutPart> ALL = List.of(values());
 
-    /** Encodes {@code table} for a client that holds {@code held}. Only a delta looks at what it holds. */
+    /** Encodes {@code table} for a client that holds {@code held}. Its bounds matter only to a delta. */
     public byte[] encode(Table held, Table table) {
         ByteWriter out = new ByteWriter().number(ALL.indexOf(this));
         if (this != ABSENT && this != UNCHANGED) {
-            TableDelta.write(out, base(this == DELTA ? held : table), table);
+            TableDelta.write(out, base(held), table);
         }
         return out.toArray();
     }

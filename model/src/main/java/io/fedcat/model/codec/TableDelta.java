@@ -1,21 +1,21 @@
 package io.fedcat.model.codec;
 
 import io.fedcat.model.Limits;
-import io.fedcat.model.schema.Column;
-import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.Field;
 import io.fedcat.model.schema.Schema;
 import io.fedcat.model.table.Bounds;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
-import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The binary form of a table, as its difference from any other. One encoding serves a warm cut (from what the client
@@ -27,6 +27,10 @@ public final class TableDelta {
     private static final List<SourceKind> KINDS = List.of(SourceKind.values());
     private static final Schema NO_SCHEMA = new Schema(0, List.of());
 
+    private static final int NO_SNAPSHOT = 0;
+    private static final int SAME_SNAPSHOT = 1;
+    private static final int NEW_SNAPSHOT = 2;
+
     private TableDelta() {}
 
     /** The base to use when the reader holds nothing. */
@@ -36,17 +40,16 @@ public final class TableDelta {
 
     /** The base to use when all that is known of the reader's table is its schema id. */
     public static Table withoutBounds(Table table) {
-        List<Source> sources = table.sources().stream()
-                .map(source -> source.with(noBounds(source.kind())))
-                .toList();
-        return new Table(table.name(), table.id(), 0, table.schema(), sources);
+        Source[] sources = table.sources().toArray(new Source[0]);
+        Arrays.setAll(sources, i -> sources[i].with(noBounds(sources[i].kind())));
+        return new Table(table.name(), table.id(), 0, table.schema(), List.of(sources));
     }
 
     public static void write(ByteWriter out, Table base, Table target) {
         out.number(target.id())
                 .number(target.changedAt())
                 .number(target.schema().id());
-        ListDelta.write(out, base.schema().columns(), target.schema().columns(), TableDelta::writeColumn);
+        ListDelta.write(out, base.schema().columns(), target.schema().columns(), Packing.COLUMN);
         out.number(target.sources().size());
         for (int i = 0; i < target.sources().size(); i++) {
             Source source = target.sources().get(i);
@@ -59,8 +62,7 @@ public final class TableDelta {
                         .text(source.location())
                         .number(source.fieldOffset());
             }
-            ListDelta.write(
-                    out, known ? base.sources().get(i).mapping() : List.of(), source.mapping(), TableDelta::writeField);
+            ListDelta.write(out, known ? base.sources().get(i).mapping() : List.of(), source.mapping(), Packing.FIELD);
             writeBounds(out, known ? base.sources().get(i).bounds() : noBounds(source.kind()), source.bounds());
         }
     }
@@ -69,13 +71,12 @@ public final class TableDelta {
         long id = in.number();
         long changedAt = in.number();
         Schema schema = new Schema(
-                in.number(),
-                ListDelta.read(in, base.schema().columns(), Limits.COLUMNS_PER_TABLE, TableDelta::readColumn));
+                in.number(), ListDelta.read(in, base.schema().columns(), Limits.COLUMNS_PER_TABLE, Packing.COLUMN));
         Source[] sources = new Source[in.upTo(Limits.SOURCES_PER_TABLE)];
         for (int i = 0; i < sources.length; i++) {
             boolean known = in.upTo(i < base.sources().size() ? 1 : 0) == 1;
             Source old = known ? base.sources().get(i) : readStore(in);
-            List<Field> mapping = ListDelta.read(in, old.mapping(), Limits.COLUMNS_PER_TABLE, TableDelta::readField);
+            List<Field> mapping = ListDelta.read(in, old.mapping(), Limits.COLUMNS_PER_TABLE, Packing.FIELD);
             sources[i] = new Source(
                     old.name(), old.kind(), old.location(), old.fieldOffset(), mapping, readBounds(in, old.bounds()));
         }
@@ -109,8 +110,8 @@ public final class TableDelta {
         } else {
             FileBounds old = (FileBounds) base;
             FileBounds files = (FileBounds) target;
-            ListDelta.write(out, snapshotOf(old), snapshotOf(files), TableDelta::writeSnapshot);
-            ListDelta.write(out, old.manifests(), files.manifests(), TableDelta::writeManifest);
+            writeSnapshot(out, old.snapshot(), files.snapshot());
+            ListDelta.write(out, old.manifests(), files.manifests(), Packing.MANIFEST);
         }
     }
 
@@ -121,50 +122,29 @@ public final class TableDelta {
             return new LaneBounds(start, end, VectorDelta.read(in, old.revision()));
         }
         FileBounds old = (FileBounds) base;
-        List<Snapshot> snapshot = ListDelta.read(in, snapshotOf(old), 1, TableDelta::readSnapshot);
         return new FileBounds(
-                snapshot.isEmpty() ? null : snapshot.get(0),
-                ListDelta.read(in, old.manifests(), Limits.MANIFESTS_PER_SOURCE, TableDelta::readManifest));
+                readSnapshot(in, old.snapshot()),
+                ListDelta.read(in, old.manifests(), Limits.MANIFESTS_PER_SOURCE, Packing.MANIFEST));
     }
 
-    private static List<Snapshot> snapshotOf(FileBounds files) {
-        return files.snapshot() == null ? List.of() : List.of(files.snapshot());
+    private static void writeSnapshot(ByteWriter out, @Nullable Snapshot base, @Nullable Snapshot snapshot) {
+        if (Objects.equals(base, snapshot)) {
+            out.number(SAME_SNAPSHOT);
+        } else if (snapshot == null) {
+            out.number(NO_SNAPSHOT);
+        } else {
+            out.number(NEW_SNAPSHOT)
+                    .number(snapshot.id())
+                    .text(snapshot.metadata())
+                    .number(snapshot.schemaId());
+        }
     }
 
-    private static void writeColumn(ByteWriter out, Column column) {
-        out.number(column.id())
-                .text(column.name())
-                .text(column.type().toString())
-                .flag(column.key());
-    }
-
-    private static Column readColumn(ByteReader in) {
-        return new Column(in.upTo(Integer.MAX_VALUE), in.text(), ColumnType.parse(in.text()), in.flag());
-    }
-
-    private static void writeField(ByteWriter out, Field field) {
-        out.number(field.column()).text(field.name()).number(field.since()).flag(field.exposed());
-        VectorDelta.write(out, LaneVector.EMPTY, field.from());
-    }
-
-    private static Field readField(ByteReader in) {
-        return new Field(
-                in.upTo(Integer.MAX_VALUE), in.text(), in.number(), in.flag(), VectorDelta.read(in, LaneVector.EMPTY));
-    }
-
-    private static void writeSnapshot(ByteWriter out, Snapshot snapshot) {
-        out.number(snapshot.id()).text(snapshot.metadata()).number(snapshot.schemaId());
-    }
-
-    private static Snapshot readSnapshot(ByteReader in) {
-        return new Snapshot(in.number(), in.text(), in.number());
-    }
-
-    private static void writeManifest(ByteWriter out, Manifest manifest) {
-        out.text(manifest.path()).number(manifest.rows()).number(manifest.schemaId());
-    }
-
-    private static Manifest readManifest(ByteReader in) {
-        return new Manifest(in.text(), in.number(), in.number());
+    private static @Nullable Snapshot readSnapshot(ByteReader in, @Nullable Snapshot base) {
+        return switch (in.upTo(NEW_SNAPSHOT)) {
+            case NO_SNAPSHOT -> null;
+            case SAME_SNAPSHOT -> base;
+            default -> new Snapshot(in.number(), in.text(), in.number());
+        };
     }
 }

@@ -2,47 +2,76 @@ package io.fedcat.model.codec;
 
 import io.fedcat.model.Limits;
 import io.fedcat.model.table.LaneVector;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
-/** A lane vector as its differences from a base: runs of changed lanes, each after a count of unchanged ones. */
+/**
+ * A lane vector as its differences from a base: runs of changed lanes, each after a count of unchanged ones. A run's
+ * differences all take the same number of bytes, so that reading them needs no branch, and checking them no reading.
+ */
 final class VectorDelta {
     private VectorDelta() {}
 
     static void write(ByteWriter out, LaneVector base, LaneVector target) {
         out.number(target.size());
-        int done = 0;
-        int lane = target.nextDifference(base, 0);
-        while (lane < target.size()) {
-            int end = lane + 1;
-            while (end < target.size() && target.get(end) != valueOf(base, end)) {
-                end++;
-            }
-            out.number(end - lane).number(lane - done);
-            for (; lane < end; lane++) {
-                out.signed(target.get(lane) - valueOf(base, lane));
-            }
-            done = end;
-            lane = target.nextDifference(base, end);
+        for (int done = 0, lane = target.nextDifference(base, 0);
+                lane < target.size();
+                lane = target.nextDifference(base, done)) {
+            done = writeRun(out, base, target, lane, lane - done);
         }
         out.number(0);
     }
 
     static LaneVector read(ByteReader in, LaneVector base) {
         int size = in.upTo(Limits.LANES_PER_SOURCE);
-        int run = in.upTo(size);
-        if (run == 0 && size == base.size()) {
+        int firstRun = in.upTo(size);
+        if (firstRun == 0 && size == base.size()) {
             return base;
         }
         LaneVector.Editor target = base.edit(size);
-        for (int lane = 0; run > 0; run = in.upTo(size - lane)) {
-            lane += in.upTo(size - lane - run);
-            for (int end = lane + run; lane < end; lane++) {
-                target.set(lane, target.get(lane) + in.signed());
-            }
-        }
+        readRuns(in, size, firstRun, target);
         return target.build();
     }
 
-    private static long valueOf(LaneVector vector, int lane) {
-        return lane < vector.size() ? vector.get(lane) : 0;
+    /** Passes over a vector, and refuses what {@link #read} would. */
+    static void check(ByteReader in) {
+        int size = in.upTo(Limits.LANES_PER_SOURCE);
+        readRuns(in, size, in.upTo(size), null);
+    }
+
+    /** Writes the run that starts at {@code first}, and says where it ends. */
+    private static int writeRun(ByteWriter out, LaneVector base, LaneVector target, int first, int skipped) {
+        long least = Long.MAX_VALUE;
+        long most = Long.MIN_VALUE;
+        int end = first;
+        for (; end < target.size(); end++) {
+            long difference = difference(base, target, end);
+            if (difference == 0) {
+                break;
+            }
+            least = Math.min(least, difference);
+            most = Math.max(most, difference);
+        }
+        int width = Long.BYTES - Long.numberOfLeadingZeros(most - least) / Byte.SIZE;
+        out.number(end - first).number(skipped).signed(least).number(width);
+        for (int lane = first; lane < end; lane++) {
+            out.fixed(difference(base, target, lane) - least, width);
+        }
+        return end;
+    }
+
+    private static void readRuns(ByteReader in, int size, int firstRun, LaneVector.@Nullable Editor target) {
+        for (int lane = 0, run = firstRun; run > 0; lane += run, run = in.upTo(size - lane)) {
+            lane += in.upTo(size - lane - run);
+            long least = in.signed();
+            IntToLongFunction more = in.fixed(run, in.upTo(Long.BYTES));
+            if (target != null) {
+                target.raise(lane, run, least, more);
+            }
+        }
+    }
+
+    private static long difference(LaneVector base, LaneVector target, int lane) {
+        return target.get(lane) - (lane < base.size() ? base.get(lane) : 0);
     }
 }

@@ -1,5 +1,7 @@
 package io.fedcat.model.schema;
 
+import io.fedcat.model.codec.PackedList;
+import io.fedcat.model.codec.Packing;
 import io.fedcat.model.error.ErrorCode;
 import java.util.List;
 import java.util.Optional;
@@ -12,7 +14,7 @@ import java.util.Optional;
  */
 public record Schema(long id, List<Column> columns) {
     public Schema {
-        columns = List.copyOf(columns);
+        columns = PackedList.of(Packing.COLUMN, columns);
     }
 
     public Optional<Column> find(String name) {

@@ -1,6 +1,7 @@
 package io.fedcat.model.table;
 
 import io.fedcat.model.codec.Omittable;
+import io.fedcat.model.codec.PackedList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,7 @@ public record FileBounds(@Omittable @Nullable Snapshot snapshot, List<Manifest> 
     public static final FileBounds NONE = new FileBounds(null, List.of());
 
     public FileBounds {
-        manifests = List.copyOf(manifests);
+        // A node reads a table's manifests at each hand-off, so only those that were decoded are packed.
+        manifests = manifests instanceof PackedList ? manifests : List.copyOf(manifests);
     }
 }

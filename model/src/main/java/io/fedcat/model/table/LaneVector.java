@@ -3,6 +3,7 @@ package io.fedcat.model.table;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Arrays;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,6 +74,16 @@ public final class LaneVector {
         return size;
     }
 
+    /** Roughly the memory that it takes beyond what it shares with {@code other}. */
+    public long bytesBeyond(LaneVector other) {
+        long bytes = chunks == other.chunks ? 0 : (long) Long.BYTES * chunks.length;
+        for (int chunk = 0; chunks != other.chunks && chunk < chunks.length; chunk++) {
+            boolean shared = chunk < other.chunks.length && chunks[chunk] == other.chunks[chunk];
+            bytes += shared ? 0 : (long) Long.BYTES * chunks[chunk].length;
+        }
+        return bytes;
+    }
+
     @JsonValue
     public long[] toArray() {
         long[] values = new long[size];
@@ -121,16 +132,31 @@ public final class LaneVector {
         }
 
         public Editor set(int lane, long value) {
-            int chunk = lane / CHUNK;
-            if (chunk < shared.length && chunks[chunk] == shared[chunk]) {
-                chunks[chunk] = chunks[chunk].clone();
-            }
-            chunks[chunk][lane % CHUNK] = value;
+            writable(lane / CHUNK)[lane % CHUNK] = value;
             return this;
+        }
+
+        /** Raises each of {@code count} lanes from {@code first} on by {@code least} and its own amount, counted from 0. */
+        public void raise(int first, int count, long least, IntToLongFunction more) {
+            for (int done = 0; done < count; ) {
+                long[] chunk = writable((first + done) / CHUNK);
+                int from = (first + done) % CHUNK;
+                int to = Math.min(CHUNK, from + count - done);
+                for (int i = from; i < to; i++) {
+                    chunk[i] += least + more.applyAsLong(done++);
+                }
+            }
         }
 
         public LaneVector build() {
             return size == 0 ? EMPTY : new LaneVector(chunks, size);
+        }
+
+        private long[] writable(int chunk) {
+            if (chunk < shared.length && chunks[chunk] == shared[chunk]) {
+                chunks[chunk] = chunks[chunk].clone();
+            }
+            return chunks[chunk];
         }
     }
 }

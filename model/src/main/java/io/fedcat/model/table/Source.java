@@ -1,5 +1,7 @@
 package io.fedcat.model.table;
 
+import io.fedcat.model.codec.PackedList;
+import io.fedcat.model.codec.Packing;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.Field;
@@ -15,7 +17,7 @@ import java.util.List;
 public record Source(
         String name, SourceKind kind, String location, int fieldOffset, List<Field> mapping, Bounds bounds) {
     public Source {
-        mapping = List.copyOf(mapping);
+        mapping = PackedList.of(Packing.FIELD, mapping);
     }
 
     /**

@@ -1,6 +1,7 @@
 package io.fedcat.model.codec;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
@@ -43,7 +44,7 @@ class TableDeltaTest {
                 .isEqualTo(target);
         assertThat(CutPart.decode(new ByteReader(CutPart.WHOLE.encode(held, target)), held))
                 .isEqualTo(target);
-        assertThat(CutPart.decode(new ByteReader(CutPart.BOUNDS.encode(held, target)), target))
+        assertThat(CutPart.decode(new ByteReader(CutPart.BOUNDS.encode(held, target)), held))
                 .isEqualTo(target);
         assertThat(Json.read(Json.write(target), Table.class)).isEqualTo(target);
     }
@@ -55,11 +56,16 @@ class TableDeltaTest {
         byte[] encoded = CutPart.DELTA.encode(held, table(random));
         byte[] damaged = Arrays.copyOf(encoded, 1 + random.nextInt(encoded.length));
         damaged[random.nextInt(damaged.length)] = (byte) random.nextInt();
+        Table accepted;
         try {
-            CutPart.decode(new ByteReader(damaged), held);
+            accepted = CutPart.decode(new ByteReader(damaged), held);
         } catch (CatalogException e) {
             assertThat(e.code()).isIn(ErrorCode.MALFORMED, ErrorCode.TOO_LARGE);
+            return;
         }
+        assertThatCode(() -> String.valueOf(accepted))
+                .as("reading every item of a table that was accepted")
+                .doesNotThrowAnyException();
     }
 
     @Test
@@ -102,7 +108,7 @@ class TableDeltaTest {
     }
 
     private static LaneVector vector(Random random) {
-        long[] values = {0, 0, 1, Long.MAX_VALUE};
+        long[] values = {0, 0, 1, Long.MAX_VALUE >>> random.nextInt(Long.SIZE)};
         return LaneVector.of(random.ints(List.of(0, 1, 63, 64, 65, 200).get(random.nextInt(6)), 0, 4)
                 .mapToLong(i -> values[i])
                 .toArray());

@@ -37,13 +37,7 @@ final class Cuts {
         if (pin != null) {
             reads.answerWith(exchange, catalog -> flatten(catalog.cutAtPin(pin, name), Json::write));
         } else {
-            reads.whenFresh(
-                    exchange,
-                    catalog -> sendJson(
-                            exchange,
-                            flatten(
-                                    catalog.cut(name),
-                                    table -> encoded.of(table).json())));
+            reads.whenFresh(exchange, catalog -> sendJson(exchange, flatten(catalog.cut(name), encoded::json)));
         }
     }
 
@@ -69,13 +63,7 @@ final class Cuts {
                 .number(catalog.version())
                 .number(catalog.clock().retentionMs());
         for (Wanted each : wanted) {
-            Table table = catalog.find(each.table());
-            out.raw(
-                    table == null
-                            ? EncodedTable.ABSENT
-                            : table.changedAt() == each.held()
-                                    ? EncodedTable.UNCHANGED
-                                    : encoded.of(table).forHolderOf(each.held()));
+            out.raw(encoded.binary(catalog.find(each.table()), each.held()));
         }
         metrics.cutServed(out.size());
         return out.toArray();

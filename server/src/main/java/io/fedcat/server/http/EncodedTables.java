@@ -1,28 +1,79 @@
 package io.fedcat.server.http;
 
+import io.fedcat.model.codec.CutPart;
+import io.fedcat.model.codec.Json;
+import io.fedcat.model.codec.Lineage;
+import io.fedcat.model.codec.TableDelta;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** The tables that one event loop has served lately, encoded. It drops the least recently used to stay within bounds. */
+/**
+ * Encodes tables for one event loop, and keeps the encodings of those that are asked for again and again. Keeping the rest
+ * would cost more, in the collector's pauses, than encoding them anew. The least recently used go, to stay within bounds.
+ */
 final class EncodedTables {
+    private static final Table NOTHING = TableDelta.blank(new TableName("none", "none"));
+    private static final byte[] ABSENT = CutPart.ABSENT.encode(NOTHING, NOTHING);
+    private static final byte[] UNCHANGED = CutPart.UNCHANGED.encode(NOTHING, NOTHING);
+
     private static final long MOST_BYTES = 48 << 20;
 
-    private final Map<TableName, EncodedTable> tables = new LinkedHashMap<>(64, 0.75f, true);
+    /** A table that takes less memory than this is encoded in about a microsecond. */
+    private static final long LEAST_TABLE_BYTES = 4096;
+
+    /** So many tables are kept at first sight. */
+    private static final int FEW = 32;
+
+    private final Map<Long, EncodedTable> byId = new LinkedHashMap<>(64, 0.75f, true);
+
+    /** The ids of tables that were asked for lately and not kept, each in a place that others share. */
+    private final long[] seenOnce = new long[509];
+
     private long bytes;
 
-    EncodedTable of(Table table) {
-        EncodedTable known = tables.get(table.name());
-        if (known != null && known.changedAt() == table.changedAt()) {
+    /** The shortest {@link CutPart} for a client whose copy last changed at {@code held}. */
+    byte[] binary(@Nullable Table table, long held) {
+        if (table == null || table.changedAt() == held) {
+            return table == null ? ABSENT : UNCHANGED;
+        }
+        EncodedTable kept = kept(table, LEAST_TABLE_BYTES);
+        return kept == null ? Lineage.of(table).forHolderOf(held).encode() : kept.forHolderOf(held);
+    }
+
+    byte[] json(Table table) {
+        EncodedTable kept = kept(table, 0);
+        return kept == null ? Json.write(table) : kept.json();
+    }
+
+    private @Nullable EncodedTable kept(Table table, long leastBytes) {
+        EncodedTable known = byId.get(table.id());
+        if (known == null) {
+            boolean worthIt = Lineage.bytesOf(table) >= leastBytes && (byId.size() < FEW || seenAgain(table.id()));
+            return worthIt ? keep(Lineage.of(table)) : null;
+        }
+        if (known.lineage().table().changedAt() == table.changedAt()) {
             return known;
         }
-        EncodedTable encoded = new EncodedTable(table, known, grown -> bytes += grown);
-        tables.put(table.name(), encoded);
-        bytes -= known == null ? 0 : known.bytes();
-        for (Iterator<EncodedTable> oldest = tables.values().iterator();
-                bytes > MOST_BYTES && tables.size() > 1;
+        bytes -= known.bytes();
+        return keep(known.lineage().then(table));
+    }
+
+    private boolean seenAgain(long id) {
+        int place = Math.floorMod(id, seenOnce.length);
+        boolean again = seenOnce[place] == id;
+        seenOnce[place] = id;
+        return again;
+    }
+
+    private EncodedTable keep(Lineage lineage) {
+        EncodedTable encoded = new EncodedTable(lineage, grown -> bytes += grown);
+        byId.put(lineage.table().id(), encoded);
+        for (Iterator<EncodedTable> oldest = byId.values().iterator();
+                bytes > MOST_BYTES && byId.size() > 1;
                 oldest.remove()) {
             bytes -= oldest.next().bytes();
         }

@@ -1,17 +1,18 @@
 package io.fedcat.harness.bench.check;
 
 import io.fedcat.model.Limits;
-import io.fedcat.model.schema.Column;
-import io.fedcat.model.schema.ColumnType;
-import io.fedcat.model.schema.Field;
+import io.fedcat.model.codec.PackedList;
+import io.fedcat.model.codec.Packing;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
-import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.zip.CRC32C;
+import java.util.zip.Checksum;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ReferenceEquality") // Being the same object is the cheap proof of being unchanged.
 public final class Fingerprint {
+    private static final int LANES_AT_ONCE = 64;
     private static final long[] LANE_FACTORS = factors(Limits.LANES_PER_SOURCE);
     private static final long[] VECTOR_FACTORS = factors(3 * Limits.SOURCES_PER_TABLE);
 
@@ -89,20 +91,12 @@ public final class Fingerprint {
 
     private static long layoutOf(Table table) {
         long hash = join(join(0, table.name().namespace()), table.name().name());
-        for (Column column : table.schema().columns()) {
-            ColumnType type = column.type();
-            hash = join(join(join(hash, column.id()), column.name()), column.key() ? 1 : 0);
-            hash = join(join(join(hash, type.kind().name()), type.precision()), type.scale());
-        }
+        hash = join(hash, Packing.COLUMN, table.schema().columns());
         for (Source source : table.sources()) {
             hash = join(
                     join(join(join(hash, source.name()), source.kind().name()), source.location()),
                     source.fieldOffset());
-            for (Field field : source.mapping()) {
-                hash = join(
-                        join(join(join(hash, field.column()), field.name()), field.since()), field.exposed() ? 1 : 0);
-                hash = join(hash, field.from().size() + change(LaneVector.EMPTY, field.from()));
-            }
+            hash = join(hash, Packing.FIELD, source.mapping());
         }
         return hash;
     }
@@ -124,8 +118,11 @@ public final class Fingerprint {
 
     private static long change(LaneVector from, LaneVector to) {
         long sum = 0;
-        for (int lane = to.nextDifference(from, 0); lane < to.size(); lane = to.nextDifference(from, lane + 1)) {
-            sum += LANE_FACTORS[lane] * (to.get(lane) - (lane < from.size() ? from.get(lane) : 0));
+        for (int lane = to.nextDifference(from, 0); lane < to.size(); lane = to.nextDifference(from, lane)) {
+            // Lanes mostly change together, and adding one that did not is cheaper than asking.
+            for (int end = Math.min(to.size(), lane + LANES_AT_ONCE); lane < end; lane++) {
+                sum += LANE_FACTORS[lane] * (to.get(lane) - (lane < from.size() ? from.get(lane) : 0));
+            }
         }
         for (int lane = to.size(); lane < from.size(); lane++) {
             sum -= LANE_FACTORS[lane] * from.get(lane);
@@ -144,10 +141,14 @@ public final class Fingerprint {
         long hash = snapshot == null
                 ? start
                 : join(join(join(start, snapshot.id()), snapshot.metadata()), snapshot.schemaId());
-        for (Manifest manifest : files.manifests()) {
-            hash = join(join(join(hash, manifest.path()), manifest.rows()), manifest.schemaId());
-        }
-        return hash;
+        return join(hash, Packing.MANIFEST, files.manifests());
+    }
+
+    /** A packed list is its bytes, so its items need not be built to be checked. */
+    private static <T> long join(long hash, Packing<T> packing, List<T> items) {
+        Checksum bytes = new CRC32C();
+        PackedList.of(packing, items).addTo(bytes);
+        return join(join(hash, items.size()), bytes.getValue());
     }
 
     private static long join(long hash, String text) {

@@ -57,7 +57,7 @@ public final class GeneratorProcess {
         double held = 0;
         double records = 0;
         for (Group group : workload.tables()) {
-            double tableBytes = 2000 + 400.0 * group.columns() + 16.0 * group.partitions();
+            double tableBytes = 2500 + 70.0 * group.columns() + 16.0 * group.partitions();
             held += tableBytes * Math.min(group.count(), Session.HELD_TABLES * group.weight() / weights + 1);
             records += 2 * tableBytes * group.count();
         }

@@ -98,8 +98,7 @@ final class Rehearsal {
         for (CutPart part : List.of(CutPart.WHOLE, CutPart.BOUNDS, CutPart.UNCHANGED, CutPart.DELTA)) {
             byte[] reply = part.encode(held.table(), table);
             for (int i = 0; i < READS_PER_VERSION; i++) {
-                last = held.next(requireNonNull(
-                        CutPart.decode(new ByteReader(reply), part == CutPart.BOUNDS ? table : held.table())));
+                last = held.next(requireNonNull(CutPart.decode(new ByteReader(reply), held.table())));
             }
         }
         return last;

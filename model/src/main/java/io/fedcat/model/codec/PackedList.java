@@ -1,0 +1,160 @@
+package io.fedcat.model.codec;
+
+import java.util.AbstractList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.RandomAccess;
+import java.util.zip.Checksum;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable list that keeps its items as the bytes that they travel as. So sending and receiving it are little more than
+ * copying, and it is a handful of objects to the collector however long it is. The bytes are checked on arrival, and
+ * reading an item cannot fail.
+ *
+ * <p>It is stored in chunks that successive values share, so an edit costs what it changes.
+ */
+public final class PackedList<T> extends AbstractList<T> implements RandomAccess {
+    private final Packing<T> packing;
+    private final List<Chunk<T>> chunks;
+    private final int size;
+
+    private PackedList(Packing<T> packing, List<Chunk<T>> chunks, int size) {
+        this.packing = packing;
+        this.chunks = chunks;
+        this.size = size;
+    }
+
+    public static <T> PackedList<T> of(Packing<T> packing, List<T> items) {
+        return items instanceof PackedList<T> packed
+                ? packed
+                : new Builder<>(packing).add(items).build();
+    }
+
+    @Override
+    public int size() {
+        return size;
+    }
+
+    @Override
+    public T get(int index) {
+        int within = Objects.checkIndex(index, size);
+        int chunk = 0;
+        while (within >= chunks.get(chunk).size) {
+            within -= chunks.get(chunk++).size;
+        }
+        return chunks.get(chunk).items(packing).get(within);
+    }
+
+    /** The memory that its items take, and the bytes that they take to send. */
+    public long bytes() {
+        long bytes = 0;
+        for (int chunk = 0; chunk < chunks.size(); chunk++) {
+            bytes += chunks.get(chunk).bytes.length;
+        }
+        return bytes;
+    }
+
+    /** Adds all its bytes to a checksum. Equal lists have equal bytes, however they were built. */
+    public void addTo(Checksum checksum) {
+        chunks.forEach(chunk -> checksum.update(chunk.bytes));
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        if (other instanceof PackedList<?> packed && packed.packing.equals(packing)) {
+            return size == packed.size && (sameChunksAtStart(packed) == size || super.equals(other));
+        }
+        return super.equals(other);
+    }
+
+    @Override
+    public int hashCode() {
+        return super.hashCode();
+    }
+
+    /** How many of the first items are the same in {@code other}, as far as whole chunks show. */
+    int sameChunksAtStart(PackedList<?> other) {
+        int same = 0;
+        for (int i = 0; i < Math.min(chunks.size(), other.chunks.size()); i++) {
+            if (!chunks.get(i).hasSameItems(other.chunks.get(i))) {
+                break;
+            }
+            same += chunks.get(i).size;
+        }
+        return same;
+    }
+
+    /** The same for the last items. */
+    int sameChunksAtEnd(PackedList<?> other) {
+        int same = 0;
+        for (int i = chunks.size() - 1, j = other.chunks.size() - 1; i >= 0 && j >= 0; i--, j--) {
+            if (!chunks.get(i).hasSameItems(other.chunks.get(j))) {
+                break;
+            }
+            same += chunks.get(i).size;
+        }
+        return same;
+    }
+
+    void writeTo(ByteWriter out) {
+        chunks.forEach(chunk -> out.raw(chunk.bytes));
+    }
+
+    /** Makes a list of new items and of stretches of other lists. */
+    public static final class Builder<T> {
+        private final Packing<T> packing;
+        private final List<Chunk<T>> chunks = new ArrayList<>(2);
+        private int size;
+
+        public Builder(Packing<T> packing) {
+            this.packing = packing;
+        }
+
+        public Builder<T> add(List<T> items) {
+            for (int done = 0; done < items.size(); ) {
+                done += append(Chunk.pack(packing, items.subList(done, items.size())));
+            }
+            return this;
+        }
+
+        /** Adds the items of {@code list} from one index up to another, sharing all the chunks that it can. */
+        public Builder<T> add(PackedList<T> list, int from, int to) {
+            int first = 0;
+            for (Chunk<T> chunk : list.chunks) {
+                if (Math.max(from, first) < Math.min(to, first + chunk.size)) {
+                    append(chunk.slice(packing, Math.max(0, from - first), Math.min(chunk.size, to - first)));
+                }
+                first += chunk.size;
+            }
+            return this;
+        }
+
+        public PackedList<T> build() {
+            return new PackedList<>(packing, List.copyOf(chunks), size);
+        }
+
+        void read(ByteReader in, int count) {
+            for (int done = 0; done < count; ) {
+                done += append(Chunk.take(packing, in, count - done));
+            }
+        }
+
+        int size() {
+            return size;
+        }
+
+        /** Small neighbours are joined, or a list that is often edited would crumble. */
+        private int append(Chunk<T> chunk) {
+            int last = chunks.size() - 1;
+            if (last >= 0 && chunks.get(last).bytes.length + chunk.bytes.length <= Chunk.FULL_BYTES) {
+                chunks.set(last, chunks.get(last).followedBy(chunk));
+            } else {
+                chunks.add(chunk);
+            }
+            size += chunk.size;
+            return chunk.size;
+        }
+    }
+}

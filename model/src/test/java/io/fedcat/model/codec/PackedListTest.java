@@ -1,0 +1,94 @@
+package io.fedcat.model.codec;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fedcat.model.Limits;
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.Field;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.Manifest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+/** Tables compare their packed lists with each other. Here they are compared with plain ones. */
+class PackedListTest {
+    @Property(tries = 30)
+    void columnsSurviveEditsThatAreSentAsDeltas(@ForAll long seed) {
+        Random random = new Random(seed);
+        List<ColumnType.Kind> kinds = List.of(ColumnType.Kind.values());
+        followEdits(random, Packing.COLUMN, () -> {
+            ColumnType.Kind kind = kinds.get(random.nextInt(kinds.size()));
+            ColumnType type =
+                    kind == ColumnType.Kind.DECIMAL ? ColumnType.decimal(38, random.nextInt(39)) : ColumnType.of(kind);
+            return new Column(random.nextInt(Integer.MAX_VALUE), text(random), type, random.nextBoolean());
+        });
+    }
+
+    @Property(tries = 30)
+    void fieldsDoToo(@ForAll long seed) {
+        Random random = new Random(seed);
+        followEdits(
+                random,
+                Packing.FIELD,
+                () -> new Field(
+                        random.nextInt(Integer.MAX_VALUE),
+                        text(random),
+                        random.nextLong(),
+                        random.nextBoolean(),
+                        LaneVector.of(random.longs(random.nextInt(3)).toArray())));
+    }
+
+    @Property(tries = 30)
+    void andManifests(@ForAll long seed) {
+        Random random = new Random(seed);
+        followEdits(random, Packing.MANIFEST, () -> new Manifest(text(random), random.nextLong(), random.nextLong()));
+    }
+
+    private static <T> void followEdits(Random random, Packing<T> packing, Supplier<T> item) {
+        List<T> plain = new ArrayList<>(
+                Stream.generate(item).limit(random.nextInt(1000)).toList());
+        List<T> sent = PackedList.of(packing, plain);
+        List<T> received = sent;
+        for (int edit = 0; edit < 20; edit++) {
+            int from = random.nextInt(plain.size() + 1);
+            int to = Math.min(plain.size(), from + random.nextInt(random.nextBoolean() ? 2 : 200));
+            List<T> added = Stream.generate(item).limit(random.nextInt(3)).toList();
+            plain.subList(from, to).clear();
+            plain.addAll(from, added);
+            // The sender's chunks are those of the last version, or start at other items.
+            List<T> next = random.nextBoolean()
+                    ? PackedList.of(packing, plain)
+                    : new PackedList.Builder<>(packing)
+                            .add(PackedList.of(packing, sent), 0, from)
+                            .add(added)
+                            .add(PackedList.of(packing, sent), to, sent.size())
+                            .build();
+            ByteWriter delta = new ByteWriter();
+            ListDelta.write(delta, sent, next, packing);
+            sent = next;
+            received = ListDelta.read(new ByteReader(delta.toArray()), received, Limits.COLUMNS_PER_TABLE, packing);
+
+            assertThat(List.copyOf(received)).isEqualTo(plain);
+            assertThat(received).isEqualTo(sent);
+            assertThat(checksum(packing, received)).isEqualTo(checksum(packing, plain));
+            assertThat(delta.size()).as("the size of the delta").isLessThan(250);
+        }
+    }
+
+    private static <T> long checksum(Packing<T> packing, List<T> items) {
+        CRC32C checksum = new CRC32C();
+        PackedList.of(packing, items).addTo(checksum);
+        return checksum.getValue();
+    }
+
+    private static String text(Random random) {
+        return "é" + Long.toString(random.nextLong() >>> random.nextInt(Long.SIZE), Character.MAX_RADIX);
+    }
+}
