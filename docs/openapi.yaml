@@ -370,7 +370,7 @@ paths:
       operationId: getRetention
       tags: [pins]
       summary: What the collector must keep of a table's stores.
-      description: It covers dropped tables of this name, and detached sources, for as long as the horizon does.
+      description: It covers dropped tables of this name, and detached sources, for as long as the horizon does. Then it lists them as `departed`.
       parameters: [$ref: "#/components/parameters/Table"]
       responses:
         "200":
@@ -990,7 +990,7 @@ components:
         id: {$ref: "#/components/schemas/SnapshotId"}
         metadata: {$ref: "#/components/schemas/Text"}
     DropTable:
-      description: Ends the table's claims too. Pinned cuts stay readable, and the stores keep their data.
+      description: Ends the table's claims too. Pinned cuts stay readable, and a collector then frees its stores.
       type: object
       required: [type, table, schema_id]
       properties:
@@ -1122,6 +1122,18 @@ components:
         last_token: {$ref: "#/components/schemas/Token", description: The highest issued so far.}
         live_tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}
         stores: {type: array, items: {$ref: "#/components/schemas/RetainedStore"}}
+        departed: {type: array, items: {$ref: "#/components/schemas/DepartedSource"}}
+    DepartedSource:
+      description: A source that was detached or dropped, and that no version from the horizon on has. It is listed for a week.
+      type: object
+      required: [version, last_token, table_id, source, kind, location]
+      properties:
+        version: {$ref: "#/components/schemas/Version"}
+        last_token: {$ref: "#/components/schemas/Token", description: The highest issued when it left.}
+        table_id: {$ref: "#/components/schemas/Number"}
+        source: {type: string}
+        kind: {$ref: "#/components/schemas/SourceKind"}
+        location: {$ref: "#/components/schemas/Text"}
     RetainedStore:
       type: object
       required: [kind, location, start, revision, fields, snapshots, manifests]

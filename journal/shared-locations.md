@@ -59,7 +59,18 @@ detached and attached again.
 
 ## What it costs
 
-A dropped table's data, and its hold, stay until someone deletes them. We prefer that to guessing.
+A dropped table's data, and its hold, at first stayed until someone deleted them. The catalog forgot the locations at the very moment
+that they could be freed: when the horizon passed the drop.
+
+| Design | Verdict |
+|---|---|
+| The collector remembers what its retentions named | It forgets when it is restarted, and a worker must keep nothing that its successor needs. |
+| Any collector sweeps its locations for unknown table ids | Nobody visits a location that only the dropped table used. |
+| The catalog lists departed sources until a collector reports them freed | It needs a new request, and still a cap for when no collector runs. |
+| The catalog lists them for a week, and at most 10,000 | Chosen. Freeing twice does no harm, so nobody has to report. |
+
+What is freed is told by table id, token and version, and never by comparing locations. So a source that was attached again, under
+the same name or another spelling, loses nothing. The catalog now also refuses to attach a snapshot that fedcat wrote.
 
 One case could not be closed in the store. A row store that is detached and attached again starts at revision 0, in the same
 place as rows that pinned cuts still read. The catalog therefore refuses to use a row store's name twice in one table.

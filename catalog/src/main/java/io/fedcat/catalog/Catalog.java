@@ -167,11 +167,15 @@ public final class Catalog {
 
     public Retention retention(TableName name) {
         StoreUse use = new StoreUse();
-        timeline(name).forEachRetained(use::add);
+        List<Retention.Departed> departed =
+                state.tables().departures().behind(state.horizon().version(), name);
+        if (departed.isEmpty() || state.tables().hasHistory(name)) {
+            timeline(name).forEachRetained(use::add);
+        }
         List<Long> liveTokens =
                 state.claims().on(name).stream().map(Claim::token).toList();
         return new Retention(
-                version(), state.horizon().version(), state.claims().lastToken(), liveTokens, use.stores());
+                version(), state.horizon().version(), state.claims().lastToken(), liveTokens, use.stores(), departed);
     }
 
     public Access access() {

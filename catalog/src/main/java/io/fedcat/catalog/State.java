@@ -44,7 +44,7 @@ record State(
                 .advance(clockMs, pins.oldestVersion());
         return new State(
                 clockMs,
-                tables.forgetDropsBelow(moved.version()),
+                tables.forgetOld(moved.version(), clockMs),
                 versions.forgetBelow(moved.version()),
                 claims,
                 pins,

@@ -9,16 +9,27 @@ import static io.fedcat.model.error.ErrorCode.PIN_EXISTS;
 import static io.fedcat.model.error.ErrorCode.UNKNOWN_PIN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.fedcat.model.Limits;
+import io.fedcat.model.change.AttachSource;
+import io.fedcat.model.change.DetachSource;
 import io.fedcat.model.change.DropTable;
+import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.claim.ClaimKind;
+import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.report.Clock;
 import io.fedcat.model.request.RenewPin;
 import io.fedcat.model.request.TakePin;
 import io.fedcat.model.retention.Pin;
+import io.fedcat.model.retention.Retention.Departed;
 import io.fedcat.model.table.Cut;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -91,6 +102,43 @@ class HorizonTest {
         f.tick(1);
         assertThat(f.horizon()).isEqualTo(dropped);
         assertRefused(f.submit(new RenewPin("backup", DAY_MS)), UNKNOWN_PIN);
+    }
+
+    @Test
+    void aDroppedTablesSourcesAreListedFromWhenTheHorizonPassesUntilTheyAreAWeekOld() {
+        long token = f.claim("log", ClaimKind.WRITE, 0);
+        long dropped = f.save(new DropTable(EVENTS, f.schemaId()));
+        assertThat(f.catalog.retention(EVENTS).departed()).isEmpty();
+
+        f.save(Fixture.create(TableName.parse("tidewater.other"), 1));
+        f.outwaitRetention();
+        assertThat(Snapshots.restore(Snapshots.of(f.catalog)).retention(EVENTS).departed())
+                .extracting(Departed::source, Departed::version, Departed::lastToken)
+                .containsExactly(
+                        tuple("files", dropped, token), tuple("log", dropped, token), tuple("rows", dropped, token));
+
+        f.tick(Limits.DEPARTED_FOR_MS);
+        assertThatThrownBy(() -> f.catalog.retention(EVENTS)).hasMessageContaining("the name of a table");
+    }
+
+    @Test
+    void onlyTheSourceThatWasDetachedDeparts() {
+        f.save(new DetachSource(EVENTS, f.schemaId(), "rows"));
+        f.save(f.alter(Fixture.add("berth")));
+        f.outwaitRetention();
+
+        assertThat(f.catalog.retention(EVENTS).departed())
+                .extracting(Departed::source)
+                .containsExactly("rows");
+    }
+
+    @Test
+    void aSnapshotThatFedcatWroteCannotBeAttached() {
+        SourceSpec.ExistingSnapshot own =
+                new SourceSpec.ExistingSnapshot(1, "fedcat/7-files/metadata/t9-ab.metadata.json");
+        SourceSpec source = new SourceSpec("old", SourceKind.FILES, "/old", 0, LaneVector.EMPTY, own, 0, Map.of());
+
+        f.refuse(ErrorCode.MALFORMED, new AttachSource(EVENTS, f.schemaId(), source), "collector");
     }
 
     @Test

@@ -23,6 +23,8 @@ public final class Limits {
     public static final int ACCESS_KEYS = 100_000;
     public static final int GRANTS = 200_000;
     public static final int PAGE_SIZE = 1000;
+    public static final int DEPARTED_SOURCES = 10_000;
+    public static final long DEPARTED_FOR_MS = Duration.ofDays(7).toMillis();
     public static final long TTL_MS = Duration.ofDays(1).toMillis();
 
     private Limits() {}

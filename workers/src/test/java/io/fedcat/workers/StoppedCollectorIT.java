@@ -10,7 +10,9 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.awaitility.Awaitility.await;
 
 import io.fedcat.local.LocalCluster;
+import io.fedcat.model.change.DropTable;
 import io.fedcat.model.change.SchemaEdit;
+import io.fedcat.model.request.ReleasePin;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.error.MissingDataException;
@@ -23,12 +25,14 @@ import io.fedcat.workers.fixture.WorkerProcess;
 import io.fedcat.workers.ingest.Ingester;
 import io.fedcat.workers.publish.Publisher;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -129,6 +133,24 @@ class StoppedCollectorIT {
                     .withMessageContaining("attach it with a later start");
         }
         assertEveryCutIsExact();
+    }
+
+    @Test
+    void aDroppedTablesStoresAreFreedOnceNoCutOfItIsPinned() throws IOException {
+        shipments.commit(
+                new DropTable(shipments.name(), shipments.table().schema().id()));
+        assertThat(collect()).isEmpty();
+        pinned.forEach((table, rows) -> assertThat(shipments.scan(table)).isEqualTo(rows));
+
+        shipments.client().submit(new ReleasePin("pin0")).join().orThrow();
+        await().atMost(PATIENCE).until(() -> collect().containsAll(List.of(ROWS, FILES)));
+
+        for (String source : List.of(ROWS, FILES)) {
+            try (Stream<Path> left = Files.walk(dir.resolve(source))) {
+                assertThat(left.filter(Files::isRegularFile)).isEmpty();
+            }
+        }
+        assertThat(dir.resolve(LOG).resolve("holds")).isEmptyDirectory();
     }
 
     private void whileFrozenAt(Step step, Runnable work) throws IOException {

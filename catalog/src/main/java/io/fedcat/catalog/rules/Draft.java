@@ -115,6 +115,10 @@ final class Draft {
             } else {
                 tables = before == null ? tables.created(after) : tables.changed(after);
             }
+            if (before != null && (after == null || after.table().schema().id() == version)) {
+                Table left = after == null ? null : after.table();
+                tables = tables.with(tables.departures().plus(before, left, version, claims.lastToken(), clockMs));
+            }
             long previous = before == null ? base.lastChangeOfFree(name) : before.changedAt();
             effects.add(new VersionEntry.Effect(
                     name, previous, change.notes, before, after == null ? null : after.table()));

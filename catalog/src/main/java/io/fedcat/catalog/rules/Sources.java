@@ -2,6 +2,7 @@ package io.fedcat.catalog.rules;
 
 import io.fedcat.model.Limits;
 import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.claim.FileToken;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Column;
@@ -62,6 +63,11 @@ final class Sources {
             return withLanes(bare, spec.start().size() == 0 ? LaneVector.zeros(spec.lanes()) : spec.start());
         }
         SourceSpec.ExistingSnapshot existing = spec.snapshot();
+        if (existing != null && FileToken.of(existing.metadata()).isPresent()) {
+            throw ErrorCode.MALFORMED.exception(
+                    "expected a snapshot that fedcat did not write, since its table's collector would delete it; found '%s'",
+                    existing.metadata());
+        }
         return bare.with(
                 existing == null
                         ? FileBounds.NONE

@@ -14,18 +14,20 @@ import org.pcollections.TreePMap;
 
 /** The tables by name. A dropped table leaves a tombstone, which leads to its history, until the horizon passes it. */
 public final class Tables {
-    public static final Tables EMPTY = new Tables(TreePMap.empty(), Tombstones.NONE, 0);
+    public static final Tables EMPTY = new Tables(TreePMap.empty(), Tombstones.NONE, Departures.NONE, 0);
 
     /** The lowest of all identifiers. */
     private static final String FIRST_NAME = "A";
 
     private final TreePMap<TableName, TableState> live;
     private final Tombstones dropped;
+    private final Departures departures;
     private final long lastId;
 
-    private Tables(TreePMap<TableName, TableState> live, Tombstones dropped, long lastId) {
+    private Tables(TreePMap<TableName, TableState> live, Tombstones dropped, Departures departures, long lastId) {
         this.live = live;
         this.dropped = dropped;
+        this.departures = departures;
         this.lastId = lastId;
     }
 
@@ -52,6 +54,11 @@ public final class Tables {
     /** The highest id that a table has had. */
     public long lastId() {
         return lastId;
+    }
+
+    /** Whether a table has this name, or had it at a version that is still known. */
+    public boolean hasHistory(TableName name) {
+        return live.containsKey(name) || dropped.versionOf(name).isPresent();
     }
 
     /** The version of the last commit to a table of this name, whether it is live or dropped. */
@@ -87,25 +94,35 @@ public final class Tables {
         return new Tables(
                 live.plus(state.table().name(), state),
                 dropped,
+                departures,
                 Math.max(lastId, state.table().id()));
     }
 
     public Tables created(TableState state) {
-        return new Tables(live, dropped.minus(state.table().name()), lastId).changed(state);
+        return new Tables(live, dropped.minus(state.table().name()), departures, lastId).changed(state);
     }
 
     public Tables dropped(TableName name, long version) {
-        return new Tables(live.minus(name), dropped.plus(name, version), lastId);
+        return new Tables(live.minus(name), dropped.plus(name, version), departures, lastId);
     }
 
-    public Tables forgetDropsBelow(long horizon) {
-        return new Tables(live, dropped.forgetBelow(horizon), lastId);
+    public Departures departures() {
+        return departures;
+    }
+
+    public Tables with(Departures more) {
+        return new Tables(live, dropped, more, lastId);
+    }
+
+    public Tables forgetOld(long horizon, long clockMs) {
+        return new Tables(live, dropped.forgetBelow(horizon), departures.forgetOld(horizon, clockMs), lastId);
     }
 
     public void write(FrameWriter out) throws IOException {
         out.item().number(lastId);
         out.items(live.values(), (item, table) -> table.write(item));
         dropped.write(out);
+        departures.write(out);
     }
 
     public static Tables read(FrameReader in) throws IOException {
@@ -119,6 +136,6 @@ public final class Tables {
                     state.table().name());
             live = live.plus(state.table().name(), state);
         }
-        return new Tables(live, Tombstones.read(in), lastId);
+        return new Tables(live, Tombstones.read(in), Departures.read(in), lastId);
     }
 }

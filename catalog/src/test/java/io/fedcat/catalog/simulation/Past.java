@@ -14,6 +14,7 @@ import io.fedcat.model.request.TakePin;
 import io.fedcat.model.retention.Pin;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import java.util.ArrayList;
@@ -102,7 +103,13 @@ final class Past {
         NavigableMap<Long, Copy> all = copiesOf(name);
         Catalog catalog = replicas.catalog();
         if (all.isEmpty() || (catalog.find(name) == null && all.lastKey() < horizon)) {
-            assertThatThrownBy(() -> catalog.retention(name)).hasMessageStartingWith("unknown_table");
+            assertThat(catalog)
+                    .satisfiesAnyOf(
+                            forgotten -> assertThatThrownBy(() -> forgotten.retention(name))
+                                    .hasMessageStartingWith("unknown_table"),
+                            remembering -> assertThat(remembering.retention(name))
+                                    .matches(left -> left.stores().isEmpty()
+                                            && !left.departed().isEmpty()));
             return;
         }
         Retention retention = catalog.retention(name);
@@ -118,6 +125,13 @@ final class Past {
             }
             Table table = pinned.cutAtPin("audit", List.of(name)).table();
             assertThat(table).isEqualTo(copy.table);
+            // A departed row store is deleted whole.
+            assertThat(retention.departed())
+                    .noneMatch(gone -> gone.kind() == SourceKind.ROWS
+                            && gone.tableId() == table.id()
+                            && table.find(gone.source())
+                                    .filter(source -> source.kind() == SourceKind.ROWS)
+                                    .isPresent());
             assertThat(Truth.Contents.scanned(table, stores))
                     .as("version %d", version)
                     .isEqualTo(copy.contents);

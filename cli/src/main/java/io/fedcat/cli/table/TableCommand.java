@@ -79,7 +79,9 @@ public final class TableCommand extends CatalogCommand {
         print(table, TableText.heading(table) + "\n\n" + TableText.schema(table) + "\n\n" + TableText.sources(table));
     }
 
-    @Command(description = "Drop a table and end its claims. The stores keep their data.")
+    @Command(
+            description =
+                    "Drop a table and end its claims. Once no cut is pinned, a collector deletes its rows and files.")
     void drop(@Parameters(paramLabel = "TABLE") TableName name) {
         edit(name, table -> new DropTable(name, table.schema().id()), "Dropped " + name);
     }

@@ -121,6 +121,10 @@ final class TableText {
             };
             grid.row(store.kind(), keeps, store.location());
         }
+        for (Retention.Departed source : retention.departed()) {
+            String keeps = "nothing of '%s', gone since version %d".formatted(source.source(), source.version());
+            grid.row(source.kind(), keeps, source.location());
+        }
         return "Versions %d to %d are retained. The last token is %d, and this table has %s.\n\n%s"
                 .formatted(
                         retention.horizon(),

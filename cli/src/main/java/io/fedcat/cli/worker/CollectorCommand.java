@@ -1,6 +1,5 @@
 package io.fedcat.cli.worker;
 
-import io.fedcat.model.table.Table;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.collect.Collector;
@@ -15,7 +14,9 @@ public final class CollectorCommand extends WorkerCommand {
     Duration every = Collector.DEFAULT_EVERY;
 
     @Override
-    List<Worker> workers(WorkerContext context, Table now) {
+    List<Worker> workers(WorkerContext context) {
+        // A dropped table will do, but not a name that the catalog does not know.
+        catalog().retention(table).join();
         return List.of(new Collector(context, every));
     }
 }

@@ -2,7 +2,6 @@ package io.fedcat.cli.worker;
 
 import io.fedcat.cli.support.ExitCode;
 import io.fedcat.model.table.SourceKind;
-import io.fedcat.model.table.Table;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.correct.Correction;
 import io.fedcat.workers.correct.Corrector;
@@ -51,9 +50,9 @@ public final class CorrectCommand extends StoreCommand {
     String source;
 
     @Override
-    void run(WorkerContext context, Table now) throws IOException {
+    void run(WorkerContext context) throws IOException {
         List<Correction> corrections = corrections();
-        List<Correction> missed = new Corrector(context, source(now, SourceKind.ROWS, source)).apply(corrections);
+        List<Correction> missed = new Corrector(context, source(now(), SourceKind.ROWS, source)).apply(corrections);
         int saved = corrections.size() - missed.size();
         print(new Corrected(saved, missed), "Saved %d of %d corrections.".formatted(saved, corrections.size()));
         missed.forEach(correction -> note("missed " + correction.key()));

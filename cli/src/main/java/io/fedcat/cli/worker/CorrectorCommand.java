@@ -1,7 +1,6 @@
 package io.fedcat.cli.worker;
 
 import io.fedcat.model.table.SourceKind;
-import io.fedcat.model.table.Table;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.correct.Inbox;
@@ -26,7 +25,7 @@ public final class CorrectorCommand extends WorkerCommand {
     Path inbox;
 
     @Override
-    List<Worker> workers(WorkerContext context, Table now) {
-        return List.of(new Inbox(context, source(now, SourceKind.ROWS, source), inbox));
+    List<Worker> workers(WorkerContext context) {
+        return List.of(new Inbox(context, source(now(), SourceKind.ROWS, source), inbox));
     }
 }

@@ -1,7 +1,6 @@
 package io.fedcat.cli.worker;
 
 import io.fedcat.model.table.SourceKind;
-import io.fedcat.model.table.Table;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.fold.Folder;
@@ -29,7 +28,7 @@ public final class FolderCommand extends WorkerCommand {
     long fileMib = Folder.DEFAULT_TARGET_BYTES / MIB;
 
     @Override
-    List<Worker> workers(WorkerContext context, Table now) {
-        return List.of(new Folder(context, source(now, SourceKind.FILES, source), every, fileMib * MIB));
+    List<Worker> workers(WorkerContext context) {
+        return List.of(new Folder(context, source(now(), SourceKind.FILES, source), every, fileMib * MIB));
     }
 }

@@ -50,7 +50,8 @@ public final class IngestCommand extends StoreCommand {
     String source;
 
     @Override
-    void run(WorkerContext context, Table now) throws IOException {
+    void run(WorkerContext context) throws IOException {
+        Table now = now();
         String into = source == null ? firstWithLanes(now) : now.source(source).name();
         Ingester ingester = new Ingester(context, into);
         try (InputStream input = open(file)) {

@@ -53,7 +53,8 @@ public final class MoverCommand extends WorkerCommand {
     int threads = 1;
 
     @Override
-    List<Worker> workers(WorkerContext context, Table now) {
+    List<Worker> workers(WorkerContext context) {
+        Table now = now();
         Duration usualAge = now.source(from).kind() == SourceKind.LOG ? Duration.ofMinutes(2) : Duration.ofDays(1);
         Route route = Route.of(from, to)
                 .leaving(Objects.requireNonNullElse(leave, usualAge))

@@ -1,7 +1,6 @@
 package io.fedcat.cli.worker;
 
 import io.fedcat.model.table.SourceKind;
-import io.fedcat.model.table.Table;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.publish.Publisher;
@@ -21,7 +20,7 @@ public final class PublisherCommand extends WorkerCommand {
     Duration every = Publisher.DEFAULT_EVERY;
 
     @Override
-    List<Worker> workers(WorkerContext context, Table now) {
-        return List.of(new Publisher(context, source(now, SourceKind.LOG, source), every));
+    List<Worker> workers(WorkerContext context) {
+        return List.of(new Publisher(context, source(now(), SourceKind.LOG, source), every));
     }
 }

@@ -33,15 +33,17 @@ abstract class StoreCommand extends CatalogCommand implements Callable<Integer> 
     @Override
     public final Integer call() throws IOException {
         try (Stores stores = new Stores()) {
-            run(
-                    WorkerContext.of(catalog(), stores, table, user()).withClaimTtl(claimTtl),
-                    catalog().cut(table).join().table());
+            run(WorkerContext.of(catalog(), stores, table, user()).withClaimTtl(claimTtl));
         }
         return 0;
     }
 
-    /** @param now the table as the command found it, to choose sources by */
-    abstract void run(WorkerContext context, Table now) throws IOException;
+    abstract void run(WorkerContext context) throws IOException;
+
+    /** The table as it is now, to choose sources by. */
+    final Table now() {
+        return catalog().cut(table).join().table();
+    }
 
     /** The source that the user named, or else the table's only one of this kind. */
     static String source(Table table, SourceKind kind, @Nullable String named) {

@@ -5,7 +5,6 @@ import io.fedcat.model.claim.LaneSet;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.codec.Omittable;
 import io.fedcat.model.error.ErrorCode;
-import io.fedcat.model.table.Table;
 import io.fedcat.workers.Running;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
@@ -49,16 +48,16 @@ abstract class WorkerCommand extends StoreCommand {
     @Option(names = "--once", description = "Do what can be done now, and end.")
     boolean once;
 
-    abstract List<Worker> workers(WorkerContext context, Table now);
+    abstract List<Worker> workers(WorkerContext context);
 
     @Override
-    final void run(WorkerContext plain, Table now) {
+    final void run(WorkerContext plain) {
         AtomicInteger troubles = new AtomicInteger();
         Listener countTroubles =
                 event -> troubles.addAndGet(event.cause() == null || event.step() == Step.REFUSED ? 0 : 1);
         WorkerContext context = plain.withName(Objects.requireNonNullElseGet(name, this::defaultName))
                 .withListener(Listener.logging().andThen(this::printLine).andThen(countTroubles));
-        List<Worker> workers = workers(context, now);
+        List<Worker> workers = workers(context);
         if (!once) {
             runUntilStopped(workers);
             return;

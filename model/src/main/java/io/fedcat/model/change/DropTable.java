@@ -3,7 +3,7 @@ package io.fedcat.model.change;
 import io.fedcat.model.table.TableName;
 
 /**
- * Drops a table and ends its claims. Pinned cuts of it stay readable, and the stores keep their data.
+ * Drops a table and ends its claims. Pinned cuts of it stay readable, and a collector then frees its stores.
  *
  * @param schemaId the current schema, so that a late request cannot hit a new table of the same name
  */

@@ -1,5 +1,6 @@
 package io.fedcat.model.retention;
 
+import io.fedcat.model.codec.Omittable;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.SourceKind;
@@ -11,12 +12,29 @@ import java.util.List;
  *
  * @param lastToken the highest token issued so far
  * @param liveTokens those of the live claims on the table
+ * @param departed the sources that tables of this name had before the horizon, and whose data nobody needs
  */
-public record Retention(long version, long horizon, long lastToken, List<Long> liveTokens, List<Store> stores) {
+public record Retention(
+        long version,
+        long horizon,
+        long lastToken,
+        List<Long> liveTokens,
+        List<Store> stores,
+        @Omittable List<Departed> departed) {
     public Retention {
         liveTokens = List.copyOf(liveTokens);
         stores = List.copyOf(stores);
+        departed = List.copyOf(departed);
     }
+
+    /**
+     * A source that was detached, or dropped with its table.
+     *
+     * @param version of the commit that did it
+     * @param lastToken the highest issued by then. All its files have this one or a lower.
+     */
+    public record Departed(
+            long version, long lastToken, long tableId, String source, SourceKind kind, String location) {}
 
     /**
      * What those versions use of the store at one location.

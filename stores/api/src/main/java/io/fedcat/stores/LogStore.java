@@ -7,7 +7,7 @@ import java.util.List;
  * A partitioned append log. Producers need no claim: a record belongs to a table once a publish covers its position.
  *
  * <p>Several tables may read one log. Once a table has {@linkplain #join joined} it, the log keeps every record until that
- * table's collector, too, has let it go.
+ * table's collector, too, has let it go. The records are their producers', so {@link #vacate} only ends the table's hold.
  */
 public interface LogStore extends LaneStore {
     /**

@@ -22,6 +22,14 @@ public interface Store extends AutoCloseable {
      */
     long collect(Retention retention);
 
+    /**
+     * Frees all that fedcat wrote for a source that no retained version has. It leaves whatever others wrote, and what
+     * was written for a later source, even of the same name. Doing it again does no harm.
+     *
+     * @return about how many bytes were freed
+     */
+    long vacate(Retention.Departed source);
+
     @Override
     void close();
 }

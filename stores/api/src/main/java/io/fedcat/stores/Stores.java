@@ -1,8 +1,10 @@
 package io.fedcat.stores;
 
+import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
 import io.fedcat.stores.error.StoreException;
 import java.util.Map;
 import java.util.ServiceLoader;
@@ -35,6 +37,11 @@ public final class Stores implements AutoCloseable {
     /** A store of any kind. */
     public Store open(Table table, Source source) {
         return opened.computeIfAbsent(Tenancy.of(table, source), Stores::open);
+    }
+
+    /** See {@link Store#vacate}. */
+    public long vacate(TableName table, Retention.Departed source) {
+        return opened.computeIfAbsent(Tenancy.of(table, source), Stores::open).vacate(source);
     }
 
     /**

@@ -19,6 +19,10 @@ public record Tenancy(TableName table, long tableId, String source, SourceKind k
         return new Tenancy(table.name(), table.id(), source.name(), source.kind(), new Location(source.location()));
     }
 
+    public static Tenancy of(TableName table, Retention.Departed source) {
+        return new Tenancy(table, source.tableId(), source.source(), source.kind(), new Location(source.location()));
+    }
+
     /** The entries of {@code retention} that are about this store, under any spelling of its location. */
     public List<Retention.Store> retainedBy(Retention retention) {
         return retention.stores().stream()

@@ -29,7 +29,7 @@ class TenancyTest {
                 retained("relative", 0, 0, 0),
                 retained("kafka://broker/log", 0, 0, 0));
 
-        assertThat(tenancy.lowest(new Retention(1, 1, 0, List.of(), stores), Retention.Store::start))
+        assertThat(tenancy.lowest(new Retention(1, 1, 0, List.of(), stores, List.of()), Retention.Store::start))
                 .isEqualTo(LaneVector.of(5, 6, 7));
     }
 

@@ -1,7 +1,6 @@
 package io.fedcat.workers.collect;
 
 import io.fedcat.model.retention.Retention;
-import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.Worker;
@@ -9,15 +8,21 @@ import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.turn.Catalog;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongSupplier;
 
 /**
- * Frees what no version from the horizon on needs: moved records, old revisions, dropped columns, replaced files and
- * orphans. It needs no claim, because what a retention lets go is never needed again, however late it is acted on.
+ * Frees what no version from the horizon on needs: moved records, old revisions, dropped columns, replaced files,
+ * orphans, and the stores of dropped tables and detached sources. It needs no claim, because what a retention lets go is
+ * never needed again, however late it is acted on.
  */
 public final class Collector extends Worker {
     public static final Duration DEFAULT_EVERY = Duration.ofSeconds(30);
 
     private final Catalog catalog;
+    private final Set<Retention.Departed> vacated = new HashSet<>();
 
     public Collector(WorkerContext context, Duration every) {
         super(context, every);
@@ -28,26 +33,40 @@ public final class Collector extends Worker {
     public boolean round() {
         Retention retention = catalog.retention();
         context.report(Step.SURVEYED, "", 0, "the horizon is at version " + retention.horizon());
-        Table table = catalog.table();
-        if (table.schema().id() > retention.version()) {
+        Optional<Table> found = catalog.tableUnlessDropped();
+        if (found.filter(table -> table.schema().id() > retention.version()).isPresent()) {
             // The retention may be of other sources than these, or of an earlier table of this name.
             return true;
         }
-        table.sources().forEach(source -> collect(table, source, retention));
+        found.ifPresent(table -> table.sources()
+                .forEach(source -> free(
+                        source.name(),
+                        retention,
+                        () -> context.stores().open(table, source).collect(retention))));
+        vacated.retainAll(Set.copyOf(retention.departed()));
+        for (Retention.Departed source : retention.departed()) {
+            if (!vacated.contains(source)
+                    && free(source.source(), retention, () -> context.stores().vacate(context.table(), source))) {
+                vacated.add(source);
+            }
+        }
         return false;
     }
 
-    private void collect(Table table, Source source, Retention retention) {
-        context.report(Step.COLLECTING, source.name(), 0, "");
+    /** Returns whether the store did it. */
+    private boolean free(String source, Retention retention, LongSupplier work) {
+        context.report(Step.COLLECTING, source, 0, "");
         try {
-            long bytes = context.stores().open(table, source).collect(retention);
+            long bytes = work.getAsLong();
             if (bytes > 0) {
                 String what = "freed %d bytes behind version %d".formatted(bytes, retention.horizon());
-                context.report(Step.COLLECTED, source.name(), bytes, what);
+                context.report(Step.COLLECTED, source, bytes, what);
             }
+            return true;
         } catch (StoreException e) {
             // One store being down is no reason to let the others fill up.
             context.reportFailure(e);
+            return false;
         }
     }
 }

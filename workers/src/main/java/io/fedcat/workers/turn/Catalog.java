@@ -3,6 +3,7 @@ package io.fedcat.workers.turn;
 import io.fedcat.model.claim.Claim;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.Receipt;
 import io.fedcat.model.request.Request;
@@ -11,6 +12,7 @@ import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.Table;
 import io.fedcat.workers.WorkerContext;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
@@ -26,6 +28,17 @@ public final class Catalog {
     /** The table as of now. */
     public Table table() {
         return join(context.client().cut(context.table())).table();
+    }
+
+    public Optional<Table> tableUnlessDropped() {
+        try {
+            return Optional.of(table());
+        } catch (CatalogException e) {
+            if (e.code() != ErrorCode.UNKNOWN_TABLE) {
+                throw e;
+            }
+            return Optional.empty();
+        }
     }
 
     public List<Claim> claims(String source, ClaimKind kind) {

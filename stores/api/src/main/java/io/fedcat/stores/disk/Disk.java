@@ -3,6 +3,7 @@ package io.fedcat.stores.disk;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -51,6 +52,19 @@ public final class Disk {
     /** A file's size, or 0 if it does not exist. */
     public static long size(Path file) {
         return file.toFile().length();
+    }
+
+    /** Deletes what is still there of a directory and all in it, and returns the size of its files. */
+    public static long deleteTree(Path path) throws IOException {
+        if (!Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+            return delete(path);
+        }
+        long bytes = 0;
+        for (Path entry : list(path)) {
+            bytes += deleteTree(entry);
+        }
+        Files.deleteIfExists(path);
+        return bytes;
     }
 
     /** Deletes a file if it is still there, and returns its size. */

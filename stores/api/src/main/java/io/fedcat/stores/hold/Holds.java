@@ -83,7 +83,7 @@ public final class Holds {
         return unheld(unheld);
     }
 
-    /** Ends the holds of a table that no version from the horizon to {@code version} lets use the log. */
+    /** Ends a table's holds up to {@code version}, once the horizon has passed every use of the log until then. */
     public void release(TableName table, long version) {
         board.remove(read(note -> note.isCoveredBy(table, version)).keySet());
     }

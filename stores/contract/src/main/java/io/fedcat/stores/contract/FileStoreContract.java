@@ -183,6 +183,17 @@ public abstract class FileStoreContract extends StoreContract {
         assertThat(scan(bounds, events.all())).hasSize(3);
     }
 
+    @Test
+    void vacatingSparesTheFilesOfASourceThatWasAttachedAgain() {
+        FileBounds before = compacted(bounds(null, write(1, rows(0, 3)), write(2, rows(3, 6))));
+        FileBounds again = bounds(null, write(6, rows(0, 3)));
+
+        assertThat(files.vacate(events.departed(5))).isPositive();
+
+        assertMissing(before);
+        assertThat(scan(again, events.all())).hasSize(3);
+    }
+
     /** Rows with these ids, from the same positions of a log. */
     public static List<Row> rows(long from, long to) {
         return LongStream.range(from, to)

@@ -106,7 +106,14 @@ public record Fixture(Table table) {
         List<String> fields = source().mapping().stream().map(Field::name).toList();
         Retention.Store store = new Retention.Store(
                 source().kind(), source().location(), start, revision, fields, snapshots, manifests);
-        return new Retention(table.schema().id(), table.schema().id(), lastToken, liveTokens, List.of(store));
+        return new Retention(
+                table.schema().id(), table.schema().id(), lastToken, liveTokens, List.of(store), List.of());
+    }
+
+    /** The source as the next commit would leave it, were that to drop the table. */
+    public Retention.Departed departed(long lastToken) {
+        return new Retention.Departed(
+                nextSchemaId(), lastToken, table.id(), SOURCE, source().kind(), source().location());
     }
 
     private Fixture add(Column column) {

@@ -183,6 +183,27 @@ public abstract class LogStoreContract extends StoreContract {
     }
 
     @Test
+    void vacatingEndsTheHoldAndLeavesTheRecords() {
+        Fixture audit = events.as("test.audit", 2);
+        join(audit);
+        log.append(0, ids(0, 10));
+
+        open(audit).vacate(audit.departed(0));
+        assertThat(log.read(LaneRange.of(0, 0, 10), events.all()).toList()).hasSize(10);
+        assertThat(log.collect(startingAt(events, 10))).isPositive();
+    }
+
+    @Test
+    void vacatingSparesTheHoldOfALogThatWasAttachedAgain() {
+        Fixture audit = events.as("test.audit", 2);
+        join(audit.add(3, "port", "string"));
+        log.append(0, ids(0, 10));
+
+        open(audit).vacate(audit.departed(0));
+        assertThat(log.collect(startingAt(events, 10))).isZero();
+    }
+
+    @Test
     void aRetentionOfAnotherStoreFreesNothing() {
         log.append(0, ids(0, 10));
 

@@ -192,6 +192,19 @@ public abstract class RowStoreContract extends StoreContract {
         assertThat(read(0, 3, 1)).isEqualTo(rows(0, 3, "dropped"));
     }
 
+    @Test
+    void vacatingFreesOneTablesRowsAndNoOthers() {
+        Fixture audit = events.as("test.audit", 11);
+        open(audit).stage(new Revision(1, 1, 0, 0, 0, rows(0, 2, "other"), List.of()), audit.all());
+        stage(2, 0, 0, rows(0, 3, "dropped"));
+
+        assertThat(open(events).vacate(events.departed(2))).isPositive();
+        assertThat(open(events).vacate(events.departed(2))).isZero();
+
+        assertMissing(() -> store.read(range(0, 3, 1), events.all()).toList());
+        assertThat(open(audit).read(range(0, 2, 1), audit.all()).toList()).isEqualTo(rows(0, 2, "other"));
+    }
+
     /** Rows at these positions, whose ids are 100 higher. */
     public static List<Row> rows(long from, long to, String note) {
         return LongStream.range(from, to)

@@ -132,7 +132,12 @@ final class IcebergStore implements FileStore {
         List<Retention.Store> retained = tenancy.retainedBy(retention);
         return retained.isEmpty()
                 ? 0
-                : attempt("collect in", () -> new Orphans(io, layout).delete(retention, retained));
+                : attempt("collect in", () -> new Orphans(io, layout).delete(retention::hasEnded, retained));
+    }
+
+    @Override
+    public long vacate(Retention.Departed source) {
+        return attempt("vacate", () -> new Orphans(io, layout).delete(token -> token <= source.lastToken(), List.of()));
     }
 
     @Override

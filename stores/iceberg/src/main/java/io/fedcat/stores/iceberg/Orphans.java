@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.io.FileInfo;
 import org.apache.iceberg.io.SupportsPrefixOperations;
@@ -32,10 +33,10 @@ final class Orphans {
     }
 
     /** Returns their size. */
-    long delete(Retention retention, List<Retention.Store> retained) {
+    long delete(LongPredicate hasEnded, List<Retention.Store> retained) {
         for (String directory : layout.directories()) {
             for (FileInfo file : io.listPrefix(directory)) {
-                if (FileToken.of(file.location()).stream().anyMatch(retention::hasEnded)) {
+                if (FileToken.of(file.location()).stream().anyMatch(hasEnded)) {
                     suspects.put(Layout.nameOf(file.location()), file);
                 }
             }

@@ -8,12 +8,14 @@ import io.fedcat.model.table.LaneVector;
 import io.fedcat.stores.Revision;
 import io.fedcat.stores.RowStore;
 import io.fedcat.stores.Tenancy;
+import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.jdbc.sqlite.LaneDatabase;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
 import io.fedcat.stores.row.Values;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -87,6 +89,17 @@ final class JdbcRowStore implements RowStore {
                     lane(lane), new Versions.Kept(retention.version(), start.get(lane), revision.get(lane), fields));
         }
         return freed;
+    }
+
+    @Override
+    public long vacate(Retention.Departed source) {
+        // The space of a file that is open would not come back.
+        close();
+        try {
+            return Disk.deleteTree(home);
+        } catch (IOException e) {
+            throw new StoreException("could not delete " + home, e);
+        }
     }
 
     @Override

@@ -96,6 +96,12 @@ final class LocalLog implements LogStore {
     }
 
     @Override
+    public long vacate(Retention.Departed source) {
+        holds.release(tenancy.table(), source.version() - 1);
+        return 0;
+    }
+
+    @Override
     public void close() {}
 
     private Lane lane(int number) {

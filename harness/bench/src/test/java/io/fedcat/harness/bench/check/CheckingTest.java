@@ -154,7 +154,8 @@ class CheckingTest {
                 3,
                 1,
                 List.of(),
-                List.of(new Retention.Store(kind, "", start, LaneVector.EMPTY, List.of(), List.of(), List.of())));
+                List.of(new Retention.Store(kind, "", start, LaneVector.EMPTY, List.of(), List.of(), List.of())),
+                List.of());
     }
 
     private Publish publish(int lane) {

@@ -195,7 +195,7 @@ class PinsAndRowsTest {
                             List.of());
                 })
                 .toList();
-        return new Retention(2, 0, 1, List.of(1L), stores);
+        return new Retention(2, 0, 1, List.of(1L), stores, List.of());
     }
 
     private void scan(long version, List<List<?>> rows) {

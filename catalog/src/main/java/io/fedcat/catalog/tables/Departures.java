@@ -1,0 +1,125 @@
+package io.fedcat.catalog.tables;
+
+import io.fedcat.catalog.snapshot.FrameReader;
+import io.fedcat.catalog.snapshot.FrameWriter;
+import io.fedcat.catalog.snapshot.Values;
+import io.fedcat.model.Limits;
+import io.fedcat.model.retention.Retention.Departed;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.TreePSet;
+
+/**
+ * The sources that were detached, or dropped with their table. They outlast the history, because only once the horizon
+ * has passed may a collector free them. Freeing twice does no harm, so nobody reports it: they are forgotten by age.
+ */
+public final class Departures {
+    public static final Departures NONE = new Departures(
+            TreePSet.empty(Comparator.comparing(Entry::table)
+                    .thenComparingLong(Entry::version)
+                    .thenComparing(entry -> entry.source().source())),
+            TreePSet.empty(Comparator.comparingLong(Entry::version)
+                    .thenComparing(Entry::table)
+                    .thenComparing(entry -> entry.source().source())));
+
+    private final TreePSet<Entry> byName;
+    private final TreePSet<Entry> byAge;
+
+    private record Entry(TableName table, long clockMs, Departed source) {
+        long version() {
+            return source.version();
+        }
+    }
+
+    private Departures(TreePSet<Entry> byName, TreePSet<Entry> byAge) {
+        this.byName = byName;
+        this.byAge = byAge;
+    }
+
+    /** Those of one name that no version from the horizon on has, oldest first. */
+    public List<Departed> behind(long horizon, TableName name) {
+        return byName.subSet(bound(name, 0), bound(name, horizon + 1)).stream()
+                .map(Entry::source)
+                .toList();
+    }
+
+    /** Adds the sources that a commit took from a name. */
+    public Departures plus(Table before, @Nullable Table after, long version, long lastToken, long clockMs) {
+        Departures more = this;
+        for (Source source : before.sources()) {
+            if (after == null || after.id() != before.id() || !keeps(after, source)) {
+                Departed departed =
+                        new Departed(version, lastToken, before.id(), source.name(), source.kind(), source.location());
+                more = more.plus(new Entry(before.name(), clockMs, departed));
+            }
+        }
+        return more;
+    }
+
+    Departures forgetOld(long horizon, long clockMs) {
+        Departures kept = this;
+        for (Entry entry : byAge) {
+            if (entry.version() > horizon || clockMs - entry.clockMs() < Limits.DEPARTED_FOR_MS) {
+                break;
+            }
+            kept = kept.minus(entry);
+        }
+        return kept;
+    }
+
+    void write(FrameWriter out) throws IOException {
+        out.items(
+                byAge,
+                (item, entry) -> Values.writeName(item, entry.table())
+                        .number(entry.clockMs())
+                        .number(entry.version())
+                        .number(entry.source().lastToken())
+                        .number(entry.source().tableId())
+                        .text(entry.source().source())
+                        .text(entry.source().kind().name())
+                        .text(entry.source().location()));
+    }
+
+    static Departures read(FrameReader in) throws IOException {
+        Departures read = NONE;
+        for (Entry entry : in.items(item -> new Entry(
+                Values.readName(item),
+                item.number(),
+                new Departed(
+                        item.number(),
+                        item.number(),
+                        item.number(),
+                        item.text(),
+                        SourceKind.valueOf(item.text()),
+                        item.text())))) {
+            read = read.plus(entry);
+        }
+        return read;
+    }
+
+    private static boolean keeps(Table table, Source source) {
+        return table.find(source.name())
+                .filter(kept -> kept.kind() == source.kind() && kept.location().equals(source.location()))
+                .isPresent();
+    }
+
+    /** It sorts before every real entry of that name and version. */
+    private static Entry bound(TableName name, long version) {
+        return new Entry(name, 0, new Departed(version, 0, 0, "", SourceKind.LOG, ""));
+    }
+
+    private Departures plus(Entry entry) {
+        Departures more = new Departures(byName.plus(entry), byAge.plus(entry));
+        return more.byAge.size() > Limits.DEPARTED_SOURCES ? more.minus(more.byAge.first()) : more;
+    }
+
+    private Departures minus(Entry entry) {
+        return new Departures(byName.minus(entry), byAge.minus(entry));
+    }
+}
