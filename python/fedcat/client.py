@@ -1,0 +1,120 @@
+import json
+import os
+import secrets
+import socket
+import threading
+import time
+from pathlib import Path
+from urllib.parse import urlencode
+
+from .cut import Cut, cut_of
+from .errors import Unavailable
+from .held import HeldClaim, HeldPin
+from .nodes import Nodes
+from .outcome import Outcome, Unknown, outcome_of
+
+
+class Client:
+    """A client that threads may share. It keeps no connection open, so it needs no closing. Times are in seconds.
+
+    `urls` names any of the nodes, between commas. `name` is recorded as the author of commits and the holder of claims
+    and pins. `timeout` is how long a request tries node after node. What is left out comes from the environment:
+    FEDCAT_URL, FEDCAT_CREDENTIAL or FEDCAT_CREDENTIAL_FILE, and FEDCAT_CA_FILE.
+    """
+
+    def __init__(
+        self,
+        urls: str | None = None,
+        *,
+        name: str | None = None,
+        timeout: float = 10,
+        credential: str | None = None,
+        ca_file: str | None = None,
+    ):
+        urls = urls or os.environ.get("FEDCAT_URL")
+        if not urls:
+            raise ValueError("expected the catalog's URL, as an argument or in FEDCAT_URL; found none")
+        self._nodes = Nodes(
+            [url.strip() for url in urls.split(",")],
+            lambda: credential or _credential_from_environment(),
+            ca_file or os.environ.get("FEDCAT_CA_FILE"),
+        )
+        self._name = name or f"{socket.gethostname()}-{os.getpid()}"
+        self._timeout = timeout
+        self._cutting = threading.Lock()
+        self._highest_version = 0
+        self._clock_ms = 0
+
+    def cut(self, *tables: str, pin: str | None = None) -> Cut:
+        """The tables at one version: that of a named pin, or else one that has every commit saved before this call."""
+        asked_at = time.monotonic()
+        query = [("table", table) for table in tables]
+        if pin is not None:
+            return cut_of(self._get("/v1/cut?" + urlencode([*query, ("pin", pin)]), asked_at), asked_at)
+        # Reads that do not overlap cannot go back in version, whichever nodes serve them.
+        if not self._cutting.acquire(timeout=self._timeout):
+            raise Unavailable("the catalog did not answer this client's earlier cuts in time")
+        try:
+            cut = cut_of(self._get("/v1/cut?" + urlencode(query), asked_at), asked_at)
+            if cut.version < self._highest_version:
+                raise Unavailable(
+                    f"expected version {self._highest_version} or later, which this client has seen; "
+                    f"found {cut.version}. Has the cluster been replaced?"
+                )
+            self._highest_version = cut.version
+            return cut
+        finally:
+            self._cutting.release()
+
+    def commit(self, *changes: dict, request_id: str | None = None) -> Outcome:
+        """Applies the changes together or not at all. To settle an `Unknown`, send them again under its id."""
+        return self._submit("/v1/commits", {"author": self._name, "changes": changes}, request_id)
+
+    def claim(
+        self, table: str, source: str, kind: str, *, lanes: str | None = None, ttl: float = 15, force: bool = False
+    ) -> HeldClaim:
+        """Claims lanes such as "0-63,70", or all, to "write" or "move". `force` takes them over. Raises unless granted."""
+        request = {"table": table, "source": source, "kind": kind, "lanes": lanes, "force": force}
+        receipt = self._submit("/v1/claims", {**request, "holder": self._name, "ttl_ms": round(1000 * ttl)}).or_raise()
+        return HeldClaim(self._submit, receipt["claim"])
+
+    def pin(self, name: str, *, version: int | None = None, ttl: float = 600) -> HeldPin:
+        """Pins a version from the horizon on, or the newest. Raises unless it is pinned."""
+        request = {"name": name, "version": version, "holder": self._name, "ttl_ms": round(1000 * ttl)}
+        return HeldPin(self._submit, self._submit("/v1/pins", request).or_raise()["pin"], request["ttl_ms"])
+
+    def new_request_id(self) -> str:
+        """For a job that writes the id down before it commits, so that it can learn the outcome after a crash."""
+        self._clock_ms = self._get("/v1/clock", time.monotonic())["clock_ms"]
+        return self._id_from_last_reading()
+
+    def _id_from_last_reading(self) -> str:
+        return f"{self._clock_ms}-{secrets.token_hex(16)}"
+
+    def _get(self, path: str, asked_at: float) -> dict:
+        reply = self._nodes.call(path, asked_at + self._timeout)
+        if reply.status != 200:
+            raise reply.error()
+        return reply.body
+
+    def _submit(self, path: str, request: dict, request_id: str | None = None) -> Outcome:
+        body = json.dumps({key: value for key, value in request.items() if value is not None}).encode()
+        is_new = request_id is None
+        try:
+            request_id = request_id or self.new_request_id()
+            headers = {"Idempotency-Key": request_id, "Content-Type": "application/json"}
+            reply = self._nodes.call(path, time.monotonic() + self._timeout, body, headers)
+        except Unavailable as silence:
+            return Unknown(request_id or self._id_from_last_reading(), False, silence.message)
+        if "outcome" in reply.body:
+            return outcome_of(reply.body)
+        # An error speaks only of its own attempt. Unless every attempt must have met it, an earlier one may have applied.
+        if (is_new and reply.first_attempt) or reply.body["code"] in ("malformed", "too_large", "id_reused"):
+            raise reply.error()
+        return Unknown(request_id, False, str(reply.error()))
+
+
+def _credential_from_environment() -> str | None:
+    """The file is read for each request, so that a short-lived credential can be replaced under a running job."""
+    file = os.environ.get("FEDCAT_CREDENTIAL_FILE")
+    return os.environ.get("FEDCAT_CREDENTIAL") or (Path(file).read_text().strip() if file else None)

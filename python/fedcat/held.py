@@ -1,0 +1,79 @@
+"""Claims and named pins that a thread renews. Use them in `with`, which releases them."""
+
+import threading
+from collections.abc import Callable
+
+from .errors import CatalogError
+from .outcome import Outcome, Refused, Saved, Unknown
+
+RENEWALS_PER_LIFETIME = 3
+PAUSE_AFTER_FAILURE = 0.1
+
+Submit = Callable[[str, dict], Outcome]
+
+
+class _Held:
+    """`lost` is set when a renewal finds that it has ended."""
+
+    def __init__(self, renew: Callable[[], Outcome], release: Callable[[], Outcome], ttl_ms: int):
+        self.lost = threading.Event()
+        self._renew = renew
+        self._release = release
+        self._stopped = threading.Event()
+        threading.Thread(target=self._keep, args=[ttl_ms / 1000], name="fedcat-renewal", daemon=True).start()
+
+    def stop_renewing(self) -> None:
+        """Leaves it to expire."""
+        self._stopped.set()
+
+    def release(self) -> Outcome:
+        self.stop_renewing()
+        return self._release()
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *failure) -> None:
+        if self.lost.is_set():
+            return
+        self.release()
+
+    def _keep(self, lifetime: float) -> None:
+        pause = lifetime / RENEWALS_PER_LIFETIME
+        while not self._stopped.wait(pause):
+            try:
+                outcome = self._renew()
+            except (CatalogError, OSError):
+                # A credential may be in the middle of being replaced.
+                continue
+            if isinstance(outcome, Refused) or (isinstance(outcome, Saved) and outcome.receipt.get("ended")):
+                if not self._stopped.is_set():
+                    self.lost.set()
+                return
+            # The catalog clock stands still without a majority, so it may well be live yet.
+            pause = PAUSE_AFTER_FAILURE if isinstance(outcome, Unknown) else lifetime / RENEWALS_PER_LIFETIME
+
+
+class HeldClaim(_Held):
+    """Holding one proves nothing: it may end at any moment, and only the check at commit keeps a stale holder out."""
+
+    def __init__(self, submit: Submit, claim: dict):
+        self.token: int = claim["token"]
+        super().__init__(
+            lambda: submit("/v1/claims/renew", {"tokens": [self.token]}),
+            lambda: submit("/v1/claims/release", {"token": self.token}),
+            claim["ttl_ms"],
+        )
+
+
+class HeldPin(_Held):
+    """Keeps one version readable. Pass its `name` to `Client.cut`."""
+
+    def __init__(self, submit: Submit, pin: dict, ttl_ms: int):
+        self.name: str = pin["name"]
+        self.version: int = pin["version"]
+        super().__init__(
+            lambda: submit("/v1/pins/renew", {"name": self.name, "ttl_ms": ttl_ms}),
+            lambda: submit("/v1/pins/release", {"name": self.name}),
+            ttl_ms,
+        )

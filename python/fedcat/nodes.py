@@ -1,0 +1,79 @@
+"""Sees one call through, on node after node."""
+
+import http.client
+import json
+import random
+import ssl
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from urllib.parse import urlsplit
+
+from .errors import CatalogError, Unavailable
+
+# How long a node may stay silent, in seconds. It doubles with each round, so a slow node is not taken for a frozen one.
+FIRST_PATIENCE = 0.5
+LONGEST_PATIENCE = 8.0
+LONGEST_PAUSE = 0.1
+
+
+@dataclass(frozen=True)
+class Reply:
+    status: int
+    body: dict
+    first_attempt: bool
+
+    def error(self) -> CatalogError:
+        return CatalogError(self.body["code"], self.body["message"])
+
+
+class Nodes:
+    def __init__(self, urls: list[str], credential: Callable[[], str | None], ca_file: str | None):
+        schemes = {urlsplit(url).scheme for url in urls}
+        if schemes not in ({"http"}, {"https"}):
+            raise ValueError(f"expected URLs that all begin with http:// or all with https://; found {urls}")
+        self._tls = ssl.create_default_context(cafile=ca_file) if schemes == {"https"} else None
+        self._credential = credential
+        self._given = [urlsplit(url).netloc for url in urls]
+        # The first is asked first. The list is replaced, never changed, because threads share it.
+        self._addresses = random.sample(self._given, len(self._given))
+
+    def call(self, path: str, deadline: float, body: bytes | None = None, headers: dict | None = None) -> Reply:
+        """The first reply that does not ask for a retry. Raises `Unavailable` once `time.monotonic()` is `deadline`."""
+        headers = {"Fedcat-Nodes": "?", **(headers or {})}
+        # Whoever reads a credential on the wire can use it.
+        if self._tls and (credential := self._credential()):
+            headers["Authorization"] = f"Bearer {credential}"
+        patience = FIRST_PATIENCE
+        failure = None
+        while True:
+            for address in self._addresses:
+                left = deadline - time.monotonic()
+                if left <= 0:
+                    raise Unavailable(f"the catalog did not answer in time ({failure or 'no node was asked'})")
+                try:
+                    status, others, answer = self._send(address, path, body, headers, min(patience, left))
+                except (OSError, http.client.HTTPException, json.JSONDecodeError) as broken:
+                    failure = f"{address}: {broken}"
+                    continue
+                if status <= 500:
+                    self._addresses = list(dict.fromkeys([address, *others, *self._given]))
+                    return Reply(status, answer, first_attempt=failure is None)
+                failure = f"{address}: {answer.get('message')}"
+            patience = min(2 * patience, LONGEST_PATIENCE)
+            time.sleep(random.uniform(LONGEST_PAUSE / 2, LONGEST_PAUSE))
+
+    def _send(self, address: str, path: str, body: bytes | None, headers: dict, timeout: float):
+        connection = (
+            http.client.HTTPSConnection(address, timeout=timeout, context=self._tls)
+            if self._tls
+            else http.client.HTTPConnection(address, timeout=timeout)
+        )
+        try:
+            connection.request("GET" if body is None else "POST", path, body, headers)
+            response = connection.getresponse()
+            nodes = response.getheader("Fedcat-Nodes", "").split(",")
+            others = [urlsplit(node.partition(";")[0]).netloc for node in nodes if node]
+            return response.status, others, json.loads(response.read())
+        finally:
+            connection.close()

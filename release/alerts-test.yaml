@@ -1,0 +1,46 @@
+# Run with "promtool test rules release/alerts-test.yaml". MetricsIT checks that nodes export the metrics named here.
+rule_files: [alerts.yaml]
+evaluation_interval: 15s
+tests:
+  - name: a cluster in good health, and then one trouble after another
+    interval: 1m
+    input_series:
+      - {series: 'up{job="fedcat", instance="n1"}', values: 1x200}
+      - {series: 'up{job="fedcat", instance="n3"}', values: 1x20 0x180}
+      - {series: 'fedcat_cleared{job="fedcat", instance="n2"}', values: 1x20 0x180}
+      - {series: 'fedcat_term{job="fedcat", instance="n1"}', values: 2x20 2+1x180}
+      - {series: 'fedcat_handoff_lag_seconds{job="fedcat", instance="n1", table="a.b", source="log", kind="log"}', values: 30x20 30+60x180}
+      - {series: 'fedcat_handoff_lag_seconds{job="fedcat", instance="n1", table="a.b", source="rows", kind="rows"}', values: 0+60x200}
+      - {series: 'fedcat_pins_holding_horizon{job="fedcat", instance="n1"}', values: 0x10 1x190}
+      - {series: 'fedcat_disk_bytes{job="fedcat", instance="n1"}', values: 2000000000x200}
+      - {series: 'fedcat_disk_free_bytes{job="fedcat", instance="n1"}', values: 9000000000x20 3000000000x180}
+      - {series: 'fedcat_heap_limit_bytes{job="fedcat", instance="n1"}', values: 100x200}
+      - {series: 'fedcat_heap_used_bytes{job="fedcat", instance="n1"}', values: 20x15 90 20x4 65x180}
+    promql_expr_test:
+      - expr: &firing count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 3h
+        exp_samples:
+          - {labels: '{alertname="FedcatNodeDown"}', value: 1}
+          - {labels: '{alertname="FedcatNodeBehind"}', value: 1}
+          - {labels: '{alertname="FedcatLeaderUnsteady"}', value: 1}
+          - {labels: '{alertname="FedcatLaneNotMoving"}', value: 1}
+          - {labels: '{alertname="FedcatHorizonHeldBack"}', value: 1}
+          - {labels: '{alertname="FedcatDiskFilling"}', value: 1}
+          - {labels: '{alertname="FedcatHeapFilling"}', value: 1}
+
+  - name: one clock that stands is a node cut off, and all are a lost majority
+    interval: 15s
+    input_series:
+      - {series: 'fedcat_clock_seconds{job="fedcat", instance="n1"}', values: 0+15x80 1200x40}
+      - {series: 'fedcat_clock_seconds{job="fedcat", instance="n2"}', values: 0+15x20 300x100}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 5m, exp_samples: []}
+      - {expr: *firing, eval_time: 20m, exp_samples: [{labels: '{alertname="FedcatNodeBehind"}', value: 1}]}
+      - expr: *firing
+        eval_time: 23m
+        exp_samples:
+          - {labels: '{alertname="FedcatNodeBehind"}', value: 1}
+          - {labels: '{alertname="FedcatNoMajority"}', value: 1}

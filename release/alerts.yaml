@@ -1,0 +1,67 @@
+# Prometheus's alerting rules for fedcat. Scrape each cluster as one job, whose name begins with "fedcat".
+# Each "runbook" names a section of docs/runbook.md.
+groups:
+  - name: fedcat
+    rules:
+      # The catalog clock moves only by entries that a majority has saved, and the leader adds some every second.
+      - alert: FedcatNoMajority
+        expr: max by (job) (changes(fedcat_clock_seconds[1m])) == 0 or max by (job) (up{job=~"fedcat.*"}) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.job }} has no majority, and saves no commit."
+          runbook: a-lost-majority
+
+      - alert: FedcatNodeDown
+        expr: up{job=~"fedcat.*"} == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is down. A voter that reboots meanwhile will wait for it."
+          runbook: a-lost-node
+
+      - alert: FedcatNodeBehind
+        expr: max by (job) (fedcat_clock_seconds) - on (job) group_right fedcat_clock_seconds > 120 or fedcat_cleared == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is cut off, or has not caught up."
+          runbook: a-lost-node
+
+      - alert: FedcatLeaderUnsteady
+        expr: max by (job) (delta(fedcat_term[15m])) > 5
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.job }} keeps electing leaders. Look for long pauses and a slow network."
+
+      # For row stores, copy this with kind="rows" and somewhat more than the time that they keep their rows.
+      - alert: FedcatLaneNotMoving
+        expr: max by (job, table, source) (fedcat_handoff_lag_seconds{kind="log"}) > 600
+        labels: {severity: page}
+        annotations:
+          summary: "A lane of {{ $labels.table }}'s {{ $labels.source }} has had no hand-off for 10 minutes."
+          runbook: a-stuck-mover
+
+      - alert: FedcatHorizonHeldBack
+        expr: max by (job) (fedcat_pins_holding_horizon) > 0
+        for: 2h
+        labels: {severity: ticket}
+        annotations:
+          summary: "Named pins have held back the horizon of {{ $labels.job }} for 2 hours. History and the stores grow."
+          runbook: a-horizon-held-back
+
+      # A new snapshot is written before the old one is deleted.
+      - alert: FedcatDiskFilling
+        expr: fedcat_disk_free_bytes < 2 * fedcat_disk_bytes or fedcat_disk_free_bytes < 1e9
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is short of disk, and will stop when a write fails."
+          runbook: a-full-disk
+
+      - alert: FedcatHeapFilling
+        expr: min_over_time(fedcat_heap_used_bytes[10m]) / fedcat_heap_limit_bytes > 0.6
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} uses 60% of its heap. At 70% a leader turns commits away."
+          runbook: an-upgrade
