@@ -1,12 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- How every fedcat process logs. Standard output is kept for results, so all of this goes to standard error. -->
 <configuration>
-  <appender name="stderr" class="ch.qos.logback.core.ConsoleAppender">
-    <target>System.err</target>
-    <encoder>
-      <pattern>%d{yyyy-MM-dd'T'HH:mm:ss.SSSXXX} %-5level [%thread] %logger{0}: %msg%n</pattern>
-    </encoder>
-  </appender>
+  <include resource="io/fedcat/local/log-as-${FEDCAT_LOG_FORMAT:-text}.xml"/>
 
   <!-- FEDCAT_LOG is the user's choice. fedcat.log is the default of a process that runs for long. -->
   <logger name="io.fedcat" level="${FEDCAT_LOG:-${fedcat.log:-WARN}}"/>

@@ -53,7 +53,7 @@ function nodesPanel(nodes) {
     const tone = role === 'leader' ? 'good' : isServing(node) ? 'plain' : 'warning';
     return [...who, badge(tone, role), number(term), number(version), count(newest - version, 'version'), waitingFor];
   };
-  return panel('Nodes', 'As each tells it',
+  return panel('Nodes', 'Each by its own account',
     grid(['Node', 'Address', 'Role', 'Term#', 'Version#', 'Behind by#', 'Waits for'], nodes.map(row)));
 }
 

@@ -2,7 +2,7 @@
 import {html, svg} from './dom.js';
 import {badge, code, count, duration, figure, note, number} from './parts.js';
 
-const KINDS = {log: 'log', rows: 'row store', files: 'file store'};
+const KINDS = {log: 'append log', rows: 'row store', files: 'file store'};
 
 /** More lanes than this share columns, each of which shows the largest of its lanes. */
 const MOST_COLUMNS = 512;
@@ -36,7 +36,8 @@ function lanes({name, kind, bounds: {start, end, revision}}, claims, lagMs, acro
   const moving = claims.filter(claim => claim.kind === 'move');
   const caption = lane == null
     ? [html('i.held', {}), `held here, up to ${number(largest(held))} a lane`, html('i.left', {}), 'handed off',
-      largest(late) > 0 && [html('i.late', {}), 'not moved for a minute'], html('i.claim', {}), 'claimed by a mover']
+      largest(late) > 0 && [html('i.late', {}), 'not moved for a minute'], html('i.claim', {}), 'claimed by a mover',
+      html('span', {}, 'square-root scale')]
     : [html('b', {}, `Lane ${lane}`), ` holds [${number(start[lane])}, ${number(end[lane])})`,
       revision && ` at revision ${number(revision[lane])}`, ` · lag ${duration(lagMs[lane] ?? 0)}`,
       claims.filter(claim => runs(claim).some(([first, last]) => first <= lane && lane <= last))
@@ -48,6 +49,7 @@ function lanes({name, kind, bounds: {start, end, revision}}, claims, lagMs, acro
       bars('late', HELD, late, largest(held)),
       bars('left', LEFT, start, largest(start), true),
       svg('rect.track', {...CLAIMS, width: '100%', rx: 4}),
+      moving.length === 0 && svg('text.idle', {x: 7, y: CLAIMS.y + 14}, 'No mover is at work'),
       moving.flatMap(claim => runs(claim).map(run => [claim, run])).slice(0, MOST_COLUMNS)
         .map(([claim, run]) => claimStrip(claim, run, held.length)),
       lane != null && svg('rect.cursor', {x: percent(lane / held.length), width: percent(1 / held.length), height: '100%'})),
@@ -70,8 +72,8 @@ function bars(name, band, values, most, hanging = false) {
   let outline = '';
   for (let first = 0; first < values.length; first += perColumn) {
     const value = largest(values.slice(first, first + perColumn));
-    // A lane that holds anything must show, however small it is beside the largest.
-    const height = value === 0 ? 0 : Math.max(0.03, value / most);
+    // By the square root, or one hot lane would flatten all the others.
+    const height = value === 0 ? 0 : Math.max(0.03, Math.sqrt(value / most));
     if (height > 0) outline += `M${first + 0.08 * perColumn} ${hanging ? 0 : 1 - height}h${0.84 * perColumn}v${height}h${-0.84 * perColumn}z`;
   }
   return svg('svg', {...band, viewBox: `0 0 ${values.length} 1`, preserveAspectRatio: 'none'}, svg(`path.${name}`, {d: outline}));

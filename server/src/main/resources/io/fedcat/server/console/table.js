@@ -27,12 +27,11 @@ export function tablePage(name) {
   };
 }
 
-const figures = ({cut, claims}) =>
+const figures = ({cut}) =>
   html('div.figures', {},
     figure('version', number(cut.version)),
     figure('changed at', number(cut.changed_at)),
-    figure('schema', number(cut.schema.id)),
-    figure('claims', number(claims.length)));
+    figure('schema', number(cut.schema.id)));
 
 function panels({cut, claims, activity, history, pins, schemas}, pointer) {
   const nowMs = activity.clock_ms;
@@ -69,7 +68,7 @@ function refusalsPanel(refusals, nowMs) {
 
 function commitsPanel(entries, nowMs) {
   const change = ({type, token, summary}) =>
-    html('div', {}, html('b', {}, type.replace('_', ' ')), ` ${summary}`, token && html('span.note', {}, ` · token ${token}`));
+    html('div', {}, html('b', {}, type.replace('_', ' ')), ` ${summary}`, token && html('span.note', {}, ` · token\u00a0${token}`));
   const row = entry => [
     number(entry.version), duration(nowMs - entry.clock_ms), entry.author,
     [change(entry.changes[0]), entry.changes.length > 1 && `and ${count(entry.changes.length - 1, 'more change')}`]];
