@@ -1,5 +1,5 @@
-# Prometheus's alerting rules for fedcat. Scrape each cluster as one job, whose name begins with "fedcat".
-# Each "runbook" names a section of docs/runbook.md.
+# Prometheus's alerting rules for fedcat. Scrape each cluster as one job, whose name begins with "fedcat", at least every
+# 20 seconds. Each "runbook" names a section of docs/runbook.md.
 groups:
   - name: fedcat
     rules:

@@ -10,7 +10,7 @@ let browser;
 
 before(async () => {
   browser = await launchBrowser();
-  cluster = new Cluster();
+  cluster = new Cluster('--replicas', '1');
 });
 
 after(async () => {
@@ -127,11 +127,11 @@ test('the widest source fits a phone', async t => {
 
 test('it tells a lost node, and then a lost majority', async t => {
   const page = await visit(t, browser, cluster.url);
-  await page.getByText('3 of 3 nodes serving').waitFor();
-  await shows(page, 'Nodes', 'leader');
+  await page.getByText('4 of 4 nodes serving').waitFor();
+  await shows(page, 'Nodes', 'leader', /replica.*\d versions?/);
 
   process.kill(cluster.nodes[2].pid, 'SIGKILL');
-  await page.getByText('2 of 3 nodes serving').waitFor();
+  await page.getByText('3 of 4 nodes serving').waitFor();
   await shows(page, 'Nodes', new RegExp(`${new URL(cluster.nodes[2].url).port}silent`));
 
   process.kill(cluster.nodes[1].pid, 'SIGKILL');
