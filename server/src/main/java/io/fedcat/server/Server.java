@@ -6,6 +6,7 @@ import io.fedcat.server.barrier.Confirmer;
 import io.fedcat.server.barrier.VoterRounds;
 import io.fedcat.server.disk.DataDirectory;
 import io.fedcat.server.disk.DiskState;
+import io.fedcat.server.election.Lookout;
 import io.fedcat.server.feed.Feed;
 import io.fedcat.server.feed.Tail;
 import io.fedcat.server.gate.Gate;
@@ -15,6 +16,7 @@ import io.fedcat.server.http.HttpApi;
 import io.fedcat.server.http.Services;
 import io.fedcat.server.peer.Peers;
 import io.fedcat.server.peer.Verb;
+import io.fedcat.server.raft.RaftCandidacy;
 import io.fedcat.server.raft.Replica;
 import io.fedcat.server.roster.Roster;
 import io.fedcat.server.watch.Watch;
@@ -58,6 +60,7 @@ final class Server {
         Roster roster = Roster.ofVoter(config, peers, disk::voters);
         Operator operator = new VoterOperator(config, gate, disk, recovery, replica, rounds, roster);
         Feed feed = new Feed(peers, barrier, replica.machine(), tail, operator);
+        Lookout lookout = new Lookout(config, peers, disk, new RaftCandidacy(replica, gate, config.member()));
         Proposer proposer = new Proposer(config, replica);
         Forwarder forwarder = new Forwarder(
                 config.member(),
@@ -72,6 +75,8 @@ final class Server {
                 replica.inbox()::receive,
                 Verb.CONFIRM,
                 confirmer::answer,
+                Verb.LOOK,
+                lookout::answer,
                 Verb.REPORT,
                 recovery::answer,
                 Verb.SUBMIT,
@@ -87,6 +92,7 @@ final class Server {
                 Verb.COPY,
                 feed::answerCopy));
         recovery.start();
+        lookout.start();
         roster.start(operator);
         proposer.startTicking();
         HttpApi.start(

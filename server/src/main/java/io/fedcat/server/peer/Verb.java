@@ -19,5 +19,7 @@ public enum Verb {
     /** A read replica's round: what has been committed since the last entry that I have? */
     FEED,
     /** A read replica's request for the whole catalog. */
-    COPY
+    COPY,
+    /** A follower's question: do you lead, or have you too lost sight of the leader? */
+    LOOK
 }

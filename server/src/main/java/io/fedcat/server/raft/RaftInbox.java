@@ -23,6 +23,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** Hands the library the requests that the gate lets through. */
@@ -40,6 +41,7 @@ public final class RaftInbox {
     private final DiskState disk;
     private final Machine machine;
     private final Member self;
+    private final AtomicInteger installsUnderWay = new AtomicInteger();
 
     /** An append from the latest leader, less its entries. */
     private AppendEntriesRequest lastHeard = AppendEntriesRequest.getDefaultInstance();
@@ -58,6 +60,10 @@ public final class RaftInbox {
     public CompletableFuture<byte[]> receive(Member unusedSender, byte[] bytes) {
         Message request = RaftCodec.decode(bytes);
         CompletableFuture<byte[]> reply = new CompletableFuture<>();
+        if (request instanceof InstallSnapshotRequest) {
+            installsUnderWay.incrementAndGet();
+            reply.whenComplete((unused, failure) -> installsUnderWay.decrementAndGet());
+        }
         Executor executor =
                 request instanceof InstallSnapshotRequest || request instanceof GetFileRequest ? snapshots : inOrder;
         executor.execute(() -> {
@@ -72,6 +78,10 @@ public final class RaftInbox {
             }
         });
         return reply;
+    }
+
+    boolean isInstallingSnapshot() {
+        return installsUnderWay.get() > 0;
     }
 
     /**

@@ -34,7 +34,7 @@ import java.util.function.Consumer;
 
 /** This node's part in the Raft group. */
 public final class Replica {
-    private static final String GROUP = "catalog";
+    static final String GROUP = "catalog";
 
     /** The library sizes its pools by the machine, but one group keeps only a few threads busy. */
     private static final int LIBRARY_THREADS = 4;

@@ -1,0 +1,150 @@
+package io.fedcat.server.election;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.fedcat.model.cluster.Member;
+import io.fedcat.model.cluster.NodeConfig;
+import io.fedcat.model.cluster.NodeStatus;
+import io.fedcat.server.disk.DiskState;
+import io.fedcat.server.peer.Network;
+import io.fedcat.server.peer.Verb;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Replaces a lost leader in a fraction of the election timeout. The library waits out that timeout, and a random extra
+ * against split votes. Here each follower keeps asking the leader whether it is there. Once a majority doubts it, they
+ * compare logs, and the one that is sure to win stands at once.
+ *
+ * <p>An election is safe at any time, since nothing rests on a lease. If this misjudges, it costs an election; if it
+ * fails to act, the library's timer does. All of it runs on the peer loop.
+ */
+public final class Lookout {
+    private static final Logger LOG = LoggerFactory.getLogger(Lookout.class);
+    private static final byte[] QUESTION = {};
+    private static final long TIMEOUT_MS = 1000;
+
+    private final Member self;
+    private final Network peers;
+    private final DiskState disk;
+    private final Candidacy candidacy;
+    private final long lookNanos;
+    private final Tolerance tolerance = new Tolerance();
+
+    /** What the other voters have said since the last look. */
+    private final Map<String, Stance> heard = new HashMap<>();
+
+    private long term;
+    private @Nullable Member leader;
+    private boolean leaderHungUp;
+
+    /** Counted in looks and not in time, so that a node's own pause is not held against the leader. */
+    private int silentLooks;
+
+    private long lastLookNanos = System.nanoTime();
+
+    public Lookout(NodeConfig config, Network peers, DiskState disk, Candidacy candidacy) {
+        this.self = config.member();
+        this.peers = peers;
+        this.disk = disk;
+        this.candidacy = candidacy;
+        this.lookNanos = MILLISECONDS.toNanos(config.electionTimeoutMs()) / Tolerance.LOOKS_PER_ELECTION_TIMEOUT;
+    }
+
+    public void start() {
+        peers.loop().scheduleWithFixedDelay(this::look, lookNanos, lookNanos, NANOSECONDS);
+    }
+
+    public CompletableFuture<byte[]> answer(Member unusedAsker, byte[] unusedQuestion) {
+        return CompletableFuture.completedFuture(stance().encode());
+    }
+
+    private void look() {
+        long now = System.nanoTime();
+        tolerance.fade();
+        tolerance.paused((double) (now - lastLookNanos) / lookNanos - 1);
+        lastLookNanos = now;
+        if (term != disk.term()) {
+            term = disk.term();
+            tolerance.electionHeld();
+            trust(null);
+        }
+        if (candidacy.role() == NodeStatus.Role.LEADER
+                || !candidacy.isFit()
+                || !disk.voters().contains(self)) {
+            trust(null);
+            return;
+        }
+        standIfHeir();
+        heard.clear();
+        silentLooks++;
+        ask(leader == null || doubts() ? disk.voters() : List.of(leader));
+    }
+
+    private void ask(List<Member> voters) {
+        for (Member voter : voters) {
+            if (!voter.equals(self)) {
+                peers.call(voter, Verb.LOOK, QUESTION, TIMEOUT_MS)
+                        .thenApply(answer -> Stance.decode(voter.name(), answer))
+                        .whenComplete((stance, failure) -> {
+                            if (failure == null) {
+                                hear(voter, stance);
+                            } else if (voter.equals(leader)) {
+                                leaderHungUp = true;
+                            }
+                        });
+            }
+        }
+    }
+
+    private void hear(Member voter, Stance stance) {
+        if (stance.mood() == Stance.Mood.LEADS && stance.term() >= term) {
+            if (voter.equals(leader)) {
+                tolerance.paused(silentLooks);
+            }
+            trust(voter);
+            return;
+        }
+        heard.put(voter.name(), stance);
+        // Until all but the lost leader have spoken, a fitter one may be about to. The next look waits no longer.
+        if (leader != null
+                && !voter.equals(leader)
+                && heard.size() >= disk.voters().size() - 2) {
+            standIfHeir();
+        }
+    }
+
+    private void standIfHeir() {
+        if (doubts() && stance().isHeirAmong(heard.values(), disk.voters().size())) {
+            LOG.info("A majority has lost sight of the leader of term {}, so this node stands", term);
+            candidacy.stand(term);
+            trust(null);
+        }
+    }
+
+    private void trust(@Nullable Member newLeader) {
+        leader = newLeader;
+        leaderHungUp = false;
+        silentLooks = 0;
+        heard.clear();
+    }
+
+    private boolean doubts() {
+        return term == disk.term() && (leaderHungUp || silentLooks >= tolerance.looks());
+    }
+
+    private Stance stance() {
+        Stance.Mood mood = switch (candidacy.role()) {
+            case LEADER -> Stance.Mood.LEADS;
+            case CANDIDATE -> Stance.Mood.STANDS;
+            default -> doubts() ? Stance.Mood.DOUBTS : Stance.Mood.CONTENT;
+        };
+        return new Stance(self.name(), disk.term(), mood, disk.position());
+    }
+}
