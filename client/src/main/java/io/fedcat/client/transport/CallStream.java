@@ -9,24 +9,32 @@ import io.fedcat.model.stream.Frames;
 import io.fedcat.model.stream.Outbox;
 import io.fedcat.model.stream.StreamReply;
 import io.fedcat.model.stream.StreamRequest;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
-import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClientConnection;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.RequestOptions;
+import io.vertx.core.http.impl.UnpooledHttpClientConnection;
 import io.vertx.core.net.NetSocket;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The client's end of a call stream. When it ends, for whatever reason, every call that waits on it fails. */
-final class CallStream {
+/**
+ * The client's end of a call stream. When it ends, for whatever reason, every call that waits on it fails.
+ *
+ * <p>Vert.x connects and upgrades. The frames then go past its HTTP layer, which would double their cost.
+ */
+final class CallStream extends ChannelInboundHandlerAdapter {
     private record Pending(Promise<Reply> reply, long sentAtNanos) {}
 
     private final Loop loop;
     private final Future<HttpClientConnection> connection;
-    private final Future<NetSocket> socket;
+    private final Future<ChannelHandlerContext> socket;
     private final long silenceNanos;
     private final Outbox outbox;
     private final Frames frames = new Frames(StreamReply.MOST_BYTES);
@@ -42,9 +50,8 @@ final class CallStream {
         this.loop = loop;
         this.connection = connection;
         this.silenceNanos = MILLISECONDS.toNanos(silenceMs);
-        this.socket = connection.compose(CallStream::upgrade).map(this::listenTo);
-        this.outbox = new Outbox(
-                loop::later, bytes -> socket.onComplete(open -> open.write(Buffer.buffer(bytes)), this::end));
+        this.socket = connection.compose(open -> upgrade(open).map(unused -> takeOver(open)));
+        this.outbox = new Outbox(loop::later, bytes -> socket.onComplete(open -> write(open, bytes), this::end));
     }
 
     boolean hasEnded() {
@@ -54,10 +61,12 @@ final class CallStream {
     Future<Reply> send(Call.Streamed message, boolean askForNodes) {
         Promise<Reply> reply = Promise.promise();
         pending.put(++lastId, new Pending(reply, System.nanoTime()));
-        new StreamRequest(lastId, message.kind(), askForNodes, message.body()).write(outbox.next());
+
         if (!watching) {
             watchOldestCall();
         }
+        boolean alone = message.kind() == StreamRequest.Kind.CUT;
+        outbox.send(new StreamRequest(lastId, message.kind(), askForNodes, message.body())::write, alone);
         return reply.future();
     }
 
@@ -66,7 +75,7 @@ final class CallStream {
             return;
         }
         ended = true;
-        socket.onSuccess(NetSocket::close);
+        socket.onSuccess(ChannelHandlerContext::close);
         connection.onSuccess(HttpClientConnection::close);
         List<Pending> failed = List.copyOf(pending.values());
         pending.clear();
@@ -92,15 +101,46 @@ final class CallStream {
                 });
     }
 
-    private NetSocket listenTo(NetSocket open) {
-        return open.handler(this::receive)
-                .exceptionHandler(this::end)
-                .closeHandler(unused -> end(ErrorCode.UNAVAILABLE.exception("it closed the connection")));
+    private ChannelHandlerContext takeOver(HttpClientConnection open) {
+        ChannelHandlerContext end =
+                ((UnpooledHttpClientConnection) open).unwrap().channelHandlerContext();
+        end.pipeline().addBefore(end.name(), null, this);
+        return end;
     }
 
-    private void receive(Buffer bytes) {
+    private static void write(ChannelHandlerContext end, byte[] bytes) {
+        end.writeAndFlush(end.alloc().ioBuffer(bytes.length).writeBytes(bytes), end.voidPromise());
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        if (message instanceof ByteBuf buffer) {
+            byte[] bytes = ByteBufUtil.getBytes(buffer);
+            buffer.release();
+            loop.execute(() -> receive(bytes));
+        } else {
+            context.fireChannelRead(message); // The end of the upgrade.
+        }
+    }
+
+    /** Vert.x need not hear of it. */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {}
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        exceptionCaught(context, ErrorCode.UNAVAILABLE.exception("it closed the connection"));
+        context.fireChannelInactive();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        loop.execute(() -> end(cause));
+    }
+
+    private void receive(byte[] bytes) {
         try {
-            frames.feed(bytes.getBytes(), frame -> {
+            frames.feed(bytes, frame -> {
                 StreamReply reply = StreamReply.read(frame);
                 Pending call = pending.remove(reply.id());
                 if (call != null) {

@@ -80,8 +80,9 @@ public final class ByteWriter {
         return size;
     }
 
+    /** A full array is handed out as it is, since the next write would have to replace it anyway. */
     public byte[] toArray() {
-        return Arrays.copyOf(bytes, size);
+        return size == bytes.length ? bytes : Arrays.copyOf(bytes, size);
     }
 
     private void reserve(int more) {

@@ -16,17 +16,27 @@ public final class Outbox {
         this.connection = connection;
     }
 
-    /** Where to write the next frame. Only the loop may call it. */
-    public ByteWriter next() {
-        if (gathered == null) {
-            ByteWriter out = new ByteWriter();
+    /**
+     * Only the loop may call it.
+     *
+     * @param alone whether no other frame is likely to follow in this turn, so that waiting for one would gain nothing
+     */
+    public void send(Consumer<ByteWriter> frame, boolean alone) {
+        if (gathered != null) {
+            frame.accept(gathered);
+            return;
+        }
+        ByteWriter out = new ByteWriter(64);
+        frame.accept(out);
+        if (alone) {
+            connection.accept(out.toArray());
+        } else {
             gathered = out;
             loop.execute(() -> {
                 gathered = null;
                 connection.accept(out.toArray());
             });
         }
-        return gathered;
     }
 
     public int size() {

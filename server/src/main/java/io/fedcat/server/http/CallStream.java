@@ -11,34 +11,44 @@ import io.fedcat.model.stream.StreamReply;
 import io.fedcat.model.stream.StreamReply.Hints;
 import io.fedcat.model.stream.StreamRequest;
 import io.fedcat.model.stream.Wanted;
-import io.vertx.core.buffer.Buffer;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.WriteBufferWaterMark;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
-import io.vertx.core.net.NetSocket;
+import io.vertx.core.internal.net.NetSocketInternal;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
-/** The node's end of a call stream. A client that asks too much, or reads too little, is not listened to meanwhile. */
-final class CallStream {
+/**
+ * The node's end of a call stream. A client that asks too much, or reads too little, is not listened to meanwhile.
+ *
+ * <p>It takes the connection over from Vert.x, whose queues and buffers would cost more than finding the cut does.
+ */
+final class CallStream extends ChannelInboundHandlerAdapter {
     private static final int MOST_UNANSWERED = 4096;
     private static final int MOST_UNSENT_BYTES = 1 << 20;
+    private static final WriteBufferWaterMark MOST_UNSENT =
+            new WriteBufferWaterMark(MOST_UNSENT_BYTES / 2, MOST_UNSENT_BYTES);
 
-    private final NetSocket socket;
+    private final Channel channel;
     private final Endpoints endpoints;
     private final Outbox outbox;
     private final Frames frames = new Frames(StreamRequest.MOST_BYTES);
     private int unanswered;
-    private boolean paused;
 
     /** What the streams of one event loop are served by. */
     record Endpoints(Executor loop, Reads reads, Cuts cuts, Writes writes, Supplier<String> nodeUrls) {}
 
-    private CallStream(NetSocket socket, Endpoints endpoints) {
-        this.socket = socket;
+    private CallStream(ChannelHandlerContext end, Endpoints endpoints) {
+        this.channel = end.channel();
         this.endpoints = endpoints;
         this.outbox = new Outbox(endpoints.loop, bytes -> {
-            socket.write(Buffer.buffer(bytes));
+            end.writeAndFlush(end.alloc().ioBuffer(bytes.length).writeBytes(bytes), end.voidPromise());
             regulate();
         });
     }
@@ -54,21 +64,51 @@ final class CallStream {
                 .putHeader(HttpHeaders.CONNECTION, HttpHeaders.UPGRADE)
                 .putHeader(HttpHeaders.UPGRADE, Frames.PROTOCOL);
         request.toNetSocket()
-                .onSuccess(socket -> new CallStream(socket, endpoints).listen())
+                .onSuccess(socket -> takeOver((NetSocketInternal) socket, endpoints))
                 .onFailure(exchange::fail);
     }
 
-    private void listen() {
-        socket.setWriteQueueMaxSize(MOST_UNSENT_BYTES)
-                .drainHandler(unused -> regulate())
-                .exceptionHandler(unused -> socket.close());
-        socket.handler(bytes -> {
-            try {
-                frames.feed(bytes.getBytes(), frame -> serve(StreamRequest.read(frame)));
-            } catch (CatalogException unreadable) {
-                socket.pause().close();
-            }
-        });
+    private static void takeOver(NetSocketInternal socket, Endpoints endpoints) {
+        ChannelHandlerContext end = socket.channelHandlerContext();
+        CallStream stream = new CallStream(end, endpoints);
+        end.channel().config().setWriteBufferWaterMark(MOST_UNSENT);
+        end.pipeline().addBefore(end.name(), null, stream);
+        // Vert.x holds what came in the same packet as the upgrade.
+        socket.handler(early -> stream.receive(early.getBytes()));
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        if (message instanceof ByteBuf buffer) {
+            byte[] bytes = ByteBufUtil.getBytes(buffer);
+            buffer.release();
+            receive(bytes);
+        } else {
+            context.fireChannelRead(message); // The end of the upgrade.
+        }
+    }
+
+    /** Vert.x need not hear of it. */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {}
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        regulate();
+    }
+
+    /** Clients hang up all the time, and their retries are the remedy. */
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        channel.close();
+    }
+
+    private void receive(byte[] bytes) {
+        try {
+            frames.feed(bytes, frame -> serve(StreamRequest.read(frame)));
+        } catch (CatalogException unreadable) {
+            channel.close();
+        }
     }
 
     private void serve(StreamRequest request) {
@@ -100,7 +140,7 @@ final class CallStream {
     private void cut(StreamRequest request, List<Wanted> tables) {
         endpoints.reads.whenFresh(
                 fresh -> {
-                    if (socket.writeQueueFull() || outbox.size() > MOST_UNSENT_BYTES) {
+                    if (!channel.isWritable() || outbox.size() > MOST_UNSENT_BYTES) {
                         throw ErrorCode.OVERLOADED.exception("this connection has not read its earlier cuts");
                     }
                     reply(request, 200, 0, "", endpoints.cuts.binary(fresh, tables));
@@ -115,23 +155,14 @@ final class CallStream {
 
     private void reply(StreamRequest request, int status, long clockMs, String leader, byte[] body) {
         unanswered--;
-        new StreamReply(
-                        request.id(),
-                        status,
-                        new Hints(clockMs, leader, request.wantsNodes() ? endpoints.nodeUrls.get() : ""),
-                        body)
-                .write(outbox.next());
+        Hints hints = new Hints(clockMs, leader, request.wantsNodes() ? endpoints.nodeUrls.get() : "");
+        outbox.send(new StreamReply(request.id(), status, hints, body)::write, unanswered == 0);
     }
 
     private void regulate() {
-        boolean full = unanswered >= MOST_UNANSWERED || socket.writeQueueFull();
-        if (full != paused) {
-            paused = full;
-            if (full) {
-                socket.pause();
-            } else {
-                socket.resume();
-            }
+        boolean hasRoom = unanswered < MOST_UNANSWERED && channel.isWritable();
+        if (hasRoom != channel.config().isAutoRead()) {
+            channel.config().setAutoRead(hasRoom);
         }
     }
 }

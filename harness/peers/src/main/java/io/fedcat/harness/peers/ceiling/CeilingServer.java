@@ -12,13 +12,16 @@ import io.fedcat.model.stream.StreamRequest;
 import io.fedcat.model.stream.Wanted;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
 import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Future;
 import io.vertx.core.VerticleBase;
-import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
-import io.vertx.core.internal.ContextInternal;
+import io.vertx.core.internal.net.NetSocketInternal;
 import io.vertx.core.net.NetSocket;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -73,13 +76,20 @@ public final class CeilingServer extends VerticleBase {
     }
 
     private void serve(NetSocket socket) {
+        ChannelHandlerContext end = ((NetSocketInternal) socket).channelHandlerContext();
         Frames frames = new Frames(StreamRequest.MOST_BYTES);
-        Outbox outbox =
-                new Outbox(((ContextInternal) context).nettyEventLoop(), bytes -> socket.write(Buffer.buffer(bytes)));
-        socket.exceptionHandler(unused -> socket.close())
-                .handler(bytes -> frames.feed(
-                        bytes.getBytes(),
-                        frame -> answer(StreamRequest.read(frame)).write(outbox.next())));
+        Outbox outbox = new Outbox(
+                end.executor(),
+                bytes -> end.writeAndFlush(end.alloc().ioBuffer(bytes.length).writeBytes(bytes), end.voidPromise()));
+        socket.exceptionHandler(unused -> socket.close());
+        end.pipeline().addBefore(end.name(), null, new SimpleChannelInboundHandler<ByteBuf>() {
+            @Override
+            protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
+                frames.feed(
+                        ByteBufUtil.getBytes(bytes),
+                        frame -> outbox.send(answer(StreamRequest.read(frame))::write, true));
+            }
+        });
     }
 
     private StreamReply answer(StreamRequest request) {
