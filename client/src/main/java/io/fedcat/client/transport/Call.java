@@ -29,7 +29,7 @@ public record Call(
     record Http(HttpMethod method, String uri) implements Message {}
 
     /** A node answers within 2 s even without a majority, so a longer silence means that the connection is dead. */
-    private static final long SILENCE_MS = 3000;
+    static final long SILENCE_MS = 3000;
 
     public static Call cut(Collection<Wanted> tables) {
         return new Call(new Streamed(StreamRequest.Kind.CUT, Wanted.encode(tables)), false, 0, null);
@@ -53,6 +53,10 @@ public record Call(
 
     public Call onlyAt(URI onlyNode) {
         return new Call(message, isWrite, extraMs, onlyNode);
+    }
+
+    boolean isCut() {
+        return message instanceof Streamed && !isWrite;
     }
 
     /** How long a node may stay silent before the connection is given up. */

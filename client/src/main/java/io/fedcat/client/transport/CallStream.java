@@ -35,7 +35,7 @@ final class CallStream extends ChannelInboundHandlerAdapter {
     private final Loop loop;
     private final Future<HttpClientConnection> connection;
     private final Future<ChannelHandlerContext> socket;
-    private final long silenceNanos;
+
     private final Outbox outbox;
     private final Frames frames = new Frames(StreamReply.MOST_BYTES);
 
@@ -46,10 +46,10 @@ final class CallStream extends ChannelInboundHandlerAdapter {
     private boolean watching;
     private boolean ended;
 
-    CallStream(Loop loop, Future<HttpClientConnection> connection, long silenceMs) {
+    CallStream(Loop loop, Future<HttpClientConnection> connection) {
         this.loop = loop;
         this.connection = connection;
-        this.silenceNanos = MILLISECONDS.toNanos(silenceMs);
+
         this.socket = connection.compose(open -> upgrade(open).map(unused -> takeOver(open)));
         this.outbox = new Outbox(loop::later, bytes -> socket.onComplete(open -> write(open, bytes), this::end));
     }
@@ -156,7 +156,9 @@ final class CallStream extends ChannelInboundHandlerAdapter {
     private void watchOldestCall() {
         watching = !pending.isEmpty();
         if (watching) {
-            long leftNanos = pending.values().iterator().next().sentAtNanos + silenceNanos - System.nanoTime();
+            long leftNanos = pending.values().iterator().next().sentAtNanos
+                    + MILLISECONDS.toNanos(Call.SILENCE_MS)
+                    - System.nanoTime();
             if (leftNanos <= 0) {
                 end(ErrorCode.UNAVAILABLE.exception("it stayed silent"));
             } else {

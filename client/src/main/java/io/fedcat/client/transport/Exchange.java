@@ -60,7 +60,7 @@ final class Exchange {
             giveUp();
             return;
         }
-        advanceAfter(patience.forCall(call));
+        advanceAfter(patience.forCall(call, nodes.hasStandby()));
         NodeConnections node = nodes.next(call, last, asked);
         if (node != null) {
             first = first == null ? node : first;
@@ -83,7 +83,7 @@ final class Exchange {
         if (failure == null && !reply.asksForRetry()) {
             long tookNanos = System.nanoTime() - startedAtNanos;
             nodes.answered(node, node.equals(first), call, reply, tookNanos);
-            if (failures == 0 && node.equals(first)) {
+            if (failures == 0) {
                 patience.answered(call, tookNanos);
             }
             end();

@@ -28,15 +28,20 @@ final class NodeConnections {
 
     Future<Reply> send(Call call, boolean askForNodes) {
         if (call.message() instanceof Call.Streamed message) {
-            if (stream == null || stream.hasEnded()) {
-                stream = new CallStream(loop, connect(), call.silenceMs());
-            }
-            return stream.send(message, askForNodes);
+            return stream().send(message, askForNodes);
         }
         if (http == null) {
             http = new HttpCalls(loop, this::connect);
         }
         return http.send((Call.Http) call.message(), askForNodes, call.silenceMs());
+    }
+
+    /** The open stream, or else a new one. */
+    CallStream stream() {
+        if (stream == null || stream.hasEnded()) {
+            stream = new CallStream(loop, connect());
+        }
+        return stream;
     }
 
     void close() {

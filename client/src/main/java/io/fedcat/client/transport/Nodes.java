@@ -20,7 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class Nodes {
     private static final long NEWS_EVERY_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final long PROBE_EVERY_NANOS = TimeUnit.SECONDS.toNanos(5);
-    private static final Call PROBE = Call.read(new Query("/readyz"));
+
+    /** A cut of no tables, which opens and tries the very way that cuts would take. */
+    private static final Call PROBE = Call.cut(List.of());
 
     /** Far above a healthy wait within one region. */
     private static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -37,6 +39,8 @@ final class Nodes {
 
     /** Every node that has been used, also those that are no longer in {@link #known}. */
     private final Map<URI, NodeConnections> connections = new HashMap<>(4);
+
+    private final Standby standby = new Standby();
 
     private List<URI> known;
     private URI reader;
@@ -70,6 +74,9 @@ final class Nodes {
         }
         if (last == null) {
             lookAround();
+            if (call.isCut() && known.size() > 1 && standby.isDueAfterRead()) {
+                at(afterReader()).stream();
+            }
             return at(call.isWrite() ? writer : reader);
         }
         int from = known.indexOf(last.url());
@@ -80,6 +87,11 @@ final class Nodes {
             }
         }
         return null;
+    }
+
+    /** Whether asking a second node costs just a frame, and no new connection. */
+    boolean hasStandby() {
+        return standby.isKept();
     }
 
     boolean wantsNews() {
@@ -145,7 +157,7 @@ final class Nodes {
         probeDueNanos = now + PROBE_EVERY_NANOS;
         // With both reasons to look, it takes turns by chance, since home may be down.
         boolean homeward = away && (!slow || ThreadLocalRandom.current().nextBoolean());
-        URI other = homeward ? home() : known.get((known.indexOf(reader) + 1) % known.size());
+        URI other = homeward ? home() : afterReader();
         // Where all nodes are slow, none is twice as quick, and nobody moves.
         long goodNanos = homeward ? Math.max(SLOW_NANOS, 2 * usualReadNanos) : usualReadNanos / 2;
         NodeConnections node = at(other);
@@ -164,6 +176,10 @@ final class Nodes {
         reader = node;
         usualReadNanos = 0;
         probeDueNanos = System.nanoTime() + ThreadLocalRandom.current().nextLong(PROBE_EVERY_NANOS);
+    }
+
+    private URI afterReader() {
+        return known.get((known.indexOf(reader) + 1) % known.size());
     }
 
     private URI home() {

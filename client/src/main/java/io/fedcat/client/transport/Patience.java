@@ -1,31 +1,42 @@
 package io.fedcat.client.transport;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-/** How long one node may stay silent before another is asked as well. */
+/**
+ * How long one node may stay silent before another is asked as well. With a fixed patience, a catalog that has become
+ * slow would get three copies of everything, and stay slow. So it grows with how long calls have been taking.
+ */
 final class Patience {
-    /** Far above a healthy wait, so that hedging adds no load, and well below an election. */
-    private static final long FOR_READS_MS = 100;
+    /** Above a collector's pause. */
+    private static final long LEAST_WITH_STANDBY_MS = 20;
 
-    private static final long LEAST_FOR_WRITES_MS = 250;
-    private static final long MOST_FOR_WRITES_MS = 1500;
+    /** Where a copy costs a new connection or, for a write, an entry in the log. */
+    private static final long LEAST_MS = 100;
 
+    private static final long MOST_MS = 1500;
+    private static final int TIMES_USUAL = 6;
+
+    private long usualReadNanos;
     private long usualWriteNanos;
 
-    /**
-     * Each copy of a write costs the leader a log entry. With a fixed patience, a leader that has become slow would get
-     * three copies of everything, and stay slow. So patience with writes grows with how long they have been taking.
-     */
-    long forCall(Call call) {
-        long forWrites =
-                Math.min(MOST_FOR_WRITES_MS, Math.max(LEAST_FOR_WRITES_MS, NANOSECONDS.toMillis(4 * usualWriteNanos)));
-        return call.extraMs() + (call.isWrite() ? forWrites : FOR_READS_MS);
+    long forCall(Call call, boolean hasStandby) {
+        long least = hasStandby && call.isCut() ? LEAST_WITH_STANDBY_MS : LEAST_MS;
+        long usualMs = NANOSECONDS.toMillis(TIMES_USUAL * (call.isWrite() ? usualWriteNanos : usualReadNanos));
+        return call.extraMs() + Math.min(MOST_MS, Math.max(least, usualMs));
     }
 
-    /** Notes how long the first node that was asked took to answer. */
+    /** Notes how long a call took in all, whichever node answered it. */
     void answered(Call call, long nanos) {
-        if (call.isWrite() && call.extraMs() == 0) {
-            usualWriteNanos += (nanos - usualWriteNanos) / 16;
+        if (call.extraMs() > 0) {
+            return;
+        }
+        // Capped, so that one long wait, as for a lost node, does not make the next one long too.
+        long counted = Math.min(nanos, MILLISECONDS.toNanos(2 * forCall(call, false)));
+        if (call.isWrite()) {
+            usualWriteNanos += (counted - usualWriteNanos) / 16;
+        } else {
+            usualReadNanos += (counted - usualReadNanos) / 4;
         }
     }
 }
