@@ -76,33 +76,30 @@ class RetryTest {
         f.tick(Duration.ofMinutes(15).toMillis());
         assertThat(f.send(ID, pin("one"))).isEqualTo(first);
 
-        f.tick(1);
+        f.tick(250);
 
         assertThat(isForgotten(f.send(ID, pin("one")))).isTrue();
         assertThat(f.catalog.pins().pins()).isEmpty();
     }
 
     @Test
-    void theMillionAndFirstOutcomePushesOutTheLowestId() {
-        f.tick(1);
-        RequestId lowest = new RequestId(1, "0");
+    void aMillionLaterOutcomesPushOutTheOldest() {
         Request<?> request = new RenewClaims(List.of(f.claim("log", WRITE)));
-        f.send(lowest, request);
-        IntStream.range(0, 999_998).forEach(i -> f.submit(request));
-        assertThat(isForgotten(f.send(lowest, request))).isFalse();
+        f.send(ID, request);
+        f.tick(250);
+        IntStream.range(0, 999_999).forEach(i -> f.submit(request));
+        assertThat(isForgotten(f.send(ID, request))).isFalse();
 
         f.submit(request);
-
-        assertThat(isForgotten(f.send(lowest, request))).isTrue();
+        assertThat(isForgotten(f.send(ID, request))).isTrue();
     }
 
     @Test
     void largeOutcomesAreForgottenSooner() {
         Request<?> request = new RenewClaims(
-                LongStream.range(0, RenewClaims.MOST_TOKENS).boxed().toList());
+                LongStream.range(-RenewClaims.MOST_TOKENS, 0).boxed().toList());
         f.send(ID, request);
-
-        IntStream.range(0, 1000).forEach(i -> f.submit(request));
+        IntStream.range(0, 2000).forEach(i -> f.submit(request));
 
         assertThat(isForgotten(f.send(ID, request))).isTrue();
     }

@@ -10,6 +10,7 @@ public final class Limits {
     public static final int NAME_LENGTH = 128;
     public static final int TEXT_LENGTH = 1024;
     public static final int CHANGES_PER_COMMIT = 1024;
+    public static final int RANGES_PER_COMMIT = 2 * 65_536;
     public static final int DEFINED_BYTES_PER_COMMIT = 64 << 20;
     public static final int SOURCES_PER_TABLE = 16;
     public static final int ROW_STORES_EVER = 256;
@@ -33,8 +34,7 @@ public final class Limits {
     public static String identifier(String what, String name) {
         boolean valid = !name.isEmpty() && name.length() <= NAME_LENGTH && !isDigit(name.charAt(0));
         for (int i = 0; valid && i < name.length(); i++) {
-            char c = name.charAt(i);
-            valid = c == '_' || isDigit(c) || (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z');
+            valid = isWordCharacter(name.charAt(i));
         }
         if (!valid) {
             throw ErrorCode.MALFORMED.exception(
@@ -46,10 +46,16 @@ public final class Limits {
 
     /** Checks free text, such as a location or a holder. It must survive a trip through UTF-8 and a terminal. */
     public static String text(String what, String text) {
-        between("the length of " + what, text.length(), 1, TEXT_LENGTH);
-        if (text.codePoints().anyMatch(c -> Character.isISOControl(c) || Character.getType(c) == Character.SURROGATE)) {
+        if (text.isEmpty() || text.length() > TEXT_LENGTH) {
             throw ErrorCode.MALFORMED.exception(
-                    "expected %s to be printable; found a control or broken character", what);
+                    "expected the length of %s from 1 to %d; found %d", what, TEXT_LENGTH, text.length());
+        }
+        for (int i = 0; i < text.length(); i += Character.charCount(text.codePointAt(i))) {
+            int c = text.codePointAt(i);
+            if (Character.isISOControl(c) || (c >= Character.MIN_SURROGATE && c <= Character.MAX_SURROGATE)) {
+                throw ErrorCode.MALFORMED.exception(
+                        "expected %s to be printable; found a control or broken character", what);
+            }
         }
         return text;
     }
@@ -78,6 +84,10 @@ public final class Limits {
         if (count > most) {
             throw ErrorCode.TOO_LARGE.exception("expected at most %d %s; found %d", most, what, count);
         }
+    }
+
+    public static boolean isWordCharacter(char c) {
+        return c == '_' || isDigit(c) || (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z');
     }
 
     private static boolean isDigit(char c) {

@@ -1,6 +1,7 @@
 package io.fedcat.catalog.claims;
 
 import io.fedcat.catalog.BrokenInvariant;
+import io.fedcat.catalog.collections.ShardedMap;
 import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
 import io.fedcat.catalog.snapshot.Values;
@@ -19,19 +20,18 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.pcollections.TreePMap;
 import org.pcollections.TreePSet;
 
 /** The live claims. One that has ended is simply absent, and its token is never issued again, so it stays ended. */
 public final class Claims {
     public static final Claims EMPTY = none(0);
 
-    private final TreePMap<Long, Claim> byToken;
+    private final ShardedMap<Long, Claim> byToken;
     private final TreePSet<Claim> byExpiry;
     private final LaneIndex byLane;
     private final long lastToken;
 
-    private Claims(TreePMap<Long, Claim> byToken, TreePSet<Claim> byExpiry, LaneIndex byLane, long lastToken) {
+    private Claims(ShardedMap<Long, Claim> byToken, TreePSet<Claim> byExpiry, LaneIndex byLane, long lastToken) {
         this.byToken = byToken;
         this.byExpiry = byExpiry;
         this.byLane = byLane;
@@ -41,7 +41,7 @@ public final class Claims {
     private static Claims none(long lastToken) {
         Comparator<Claim> soonestFirst =
                 Comparator.comparingLong(Claim::expiresAtMs).thenComparingLong(Claim::token);
-        return new Claims(TreePMap.empty(), TreePSet.empty(soonestFirst), LaneIndex.EMPTY, lastToken);
+        return new Claims(ShardedMap.empty(), TreePSet.empty(soonestFirst), LaneIndex.EMPTY, lastToken);
     }
 
     public long lastToken() {
@@ -49,11 +49,11 @@ public final class Claims {
     }
 
     public int size() {
-        return byToken.size();
+        return byExpiry.size();
     }
 
     public Collection<Claim> all() {
-        return byToken.values();
+        return byExpiry;
     }
 
     /** In the order of their tokens. */
@@ -62,7 +62,7 @@ public final class Claims {
     }
 
     public boolean isLive(long token) {
-        return byToken.containsKey(token);
+        return byToken.get(token) != null;
     }
 
     public Claim live(long token) {
@@ -124,7 +124,7 @@ public final class Claims {
 
     /** Gives those of these claims that are live their full lifetime again. */
     public Claims renew(List<Long> tokens, long clockMs) {
-        TreePMap<Long, Claim> newByToken = byToken;
+        ShardedMap<Long, Claim> newByToken = byToken;
         TreePSet<Claim> newByExpiry = byExpiry;
         for (long token : tokens) {
             Claim old = byToken.get(token);

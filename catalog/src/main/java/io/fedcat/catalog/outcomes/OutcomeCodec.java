@@ -6,7 +6,6 @@ import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.Receipt;
-import io.fedcat.model.request.RequestId;
 
 /** The binary form of a remembered outcome. It is always saved or refused, never unknown. */
 final class OutcomeCodec {
@@ -19,14 +18,6 @@ final class OutcomeCodec {
     private static final int ACCESS_CHANGED = 6;
 
     private OutcomeCodec() {}
-
-    static void writeId(ByteWriter out, RequestId id) {
-        out.number(id.bornMs()).text(id.nonce());
-    }
-
-    static RequestId readId(ByteReader in) {
-        return new RequestId(in.number(), in.text());
-    }
 
     static void write(ByteWriter out, Outcome<?> outcome) {
         if (outcome instanceof Outcome.Refused<?> refused) {

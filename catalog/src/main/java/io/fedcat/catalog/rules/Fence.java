@@ -7,7 +7,6 @@ import io.fedcat.model.claim.FileToken;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
-import java.util.OptionalLong;
 
 /** Rule 1: every claim that a change names must be live as the change applies. And rule 6, which follows from it. */
 final class Fence {
@@ -35,7 +34,7 @@ final class Fence {
 
     /** Once a token has ended no commit can add a file that carries it, so the collector may delete those not listed. */
     static void requireOwnFile(long token, String path) {
-        if (!FileToken.of(path).equals(OptionalLong.of(token))) {
+        if (!FileToken.carries(path, token)) {
             throw ErrorCode.FOREIGN_FILE.exception(
                     "expected a file whose name starts with '%s'; found '%s'", FileToken.prefix(token), path);
         }

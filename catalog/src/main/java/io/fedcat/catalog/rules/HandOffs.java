@@ -76,7 +76,9 @@ final class HandOffs {
         SchemaFit.require(table, target, handOff.schemaId());
         Fence.requireOwnFile(handOff.token(), into.manifest());
         for (Manifest listed : files.manifests()) {
-            if (listed.path().equals(into.manifest())) {
+            // Paths share long prefixes, and a string keeps its hash.
+            if (listed.path().hashCode() == into.manifest().hashCode()
+                    && listed.path().equals(into.manifest())) {
                 throw ErrorCode.FOREIGN_FILE.exception(
                         "expected a new manifest; found '%s', which '%s' lists already",
                         into.manifest(), target.name());

@@ -1,6 +1,7 @@
 package io.fedcat.catalog.tables;
 
 import io.fedcat.catalog.BrokenInvariant;
+import io.fedcat.catalog.collections.ShardedMap;
 import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
 import io.fedcat.model.error.CatalogException;
@@ -10,22 +11,30 @@ import io.fedcat.model.table.TableName;
 import java.io.IOException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.pcollections.TreePMap;
+import org.pcollections.TreePSet;
 
 /** The tables by name. A dropped table leaves a tombstone, which leads to its history, until the horizon passes it. */
 public final class Tables {
-    public static final Tables EMPTY = new Tables(TreePMap.empty(), Tombstones.NONE, Departures.NONE, 0);
+    public static final Tables EMPTY =
+            new Tables(ShardedMap.empty(), TreePSet.empty(), Tombstones.NONE, Departures.NONE, 0);
 
     /** The lowest of all identifiers. */
     private static final String FIRST_NAME = "A";
 
-    private final TreePMap<TableName, TableState> live;
+    private final ShardedMap<TableName, TableState> live;
+    private final TreePSet<TableName> names;
     private final Tombstones dropped;
     private final Departures departures;
     private final long lastId;
 
-    private Tables(TreePMap<TableName, TableState> live, Tombstones dropped, Departures departures, long lastId) {
+    private Tables(
+            ShardedMap<TableName, TableState> live,
+            TreePSet<TableName> names,
+            Tombstones dropped,
+            Departures departures,
+            long lastId) {
         this.live = live;
+        this.names = names;
         this.dropped = dropped;
         this.departures = departures;
         this.lastId = lastId;
@@ -48,7 +57,7 @@ public final class Tables {
     }
 
     public int size() {
-        return live.size();
+        return names.size();
     }
 
     /** The highest id that a table has had. */
@@ -58,7 +67,7 @@ public final class Tables {
 
     /** Whether a table has this name, or had it at a version that is still known. */
     public boolean hasHistory(TableName name) {
-        return live.containsKey(name) || dropped.versionOf(name).isPresent();
+        return live.get(name) != null || dropped.versionOf(name).isPresent();
     }
 
     /** The version of the last commit to a table of this name, whether it is live or dropped. */
@@ -80,12 +89,12 @@ public final class Tables {
 
     /** The tables whose names follow {@code after}, in order. */
     public Stream<Table> list(@Nullable String namespace, @Nullable TableName after) {
-        TreePMap<TableName, TableState> rest = after == null ? live : live.tailMap(after, false);
+        TreePSet<TableName> rest = after == null ? names : names.tailSet(after, false);
         if (namespace != null) {
-            rest = rest.tailMap(new TableName(namespace, FIRST_NAME), true);
+            rest = rest.tailSet(new TableName(namespace, FIRST_NAME), true);
         }
-        return rest.values().stream()
-                .map(TableState::table)
+        return rest.stream()
+                .map(name -> get(name).table())
                 .takeWhile(
                         table -> namespace == null || table.name().namespace().equals(namespace));
     }
@@ -93,17 +102,19 @@ public final class Tables {
     public Tables changed(TableState state) {
         return new Tables(
                 live.plus(state.table().name(), state),
+                names,
                 dropped,
                 departures,
                 Math.max(lastId, state.table().id()));
     }
 
     public Tables created(TableState state) {
-        return new Tables(live, dropped.minus(state.table().name()), departures, lastId).changed(state);
+        TableName name = state.table().name();
+        return new Tables(live, names.plus(name), dropped.minus(name), departures, lastId).changed(state);
     }
 
     public Tables dropped(TableName name, long version) {
-        return new Tables(live.minus(name), dropped.plus(name, version), departures, lastId);
+        return new Tables(live.minus(name), names.minus(name), dropped.plus(name, version), departures, lastId);
     }
 
     public Departures departures() {
@@ -111,31 +122,31 @@ public final class Tables {
     }
 
     public Tables with(Departures more) {
-        return new Tables(live, dropped, more, lastId);
+        return new Tables(live, names, dropped, more, lastId);
     }
 
     public Tables forgetOld(long horizon, long clockMs) {
-        return new Tables(live, dropped.forgetBelow(horizon), departures.forgetOld(horizon, clockMs), lastId);
+        return new Tables(live, names, dropped.forgetBelow(horizon), departures.forgetOld(horizon, clockMs), lastId);
     }
 
     public void write(FrameWriter out) throws IOException {
         out.item().number(lastId);
-        out.items(live.values(), (item, table) -> table.write(item));
+        out.items(names, (item, name) -> get(name).write(item));
         dropped.write(out);
         departures.write(out);
     }
 
     public static Tables read(FrameReader in) throws IOException {
         long lastId = in.item().number();
-        TreePMap<TableName, TableState> live = TreePMap.empty();
+        Tables read = EMPTY;
         for (TableState state : in.items(TableState::read)) {
             state.verify();
             BrokenInvariant.unless(
                     state.table().id() <= lastId,
                     "an id that was issued",
                     state.table().name());
-            live = live.plus(state.table().name(), state);
+            read = read.created(state);
         }
-        return new Tables(live, Tombstones.read(in), Departures.read(in), lastId);
+        return new Tables(read.live, read.names, Tombstones.read(in), Departures.read(in), lastId);
     }
 }

@@ -17,6 +17,11 @@ public final class FileToken {
         return "t" + token + "-";
     }
 
+    /** Whether {@link #of} the path is this token. It is asked of every hand-off, so it does without the pattern. */
+    public static boolean carries(String path, long token) {
+        return path.startsWith(prefix(token), path.lastIndexOf('/') + 1);
+    }
+
     /** The token in the last segment of {@code path}. Files that fedcat's writers did not name have none. */
     public static OptionalLong of(String path) {
         Matcher name = NAME.matcher(path).region(path.lastIndexOf('/') + 1, path.length());

@@ -2,6 +2,9 @@ package io.fedcat.model.request;
 
 import io.fedcat.model.Limits;
 import io.fedcat.model.change.Change;
+import io.fedcat.model.change.Destination;
+import io.fedcat.model.change.HandOff;
+import io.fedcat.model.change.Publish;
 import java.util.List;
 
 /**
@@ -13,9 +16,24 @@ public record Commit(String author, List<Change> changes) implements Request<Rec
     public Commit {
         Limits.text("an author", author);
         changes = Limits.some("changes", changes, Limits.CHANGES_PER_COMMIT);
+        long ranges = 0;
+        for (Change change : changes) {
+            ranges += rangesIn(change);
+        }
+        Limits.atMost("ranges in a commit", ranges, Limits.RANGES_PER_COMMIT);
     }
 
     public static Commit of(String author, Change... changes) {
         return new Commit(author, List.of(changes));
+    }
+
+    private static int rangesIn(Change change) {
+        if (change instanceof HandOff handOff) {
+            return handOff.ranges().size()
+                    + (handOff.into() instanceof Destination.ToRows rows
+                            ? rows.ranges().size()
+                            : 0);
+        }
+        return change instanceof Publish publish ? publish.ranges().size() : 0;
     }
 }

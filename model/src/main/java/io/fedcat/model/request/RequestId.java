@@ -4,7 +4,9 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import io.fedcat.model.Limits;
 import io.fedcat.model.error.ErrorCode;
-import java.util.UUID;
+import java.security.SecureRandom;
+import java.util.Base64;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -18,18 +20,30 @@ import java.util.regex.Pattern;
  * @param nonce 1 to 64 letters, digits, hyphens and underscores that no other request uses
  */
 public record RequestId(long bornMs, String nonce) implements Comparable<RequestId> {
-    private static final Pattern NONCE = Pattern.compile("[\\w-]{1,64}");
+    private static final int NONCE_LENGTH = 64;
     private static final Pattern TEXT = Pattern.compile("(\\d{1,18})-(.*)");
+
+    /** Drawn once: a secure draw for each id would cost more than the rest of sending it. */
+    private static final String PROCESS = drawProcess();
+
+    private static final AtomicLong MADE = new AtomicLong();
 
     public RequestId {
         Limits.notNegative("a request id's clock reading", bornMs);
-        if (!NONCE.matcher(nonce).matches()) {
-            throw ErrorCode.MALFORMED.exception("expected a nonce that matches %s; found '%.200s'", NONCE, nonce);
+        boolean valid = !nonce.isEmpty() && nonce.length() <= NONCE_LENGTH;
+        for (int i = 0; valid && i < nonce.length(); i++) {
+            valid = nonce.charAt(i) == '-' || Limits.isWordCharacter(nonce.charAt(i));
+        }
+        if (!valid) {
+            throw ErrorCode.MALFORMED.exception(
+                    "expected a nonce of 1 to %d letters, digits, hyphens and underscores; found '%.200s'",
+                    NONCE_LENGTH, nonce);
         }
     }
 
+    /** An id that no other call, in any process, returns. */
     public static RequestId random(long bornMs) {
-        return new RequestId(bornMs, UUID.randomUUID().toString());
+        return new RequestId(bornMs, PROCESS + Long.toString(MADE.incrementAndGet(), Character.MAX_RADIX));
     }
 
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
@@ -51,5 +65,11 @@ public record RequestId(long bornMs, String nonce) implements Comparable<Request
     @Override
     public String toString() {
         return bornMs + "-" + nonce;
+    }
+
+    private static String drawProcess() {
+        byte[] drawn = new byte[12];
+        new SecureRandom().nextBytes(drawn);
+        return Base64.getUrlEncoder().encodeToString(drawn);
     }
 }

@@ -1,5 +1,7 @@
 package io.fedcat.model.request;
 
+import java.util.List;
+
 /** The kinds of request, with where each is posted. The Raft log stores the ordinal, so new kinds go at the end. */
 public enum RequestKind {
     COMMIT(Commit.class, "/v1/commits"),
@@ -11,6 +13,8 @@ public enum RequestKind {
     RELEASE_PIN(ReleasePin.class, "/v1/pins/release"),
     CHANGE_ACCESS(ChangeAccess.class, "/v1/access");
 
+    private static final List<RequestKind> ALL = List.of(values());
+
     private final Class<? extends Request<?>> type;
     private final String path;
 
@@ -20,7 +24,7 @@ public enum RequestKind {
     }
 
     public static RequestKind of(Request<?> request) {
-        for (RequestKind kind : values()) {
+        for (RequestKind kind : ALL) {
             if (kind.type.isInstance(request)) {
                 return kind;
             }

@@ -29,6 +29,7 @@ import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.Receipt;
 import io.fedcat.model.request.RequestId;
+import io.fedcat.model.request.Submission;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.SourceKind;
@@ -88,6 +89,8 @@ class JsonTest {
                 new DropTable(TABLE, 1));
 
         assertThat(Json.read(Json.write(commit), Commit.class)).isEqualTo(commit);
+        Submission sent = Submission.of(RequestId.random(7), commit);
+        assertThat(Submission.decode(sent.bytes())).usingRecursiveComparison().isEqualTo(sent);
     }
 
     @Test

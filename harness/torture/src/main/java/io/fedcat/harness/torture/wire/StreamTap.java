@@ -1,5 +1,7 @@
 package io.fedcat.harness.torture.wire;
 
+import io.fedcat.model.request.Submission;
+
 import io.fedcat.harness.torture.history.Call;
 import io.fedcat.model.Headers;
 import io.fedcat.model.codec.ByteReader;
@@ -62,9 +64,8 @@ final class StreamTap {
             return;
         }
         if (request.kind() == StreamRequest.Kind.WRITE) {
-            ByteReader write = new ByteReader(request.body());
-            Writes.Letter letter = new Writes.Letter(
-                    RequestId.parse(write.text()), write.oneOf(List.of(RequestKind.values())), write.text());
+            Submission write = Submission.decode(request.body());
+            Writes.Letter letter = Writes.Letter.of(write.id(), write.request());
             writes.begin(letter);
             pending.put(request.id(), new Pending(letter, http.now()));
         }

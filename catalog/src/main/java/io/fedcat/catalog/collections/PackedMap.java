@@ -1,0 +1,131 @@
+package io.fedcat.catalog.collections;
+
+import io.fedcat.model.codec.ByteReader;
+import io.fedcat.model.codec.ByteWriter;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable map from bytes to bytes that only grows. However large, it is three objects to the garbage collector.
+ *
+ * <p>Its entries lie end to end in an array, of which it owns a prefix. Adding one writes behind that prefix, where this
+ * value never looks, so the next value shares the array and the index. Only adding to the same value twice needs a copy.
+ */
+public final class PackedMap {
+    private final byte[] bytes;
+    private final int length;
+    private final int count;
+    private final Index index;
+
+    private PackedMap(byte[] bytes, int length, int count, Index index) {
+        this.bytes = bytes;
+        this.length = length;
+        this.count = count;
+        this.index = index;
+    }
+
+    public static PackedMap empty() {
+        return indexed(new byte[0], 0, 0);
+    }
+
+    public static PackedMap read(ByteReader in) {
+        byte[] bytes = in.bytes();
+        return indexed(bytes, bytes.length, in.upTo(bytes.length));
+    }
+
+    public void write(ByteWriter out) {
+        out.bytes(Arrays.copyOf(bytes, length)).number(count);
+    }
+
+    public int count() {
+        return count;
+    }
+
+    public int length() {
+        return length;
+    }
+
+    public byte @Nullable [] get(byte[] key) {
+        synchronized (index) {
+            for (int slot = index.home(key); index.offsets[slot] != Index.FREE; slot = index.after(slot)) {
+                // A later value may have added entries.
+                if (index.offsets[slot] < length) {
+                    ByteReader entry = new ByteReader(bytes, index.offsets[slot], length);
+                    if (Arrays.equals(entry.bytes(), key)) {
+                        return entry.bytes();
+                    }
+                }
+            }
+            return null;
+        }
+    }
+
+    /** @param key one that is not in the map */
+    public PackedMap plus(byte[] key, byte[] value) {
+        byte[] entry = new ByteWriter().bytes(key).bytes(value).toArray();
+        synchronized (index) {
+            boolean newest = index.count == count;
+            int end = length + entry.length;
+            byte[] grown = newest && end <= bytes.length ? bytes : Arrays.copyOf(bytes, end + end / 2);
+            System.arraycopy(entry, 0, grown, length, entry.length);
+            if (newest) {
+                index.add(key, length);
+            }
+            return newest && !index.isFull()
+                    ? new PackedMap(grown, end, count + 1, index)
+                    : indexed(grown, end, count + 1);
+        }
+    }
+
+    private static PackedMap indexed(byte[] bytes, int length, int count) {
+        Index index = new Index(count);
+        ByteReader in = new ByteReader(bytes, 0, length);
+        for (int i = 0; i < count; i++) {
+            int offset = length - in.remaining();
+            index.add(in.bytes(), offset);
+            in.bytes();
+        }
+        return new PackedMap(bytes, length, count, index);
+    }
+
+    /** Where each entry starts, by the hash of its key. */
+    private static final class Index {
+        private static final int FREE = -1;
+
+        /** Clients choose the keys, and must not foresee which collide. It differs by replica, but no answer does. */
+        private final long seed = System.identityHashCode(this);
+
+        private final int[] offsets;
+        private int count;
+
+        Index(int expected) {
+            offsets = new int[Integer.highestOneBit(8 * expected + 8)];
+            Arrays.fill(offsets, FREE);
+        }
+
+        boolean isFull() {
+            return 2 * count >= offsets.length;
+        }
+
+        void add(byte[] key, int offset) {
+            int slot = home(key);
+            while (offsets[slot] != FREE) {
+                slot = after(slot);
+            }
+            offsets[slot] = offset;
+            count++;
+        }
+
+        int home(byte[] key) {
+            long hash = seed;
+            for (byte each : key) {
+                hash = Long.rotateLeft((hash ^ each) * 0x9E3779B97F4A7C15L, 29);
+            }
+            return (int) hash & (offsets.length - 1);
+        }
+
+        int after(int slot) {
+            return (slot + 1) & (offsets.length - 1);
+        }
+    }
+}
