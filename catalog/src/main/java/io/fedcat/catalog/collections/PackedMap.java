@@ -92,9 +92,6 @@ public final class PackedMap {
     private static final class Index {
         private static final int FREE = -1;
 
-        /** Clients choose the keys, and must not foresee which collide. It differs by replica, but no answer does. */
-        private final long seed = System.identityHashCode(this);
-
         private final int[] offsets;
         private int count;
 
@@ -117,7 +114,7 @@ public final class PackedMap {
         }
 
         int home(byte[] key) {
-            long hash = seed;
+            long hash = key.length;
             for (byte each : key) {
                 hash = Long.rotateLeft((hash ^ each) * 0x9E3779B97F4A7C15L, 29);
             }

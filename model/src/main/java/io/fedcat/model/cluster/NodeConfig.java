@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param bind the address to listen on, if not the member's host
  * @param routes {@code host:port} to dial in place of a peer's own address, by the peer's name, for tunnels and proxies
  * @param retentionMs how long a served cut stays pinned; 10 minutes if 0. A cluster's retention only ever grows.
- * @param snapshotEvery how many log entries pass between snapshots; 200,000 if 0
+ * @param snapshotEvery how many requests and ticks pass between snapshots; 200,000 if 0
  * @param electionTimeoutMs how long a follower waits for its leader; 300 if 0
  * @param eventLoops how many threads serve HTTP; chosen from the cores if 0
  * @param replica whether it is a read replica, which never votes and keeps nothing in {@code dataDir}

@@ -1,7 +1,5 @@
 package io.fedcat.server.http;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.fedcat.model.Headers;
 import io.fedcat.model.Limits;
 import io.fedcat.model.access.Identity;
@@ -37,12 +35,14 @@ final class Writes {
     private final Executor onLoop;
     private final Services services;
     private final Metrics metrics;
+    private final Deadlines deadlines;
 
     Writes(Context loop, Services services, Metrics metrics) {
         this.loop = loop;
         this.onLoop = task -> loop.runOnContext(unused -> task.run());
         this.services = services;
         this.metrics = metrics;
+        this.deadlines = new Deadlines(loop.owner(), TIMEOUT_MS);
     }
 
     void submit(Exchange exchange, RequestKind kind) {
@@ -90,7 +90,10 @@ final class Writes {
     }
 
     private <T> Future<T> promptly(CompletableFuture<T> answer) {
-        return Future.fromCompletionStage(answer, loop).timeout(TIMEOUT_MS, MILLISECONDS);
+        Promise<T> prompt = Promise.promise();
+        deadlines.add(prompt);
+        Future.fromCompletionStage(answer, loop).onComplete(prompt::tryComplete, prompt::tryFail);
+        return prompt.future();
     }
 
     private void reply(Exchange exchange, Verdict verdict) {

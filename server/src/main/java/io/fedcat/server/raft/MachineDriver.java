@@ -14,6 +14,8 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import io.fedcat.catalog.Catalog;
 import io.fedcat.catalog.CatalogSnapshot;
+import io.fedcat.catalog.Command;
+import io.fedcat.catalog.Step;
 import io.fedcat.server.Halt;
 import io.fedcat.server.disk.DataDirectory;
 import io.fedcat.server.disk.DiskState;
@@ -31,6 +33,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 
@@ -39,7 +42,7 @@ final class MachineDriver extends StateMachineAdapter {
     private static final String SNAPSHOT_FILE = "catalog";
 
     /** Large entries bring a snapshot on early, so that they cannot fill the disk or make a restart slow. */
-    private static final long BYTES_PER_ENTRY = 1024;
+    private static final long BYTES_PER_COMMAND = 1024;
 
     private static final long SMALL_SNAPSHOT_BYTES = 16 << 20;
 
@@ -54,7 +57,7 @@ final class MachineDriver extends StateMachineAdapter {
     private final Executor snapshotThread =
             Executors.newSingleThreadExecutor(new DefaultThreadFactory("fedcat-snapshot", true));
 
-    private long entriesSinceSnapshot;
+    private long commandsSinceSnapshot;
     private long bytesSinceSnapshot;
     private volatile long snapshotBytes;
 
@@ -77,7 +80,7 @@ final class MachineDriver extends StateMachineAdapter {
             throw Halt.because("entry " + entries.getIndex() + " of the log cannot be applied", e);
         }
         if (isSnapshotDue() && !isLogNeeded()) {
-            entriesSinceSnapshot = 0;
+            commandsSinceSnapshot = 0;
             bytesSinceSnapshot = 0;
             snapshotThread.execute(() -> node.snapshot(unused -> {}));
         }
@@ -85,7 +88,7 @@ final class MachineDriver extends StateMachineAdapter {
 
     /** A large snapshot waits until the log has grown by as much, so that its cost for each entry stays the same. */
     private boolean isSnapshotDue() {
-        return (entriesSinceSnapshot >= snapshotEvery || bytesSinceSnapshot >= snapshotEvery * BYTES_PER_ENTRY)
+        return (commandsSinceSnapshot >= snapshotEvery || bytesSinceSnapshot >= snapshotEvery * BYTES_PER_COMMAND)
                 && (snapshotBytes <= SMALL_SNAPSHOT_BYTES || bytesSinceSnapshot >= snapshotBytes);
     }
 
@@ -94,17 +97,18 @@ final class MachineDriver extends StateMachineAdapter {
      * sent the next snapshot, and the next, for as long as the load lasts. But a frozen one must not fill our disk.
      */
     private boolean isLogNeeded() {
-        return outbox.isSendingSnapshot() && entriesSinceSnapshot < MOST_SNAPSHOTS_PUT_OFF * snapshotEvery;
+        return outbox.isSendingSnapshot() && commandsSinceSnapshot < MOST_SNAPSHOTS_PUT_OFF * snapshotEvery;
     }
 
     private void apply(Iterator entry) {
-        entriesSinceSnapshot++;
         bytesSinceSnapshot += entry.getData().remaining();
         tail.add(entry.getIndex(), entry.getData());
-        if (entry.done() instanceof Proposal proposal) {
-            proposal.step().complete(machine.apply(entry.getTerm(), entry.getIndex(), proposal.command()));
-        } else {
-            machine.apply(entry.getTerm(), entry.getIndex(), Entries.decode(entry.getData()));
+        Proposal own = entry.done() instanceof Proposal proposal ? proposal : null;
+        List<Command> commands = own != null ? own.commands() : Entries.decode(entry.getData());
+        commandsSinceSnapshot += commands.size();
+        List<Step> steps = machine.apply(entry.getTerm(), entry.getIndex(), commands);
+        if (own != null) {
+            own.steps().complete(steps);
         }
     }
 

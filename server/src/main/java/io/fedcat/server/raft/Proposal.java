@@ -6,14 +6,15 @@ import com.alipay.sofa.jraft.error.RaftError;
 import io.fedcat.catalog.Command;
 import io.fedcat.catalog.Step;
 import io.fedcat.model.error.ErrorCode;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Travels with an entry on the leader, so that it need not be decoded again and its proposer hears the result. */
-record Proposal(Command command, CompletableFuture<Step> step) implements Closure {
+record Proposal(List<Command> commands, CompletableFuture<List<Step>> steps) implements Closure {
     /** The library calls this when it gives up on the entry, which a later leader may still commit. */
     @Override
     public void run(Status status) {
-        step.completeExceptionally(
+        steps.completeExceptionally(
                 (status.getRaftError() == RaftError.EBUSY ? ErrorCode.OVERLOADED : ErrorCode.UNAVAILABLE)
                         .exception("the leader could not finish the request: %s", status.getErrorMsg()));
     }

@@ -105,10 +105,10 @@ public final class Replica {
     }
 
     /** Appends an entry, only if this node still leads in that term. A failure leaves open whether it will apply. */
-    public CompletableFuture<Step> propose(Leadership leadership, Command command, byte[] entry) {
-        Proposal proposal = new Proposal(command, new CompletableFuture<>());
+    public CompletableFuture<List<Step>> propose(Leadership leadership, List<Command> commands, byte[] entry) {
+        Proposal proposal = new Proposal(commands, new CompletableFuture<>());
         node.apply(new Task(ByteBuffer.wrap(entry), proposal, leadership.term()));
-        return proposal.step();
+        return proposal.steps();
     }
 
     /** The voters that have answered this leader lately, itself included. */

@@ -6,10 +6,12 @@ import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.request.Submission;
 import java.nio.ByteBuffer;
+import java.util.List;
 
-/** A command as a log entry: a format, a kind, a stamp, then a tick's numbers or a request's sender, id and JSON. */
+/** Commands as a log entry: a format, a kind and a stamp, then one of the leader's own or many clients' requests. */
 public final class Entries {
-    private static final int FORMAT = 2;
+    private static final int FORMAT = 3;
+    private static final int USUAL_REQUEST_BYTES = 200;
 
     private static final int SUBMIT = 0;
     private static final int TICK = 1;
@@ -28,17 +30,16 @@ public final class Entries {
         return header(end.stampMs(), END_PINS, 0).number(end.belowVersion()).toArray();
     }
 
-    public static byte[] submit(long stampMs, Identity sender, Submission submission) {
-        return sender.write(header(stampMs, SUBMIT, submission.bytes().length))
-                .raw(submission.bytes())
+    public static byte[] submit(long stampMs, List<Sent> requests) {
+        return header(stampMs, SUBMIT, USUAL_REQUEST_BYTES * requests.size())
+                .list(
+                        requests,
+                        (out, sent) ->
+                                sent.sender().write(out).bytes(sent.submission().bytes()))
                 .toArray();
     }
 
-    public static Command command(long stampMs, Identity sender, Submission submission) {
-        return new Command.Submit(stampMs, submission.id(), submission.fingerprint(), submission.request(), sender);
-    }
-
-    public static Command decode(ByteBuffer entry) {
+    public static List<Command> decode(ByteBuffer entry) {
         byte[] bytes = new byte[entry.remaining()];
         entry.duplicate().get(bytes);
         ByteReader in = new ByteReader(bytes);
@@ -50,9 +51,9 @@ public final class Entries {
         int kind = in.upTo(END_PINS);
         long stampMs = in.number();
         return switch (kind) {
-            case TICK -> new Command.Tick(stampMs, in.number(), in.number());
-            case END_PINS -> new Command.EndPins(stampMs, in.number());
-            default -> command(stampMs, Identity.read(in), Submission.decode(in.rest()));
+            case TICK -> List.of(new Command.Tick(stampMs, in.number(), in.number()));
+            case END_PINS -> List.of(new Command.EndPins(stampMs, in.number()));
+            default -> in.list(each -> new Sent(Identity.read(each), Submission.decode(each.bytes())).stamped(stampMs));
         };
     }
 

@@ -6,6 +6,7 @@ import io.fedcat.catalog.Step;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.server.watch.Refusals;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -83,17 +84,24 @@ public final class Machine {
         applyListener = listener;
     }
 
-    public Step apply(long term, long index, Command command) {
-        Step step = catalog().apply(command);
+    /** Applies the commands of one entry. Readers see none of them, then all. */
+    public List<Step> apply(long term, long index, List<Command> commands) {
+        List<Step> steps = new ArrayList<>(commands.size());
+        Catalog next = catalog();
+        for (Command command : commands) {
+            Step step = next.apply(command);
+            refusals.note(command, step);
+            steps.add(step);
+            next = step.catalog();
+        }
         // Before the state can be served, so that no barrier that starts afterwards settles for less.
         Leadership own = leadership;
         if (own != null && own.term() == term) {
             own.applying(index);
         }
-        refusals.note(command, step);
-        publish(index, step.catalog());
-        step.changed().forEach(watchers::wake);
-        return step;
+        publish(index, next);
+        steps.forEach(step -> step.changed().forEach(watchers::wake));
+        return steps;
     }
 
     public void restore(long index, Catalog restored) {

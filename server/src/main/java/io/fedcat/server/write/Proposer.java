@@ -14,12 +14,12 @@ import io.fedcat.server.raft.Replica;
 import io.fedcat.server.state.Entries;
 import io.fedcat.server.state.Leadership;
 import io.fedcat.server.state.Machine;
+import io.fedcat.server.state.Sent;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,22 +29,17 @@ public final class Proposer {
 
     private static final long TICK_MS = 250;
 
-    /** What may be in the log and not yet applied. Beyond it, a longer queue would only add to everyone's wait. */
-    private static final int MOST_BYTES_UNDER_WAY = 32 << 20;
-
-    /** A small request takes more memory than its bytes say. */
-    private static final int BYTES_PER_REQUEST = 2048;
-
     private final long retentionMs;
     private final Replica replica;
     private final Machine machine;
     private final Headroom headroom = new Headroom();
-    private final Semaphore room = new Semaphore(MOST_BYTES_UNDER_WAY);
+    private final Batcher batcher;
 
     public Proposer(NodeConfig config, Replica replica) {
         this.retentionMs = config.retentionMs();
         this.replica = replica;
         this.machine = replica.machine();
+        this.batcher = new Batcher(replica);
     }
 
     public void startTicking() {
@@ -59,28 +54,13 @@ public final class Proposer {
 
     /** Completes on the apply thread. */
     CompletableFuture<Step> submit(Identity sender, Submission submission) {
-        Leadership leadership = machine.leadership();
-        if (leadership == null) {
-            return notLeading();
-        }
         long bytes = submission.bytes().length + Headroom.growth(submission.request());
-        int size = (int) Math.min(bytes + BYTES_PER_REQUEST, MOST_BYTES_UNDER_WAY / 2);
-        if (!room.tryAcquire(size)) {
-            return CompletableFuture.failedFuture(
-                    ErrorCode.OVERLOADED.exception("the leader has too many requests under way"));
-        }
         try {
             headroom.admit(submission.request(), bytes);
         } catch (CatalogException full) {
-            room.release(size);
             return CompletableFuture.failedFuture(full);
         }
-        long stampMs = leadership.stampMs();
-        return replica.propose(
-                        leadership,
-                        Entries.command(stampMs, sender, submission),
-                        Entries.submit(stampMs, sender, submission))
-                .whenComplete((unused, failure) -> room.release(size));
+        return batcher.submit(new Sent(sender, submission), bytes);
     }
 
     CompletableFuture<Step> tick() {
@@ -91,7 +71,7 @@ public final class Proposer {
         // The version first: the tick says that the versions before it were superseded by the time of its stamp.
         long version = machine.catalog().version();
         Command.Tick tick = new Command.Tick(leadership.stampMs(), version, retentionMs);
-        return replica.propose(leadership, tick, Entries.tick(tick));
+        return replica.propose(leadership, List.of(tick), Entries.tick(tick)).thenApply(steps -> steps.get(0));
     }
 
     /** A pin keeps all history since its version. One that was forgotten must not fill the heap and stop every commit. */
@@ -103,7 +83,7 @@ public final class Proposer {
                     LOG.warn("Ending {}, which holds over {} MiB of history", pin, headroom.mostPinnedBytes() >> 20));
             Command.EndPins end = new Command.EndPins(
                     leadership.stampMs(), costly.get(costly.size() - 1).version() + 1);
-            var unused = replica.propose(leadership, end, Entries.endPins(end));
+            var unused = replica.propose(leadership, List.of(end), Entries.endPins(end));
         }
     }
 

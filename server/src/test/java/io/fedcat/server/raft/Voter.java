@@ -96,7 +96,7 @@ final class Voter {
         Leadership leadership = requireNonNull(replica.machine().leadership(), "it no longer leads");
         Command.Tick tick = new Command.Tick(0, 0, 1);
         for (int i = 0; i < entries; i++) {
-            replica.propose(leadership, tick, Entries.tick(tick)).join();
+            replica.propose(leadership, List.of(tick), Entries.tick(tick)).join();
         }
     }
 

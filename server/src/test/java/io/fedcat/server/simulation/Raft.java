@@ -138,7 +138,7 @@ final class Raft {
             Entry entry = log.at(++applied);
             boolean own = leads() && entry.term() == term();
             if (!entry.configures()) {
-                node.machine.apply(entry.term(), applied, new Command.Tick(0, 0, 1));
+                node.machine.apply(entry.term(), applied, List.of(new Command.Tick(0, 0, 1)));
                 ledger.show(own ? applied : 0);
             } else if (own) {
                 configured(entry.voters());

@@ -12,6 +12,7 @@ import io.fedcat.model.request.RequestId;
 import io.fedcat.model.request.RequestKind;
 import io.fedcat.model.request.Submission;
 import io.fedcat.server.state.Entries;
+import io.fedcat.server.state.Sent;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -73,8 +74,8 @@ final class Script {
             return Optional.of(new Proposal(tick, Entries.tick(tick)));
         }
         return submission(line, new RequestId(now, "line" + number))
-                .map(request -> new Proposal(
-                        Entries.command(now, Identity.ANYONE, request), Entries.submit(now, Identity.ANYONE, request)));
+                .map(request -> new Sent(Identity.ANYONE, request))
+                .map(sent -> new Proposal(sent.stamped(now), Entries.submit(now, List.of(sent))));
     }
 
     static byte[] snapshot(Catalog catalog) {

@@ -93,7 +93,8 @@ class StateMachineFuzzTest {
             }
         }
         leader = step.catalog();
-        follower = follower.apply(Entries.decode(ByteBuffer.wrap(proposal.entry())))
+        follower = follower.apply(
+                        Entries.decode(ByteBuffer.wrap(proposal.entry())).get(0))
                 .catalog();
         touched.addAll(step.changed());
     }

@@ -1,13 +1,10 @@
 package io.fedcat.harness.torture.wire;
 
-import io.fedcat.model.request.Submission;
-
 import io.fedcat.harness.torture.history.Call;
 import io.fedcat.model.Headers;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
-import io.fedcat.model.request.RequestId;
-import io.fedcat.model.request.RequestKind;
+import io.fedcat.model.request.Submission;
 import io.fedcat.model.stream.Frames;
 import io.fedcat.model.stream.StreamReply;
 import io.fedcat.model.stream.StreamRequest;
@@ -15,7 +12,6 @@ import io.vertx.core.MultiMap;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.net.NetSocket;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;

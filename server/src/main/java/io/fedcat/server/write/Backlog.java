@@ -1,0 +1,106 @@
+package io.fedcat.server.write;
+
+import io.fedcat.model.table.TableName;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The requests that wait for a log entry. Each table has its own line and the lines take turns, so a table that is
+ * flooded delays only itself. Requests for no table, such as renewals, have a line that goes first and room of their own.
+ *
+ * <p>It is not thread-safe.
+ */
+final class Backlog<T> {
+    /** A cut waits for the entries before it to be applied, so one must not take long. */
+    static final int MOST_IN_ENTRY = 256;
+
+    private static final int MOST_BYTES_IN_ENTRY = 256 << 10;
+
+    /** Beyond this, a longer wait would only outlast the clients' patience. */
+    private static final int ROOM = 32 << 20;
+
+    /** A small request takes more memory and time than its bytes say. */
+    private static final int BYTES_PER_REQUEST = 2048;
+
+    private record Waiting<T>(T request, long bytes) {
+        long size() {
+            return Math.min(bytes + BYTES_PER_REQUEST, ROOM / 4);
+        }
+    }
+
+    private final class Line {
+        private final @Nullable TableName table;
+        private final Queue<Waiting<T>> waiting = new ArrayDeque<>(2);
+        private long size;
+
+        Line(@Nullable TableName table) {
+            this.table = table;
+        }
+
+        Waiting<T> next() {
+            Waiting<T> next = waiting.remove();
+            size -= next.size();
+            count--;
+            return next;
+        }
+    }
+
+    private final Line upkeep = new Line(null);
+    private final Map<TableName, Line> lines = new HashMap<>();
+    private final Queue<Line> turns = new ArrayDeque<>();
+    private long tablesSize;
+    private int count;
+
+    int count() {
+        return count;
+    }
+
+    /** A line may grow only as large as the room that is left, so there is always some for another table. */
+    boolean offer(@Nullable TableName table, T request, long bytes) {
+        Waiting<T> arrival = new Waiting<>(request, bytes);
+        Line line = table == null ? upkeep : lines.getOrDefault(table, new Line(table));
+        if (line.size + arrival.size() > ROOM - (table == null ? upkeep.size : tablesSize)) {
+            return false;
+        }
+        if (table != null) {
+            tablesSize += arrival.size();
+            if (lines.putIfAbsent(table, line) == null) {
+                turns.add(line);
+            }
+        }
+        line.waiting.add(arrival);
+        line.size += arrival.size();
+        count++;
+        return true;
+    }
+
+    /** The requests for the next entry. Upkeep gets half of it at most, so that neither side can starve the other. */
+    List<T> take() {
+        List<T> entry = new ArrayList<>();
+        long bytes = 0;
+        while (!upkeep.waiting.isEmpty() && entry.size() < MOST_IN_ENTRY / 2 && bytes < MOST_BYTES_IN_ENTRY / 2) {
+            Waiting<T> next = upkeep.next();
+            entry.add(next.request);
+            bytes += next.bytes;
+        }
+        bytes = 0;
+        while (!turns.isEmpty() && entry.size() < MOST_IN_ENTRY && bytes < MOST_BYTES_IN_ENTRY) {
+            Line line = turns.remove();
+            Waiting<T> next = line.next();
+            entry.add(next.request);
+            bytes += next.bytes;
+            tablesSize -= next.size();
+            if (line.waiting.isEmpty()) {
+                lines.remove(line.table);
+            } else {
+                turns.add(line);
+            }
+        }
+        return entry;
+    }
+}

@@ -1,0 +1,96 @@
+package io.fedcat.server.write;
+
+import io.fedcat.catalog.Command;
+import io.fedcat.catalog.Step;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.request.AcquireClaim;
+import io.fedcat.model.request.Commit;
+import io.fedcat.model.request.Request;
+import io.fedcat.model.table.TableName;
+import io.fedcat.server.raft.Replica;
+import io.fedcat.server.state.Entries;
+import io.fedcat.server.state.Leadership;
+import io.fedcat.server.state.Sent;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Puts many requests in one log entry, so that they share its syncs, messages and changes of thread. It has no timer: a
+ * request goes at once if the log is idle, and otherwise with all those that arrive until an entry has been applied.
+ */
+final class Batcher {
+    private static final int MOST_UNDER_WAY = 2;
+
+    /** A full entry gains nothing by waiting, and between distant voters two at a time would cap the rate. */
+    private static final int MOST_FULL_UNDER_WAY = 8;
+
+    private record Awaited(Sent sent, CompletableFuture<Step> step) {}
+
+    private final Replica replica;
+    private final Backlog<Awaited> backlog = new Backlog<>();
+    private int underWay;
+
+    Batcher(Replica replica) {
+        this.replica = replica;
+    }
+
+    /** @param bytes what the request weighs, with what it may add to the state */
+    synchronized CompletableFuture<Step> submit(Sent sent, long bytes) {
+        Awaited awaited = new Awaited(sent, new CompletableFuture<>());
+        if (!backlog.offer(tableOf(sent.submission().request()), awaited, bytes)) {
+            return CompletableFuture.failedFuture(
+                    ErrorCode.OVERLOADED.exception("the leader has too many requests waiting"));
+        }
+        proposeWhatMayGo();
+        return awaited.step;
+    }
+
+    private void proposeWhatMayGo() {
+        while (backlog.count() > 0
+                && underWay < (backlog.count() >= Backlog.MOST_IN_ENTRY ? MOST_FULL_UNDER_WAY : MOST_UNDER_WAY)) {
+            List<Awaited> batch = backlog.take();
+            Leadership leadership = replica.machine().leadership();
+            if (leadership == null) {
+                fail(batch, ErrorCode.UNAVAILABLE.exception("the leader has changed"));
+            } else {
+                propose(leadership, batch);
+            }
+        }
+    }
+
+    private void propose(Leadership leadership, List<Awaited> batch) {
+        long stampMs = leadership.stampMs();
+        List<Sent> requests = batch.stream().map(Awaited::sent).toList();
+        List<Command> commands =
+                requests.stream().map(sent -> sent.stamped(stampMs)).toList();
+        underWay++;
+        var unused = replica.propose(leadership, commands, Entries.submit(stampMs, requests))
+                .whenComplete((steps, failure) -> {
+                    entryEnded();
+                    if (failure != null) {
+                        fail(batch, failure);
+                        return;
+                    }
+                    for (int i = 0; i < batch.size(); i++) {
+                        batch.get(i).step.complete(steps.get(i));
+                    }
+                });
+    }
+
+    private synchronized void entryEnded() {
+        underWay--;
+        proposeWhatMayGo();
+    }
+
+    private static void fail(List<Awaited> batch, Throwable why) {
+        batch.forEach(awaited -> awaited.step.completeExceptionally(why));
+    }
+
+    private static @Nullable TableName tableOf(Request<?> request) {
+        if (request instanceof Commit commit) {
+            return commit.changes().get(0).table();
+        }
+        return request instanceof AcquireClaim claim ? claim.table() : null;
+    }
+}
