@@ -168,7 +168,7 @@ class BadInputTest {
 
         SchemaEdit[] manyColumns =
                 IntStream.range(0, 256).mapToObj(i -> add("c" + i)).toArray(SchemaEdit[]::new);
-        f.refuse(TOO_LARGE, f.alter(manyColumns), "mappings");
+        f.refuse(TOO_LARGE, f.alter(manyColumns), "new mappings");
     }
 
     @Test

@@ -3,11 +3,13 @@ package io.fedcat.catalog.rules;
 import static java.util.Objects.requireNonNull;
 
 import io.fedcat.catalog.tables.TableState;
+import io.fedcat.model.Limits;
 import io.fedcat.model.change.Alter;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.report.History;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import java.util.ArrayList;
@@ -31,6 +33,7 @@ final class Alters {
         TableState state = draft.get(alter.table());
         Table table = state.table();
         SchemaFit.requireReplaceable(table, alter.schemaId(), draft.version());
+        requireRoom(table, alter);
         Alters editing = new Alters(state, draft.version());
         List<String> done = new ArrayList<>();
         alter.edits().forEach(edit -> done.add(editing.edit(edit)));
@@ -40,6 +43,16 @@ final class Alters {
         Table altered = Definitions.redefined(table, draft.version(), editing.columns.build(), sources);
         draft.define(state.with(altered, editing.columns.lastId()));
         return new History.Note("alter", 0, Summaries.firstFew(done));
+    }
+
+    /** Each added column notes a position in every lane. This comes before those are packed, which could fill the heap. */
+    private static void requireRoom(Table table, Alter alter) {
+        long added =
+                alter.edits().stream().filter(SchemaEdit.Add.class::isInstance).count();
+        long lanes = table.sources().stream()
+                .mapToLong(source -> source.bounds() instanceof LaneBounds bounds ? bounds.count() : 0)
+                .sum();
+        Limits.atMost("bytes of new mappings", added * lanes * Long.BYTES, Limits.DEFINED_BYTES_PER_COMMIT);
     }
 
     /** Makes one edit, and says what it was. */

@@ -1,11 +1,11 @@
 package io.fedcat.catalog.rules;
 
 import io.fedcat.model.Limits;
+import io.fedcat.model.codec.Packing;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -15,13 +15,14 @@ final class ColumnEditor {
     /** With the highest field offset, this keeps a file store's field ids well within an int. */
     private static final int MOST_IDS = 1 << 29;
 
-    private final Map<Integer, Column> byId = new LinkedHashMap<>();
+    private final ListEditor<Column> byId;
     private final Map<String, Column> byName = new HashMap<>();
     private int lastId;
 
     ColumnEditor(List<Column> columns, int lastId) {
         this.lastId = lastId;
-        columns.forEach(this::put);
+        this.byId = new ListEditor<>(Packing.COLUMN, columns, Column::id);
+        columns.forEach(column -> byName.put(key(column.name()), column));
     }
 
     int lastId() {
@@ -70,11 +71,11 @@ final class ColumnEditor {
     }
 
     List<Column> build() {
-        if (byId.isEmpty()) {
+        if (byName.isEmpty()) {
             throw ErrorCode.BAD_SCHEMA.exception("expected a column to remain; found that all are dropped");
         }
-        Limits.atMost("columns", byId.size(), Limits.COLUMNS_PER_TABLE);
-        return List.copyOf(byId.values());
+        Limits.atMost("columns", byName.size(), Limits.COLUMNS_PER_TABLE);
+        return byId.build();
     }
 
     private void requireFree(String name) {
@@ -87,7 +88,7 @@ final class ColumnEditor {
     }
 
     private void put(Column column) {
-        byId.put(column.id(), column);
+        byId.put(column);
         byName.put(key(column.name()), column);
     }
 

@@ -1,7 +1,6 @@
 package io.fedcat.catalog.rules;
 
-import static java.util.Objects.requireNonNull;
-
+import io.fedcat.model.codec.Packing;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.Field;
@@ -9,12 +8,10 @@ import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,20 +22,26 @@ final class MappingEditor {
 
     private final Source source;
     private final long version;
-    private final Map<Integer, Field> byColumn = new LinkedHashMap<>();
-    private final Set<String> taken = new HashSet<>();
+    private final ListEditor<Field> byColumn;
+
+    /** The names of the fields, once an edit has needed them. Most do not. */
+    private @Nullable Set<String> taken;
 
     /** @param version the id of the schema that is being made */
     MappingEditor(Source source, long version) {
         this.source = source;
         this.version = version;
-        source.mapping().forEach(field -> put(pruned(field)));
+        this.byColumn = new ListEditor<>(Packing.FIELD, source.mapping(), Field::column);
+        if (source.kind() == SourceKind.LOG) {
+            source.mapping().forEach(this::prune);
+        }
     }
 
     /** Maps a new column, so that it is null in every row that the source has now. */
     void add(Column column) {
         String name = Source.freshField(source.kind(), source.fieldOffset(), column);
-        while (taken.contains(key(name))) {
+        // Elsewhere a fresh field is numbered by its column, and no other may use it.
+        while (source.kind() == SourceKind.LOG && isTaken(name)) {
             name = name + "_" + column.id();
         }
         LaneVector from = switch (source.kind()) {
@@ -52,8 +55,8 @@ final class MappingEditor {
     /** Maps a column to a field that may hold values already. */
     void map(Column column, String name) {
         requireUsable(column, name);
-        release(byColumn.get(column.id()));
-        if (taken.contains(key(name))) {
+        drop(column);
+        if (isTaken(name)) {
             throw ErrorCode.BAD_MAPPING.exception(
                     "expected a field of its own for '%s' in '%s'; found '%s', which another column has",
                     column.name(), source.name(), name);
@@ -66,12 +69,16 @@ final class MappingEditor {
      * as floats would round them away without failing.
      */
     void exposeDigits(Column column) {
-        Field field = requireNonNull(byColumn.get(column.id()));
+        Field field = byColumn.find(column.id()).orElseThrow();
         put(new Field(field.column(), field.name(), version, true, field.from()));
     }
 
     void drop(Column column) {
-        release(byColumn.remove(column.id()));
+        Set<String> names = taken;
+        if (names != null) {
+            byColumn.find(column.id()).ifPresent(field -> names.remove(key(field.name())));
+        }
+        byColumn.remove(column.id());
     }
 
     Source build() {
@@ -80,7 +87,7 @@ final class MappingEditor {
                 source.kind(),
                 source.location(),
                 source.fieldOffset(),
-                List.copyOf(byColumn.values()),
+                byColumn.build(),
                 source.bounds());
     }
 
@@ -108,26 +115,29 @@ final class MappingEditor {
     }
 
     /** Once a log has no row left from before a column was added, every cut can do without those positions. */
-    private Field pruned(Field field) {
+    private void prune(Field field) {
         LaneVector from = field.from();
-        boolean passed = source.kind() == SourceKind.LOG
-                && from.size() > 0
+        if (from.size() > 0
                 && IntStream.range(0, from.size())
-                        .allMatch(lane -> source.lanes().start().get(lane) >= from.get(lane));
-        return passed
-                ? new Field(field.column(), field.name(), field.since(), field.exposed(), LaneVector.EMPTY)
-                : field;
+                        .allMatch(lane -> source.lanes().start().get(lane) >= from.get(lane))) {
+            put(new Field(field.column(), field.name(), field.since(), field.exposed(), LaneVector.EMPTY));
+        }
     }
 
     private void put(Field field) {
-        byColumn.put(field.column(), field);
-        taken.add(key(field.name()));
+        byColumn.put(field);
+        if (taken != null) {
+            taken.add(key(field.name()));
+        }
     }
 
-    private void release(@Nullable Field field) {
-        if (field != null) {
-            taken.remove(key(field.name()));
+    private boolean isTaken(String name) {
+        if (taken == null) {
+            taken = byColumn.build().stream()
+                    .map(field -> key(field.name()))
+                    .collect(Collectors.toCollection(HashSet::new));
         }
+        return taken.contains(key(name));
     }
 
     /** SQL ignores case, but the keys of a log's records do not. */

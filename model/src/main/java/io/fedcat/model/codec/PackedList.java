@@ -2,9 +2,11 @@ package io.fedcat.model.codec;
 
 import java.util.AbstractList;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.RandomAccess;
+import java.util.stream.Stream;
 import java.util.zip.Checksum;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +47,16 @@ public final class PackedList<T> extends AbstractList<T> implements RandomAccess
             within -= chunks.get(chunk++).size;
         }
         return chunks.get(chunk).items(packing).get(within);
+    }
+
+    @Override
+    public Iterator<T> iterator() {
+        return stream().iterator();
+    }
+
+    @Override
+    public Stream<T> stream() {
+        return chunks.stream().flatMap(chunk -> chunk.items(packing).stream());
     }
 
     /** The memory that its items take, and the bytes that they take to send. */
