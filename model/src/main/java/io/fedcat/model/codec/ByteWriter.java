@@ -8,6 +8,7 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** Builds the compact binary forms. {@link ByteReader} reads them. */
 public final class ByteWriter {
@@ -83,6 +84,13 @@ public final class ByteWriter {
     /** A full array is handed out as it is, since the next write would have to replace it anyway. */
     public byte[] toArray() {
         return size == bytes.length ? bytes : Arrays.copyOf(bytes, size);
+    }
+
+    /** Empties this writer, lets {@code content} fill it, and returns a copy. Using one again spares growing it. */
+    public byte[] refill(Consumer<ByteWriter> content) {
+        size = 0;
+        content.accept(this);
+        return Arrays.copyOf(bytes, size);
     }
 
     private void reserve(int more) {

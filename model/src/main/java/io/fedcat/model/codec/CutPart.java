@@ -25,11 +25,16 @@ public enum CutPart {
 
     /** Encodes {@code table} for a client that holds {@code held}. Its bounds matter only to a delta. */
     public byte[] encode(Table held, Table table) {
-        ByteWriter out = new ByteWriter().number(ALL.indexOf(this));
+        ByteWriter out = new ByteWriter();
+        write(out, held, table);
+        return out.toArray();
+    }
+
+    void write(ByteWriter out, Table held, Table table) {
+        out.number(ALL.indexOf(this));
         if (this != ABSENT && this != UNCHANGED) {
             TableDelta.write(out, base(held), table);
         }
-        return out.toArray();
     }
 
     /**

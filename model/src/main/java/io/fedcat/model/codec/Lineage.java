@@ -40,8 +40,8 @@ public final class Lineage {
             };
         }
 
-        public byte[] encode() {
-            return part.encode(base, table);
+        public byte[] encode(ByteWriter scratch) {
+            return scratch.refill(out -> part.write(out, base, table));
         }
     }
 

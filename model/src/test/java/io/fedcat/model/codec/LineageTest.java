@@ -34,7 +34,7 @@ class LineageTest {
 
         for (Table held : versions) {
             Lineage.Choice choice = lineage.forHolderOf(held.changedAt());
-            byte[] reply = byKey.computeIfAbsent(choice.key(), unused -> choice.encode());
+            byte[] reply = byKey.computeIfAbsent(choice.key(), unused -> choice.encode(new ByteWriter()));
             parts.add(choice.part());
 
             assertThat(CutPart.decode(new ByteReader(reply), held)).isEqualTo(newest);
@@ -46,8 +46,9 @@ class LineageTest {
     void anOldCopyUnderAnEarlierSchemaIsNotSentTheColumnsAgain() {
         Lineage lineage = servedEvery(1);
 
-        assertThat(lineage.forHolderOf(0).encode()).hasSizeGreaterThan(10_000);
-        assertThat(lineage.forHolderOf(newest.changedAt() - 100).encode()).hasSizeLessThan(200);
+        assertThat(lineage.forHolderOf(0).encode(new ByteWriter())).hasSizeGreaterThan(10_000);
+        assertThat(lineage.forHolderOf(newest.changedAt() - 100).encode(new ByteWriter()))
+                .hasSizeLessThan(200);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.fedcat.server.http;
 
+import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.codec.Lineage;
 import java.util.HashMap;
@@ -31,9 +32,9 @@ final class EncodedTable {
         return bytes;
     }
 
-    byte[] forHolderOf(long held) {
+    byte[] forHolderOf(long held, ByteWriter scratch) {
         Lineage.Choice choice = lineage.forHolderOf(held);
-        return once(choice.key(), choice::encode);
+        return once(choice.key(), () -> choice.encode(scratch));
     }
 
     byte[] json() {

@@ -1,5 +1,6 @@
 package io.fedcat.server.http;
 
+import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.codec.CutPart;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.codec.Lineage;
@@ -33,6 +34,7 @@ final class EncodedTables {
     /** The ids of tables that were asked for lately and not kept, each in a place that others share. */
     private final long[] seenOnce = new long[509];
 
+    private final ByteWriter scratch = new ByteWriter();
     private long bytes;
 
     /** The shortest {@link CutPart} for a client whose copy last changed at {@code held}. */
@@ -41,7 +43,7 @@ final class EncodedTables {
             return table == null ? ABSENT : UNCHANGED;
         }
         EncodedTable kept = kept(table, LEAST_TABLE_BYTES);
-        return kept == null ? Lineage.of(table).forHolderOf(held).encode() : kept.forHolderOf(held);
+        return kept == null ? Lineage.of(table).forHolderOf(held).encode(scratch) : kept.forHolderOf(held, scratch);
     }
 
     byte[] json(Table table) {

@@ -31,6 +31,6 @@ final class Buffers {
     byte[] forHolderOf(long changedAt) {
         Lineage.Choice choice = lineage.forHolderOf(changedAt);
         byte[] reply = replies.get(choice.key());
-        return reply != null ? reply : replies.computeIfAbsent(choice.key(), unused -> choice.encode());
+        return reply != null ? reply : replies.computeIfAbsent(choice.key(), unused -> choice.encode(new ByteWriter()));
     }
 }
