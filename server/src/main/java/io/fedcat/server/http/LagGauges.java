@@ -7,13 +7,11 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
-import java.util.Comparator;
 import java.util.List;
 
-/** Hand-off lag as metrics. Only the worst sources are named, so 100,000 tables make no more series than ten do. */
+/** Hand-off lag as metrics. A source has a series only while it is among the worst. */
 final class LagGauges {
     private static final List<SourceKind> KINDS = List.of(SourceKind.LOG, SourceKind.ROWS);
-    private static final int MOST_NAMED_OF_A_KIND = 10;
 
     private final HandOffLags lags;
     private final MultiGauge worst;
@@ -25,11 +23,7 @@ final class LagGauges {
                         "How long a lane has held positions without a hand-off, in the sources where that is longest")
                 .register(registry);
         for (SourceKind kind : KINDS) {
-            Gauge.builder(
-                            "fedcat.held.positions",
-                            () -> lags.ofKind(kind)
-                                    .mapToDouble(SourceLag::positions)
-                                    .sum())
+            Gauge.builder("fedcat.held.positions", () -> lags.of(kind).positions())
                     .description("Positions that wait for a hand-off, in all tables")
                     .tag("kind", kind.toString())
                     .register(registry);
@@ -39,10 +33,7 @@ final class LagGauges {
     synchronized void update(long nowMs) {
         worst.register(
                 KINDS.stream()
-                        .flatMap(kind -> lags.ofKind(kind)
-                                .filter(lag -> lag.longestMs(nowMs) > 0)
-                                .sorted(Comparator.comparingLong(SourceLag::earliestMs))
-                                .limit(MOST_NAMED_OF_A_KIND))
+                        .flatMap(kind -> lags.of(kind).worst().stream())
                         .map(lag -> MultiGauge.Row.of(tags(lag), lag.longestMs(nowMs) / 1000.0))
                         .toList(),
                 true);

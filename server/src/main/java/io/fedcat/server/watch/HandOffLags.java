@@ -3,6 +3,9 @@ package io.fedcat.server.watch;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.collectingAndThen;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 
 import io.fedcat.catalog.Catalog;
 import io.fedcat.model.Limits;
@@ -37,6 +40,8 @@ public final class HandOffLags {
     /** By the table's id, since a name can come back. */
     private final Map<Long, Seen> tables = new ConcurrentHashMap<>();
 
+    private volatile Map<SourceKind, Backlog> backlogs = Map.of();
+
     public void watch(Supplier<Catalog> catalog) {
         keepLooking(
                 Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("fedcat-lags", true)), catalog, 0);
@@ -49,11 +54,12 @@ public final class HandOffLags {
                 .toList();
     }
 
-    public Stream<SourceLag> ofKind(SourceKind kind) {
-        return tables.values().stream().flatMap(seen -> seen.sources.stream()).filter(lag -> lag.kind() == kind);
+    /** As of the last look, so that asking costs the same however many tables there are. */
+    public Backlog of(SourceKind kind) {
+        return backlogs.getOrDefault(kind, Backlog.NONE);
     }
 
-    void look(Catalog catalog) {
+    private void look(Catalog catalog) {
         TableName after = null;
         TableList page;
         do {
@@ -74,6 +80,10 @@ public final class HandOffLags {
             Table table = catalog.find(each.getValue().name);
             return table == null || table.id() != each.getKey();
         });
+        backlogs = tables.values().stream()
+                .flatMap(seen -> seen.sources.stream())
+                .filter(lag -> lag.positions() > 0)
+                .collect(groupingBy(SourceLag::kind, collectingAndThen(toList(), Backlog::of)));
     }
 
     private void keepLooking(ScheduledExecutorService thread, Supplier<Catalog> catalog, long lastWorkNanos) {
