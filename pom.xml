@@ -23,6 +23,7 @@
     <module>stores/api</module>
     <module>stores/contract</module>
     <module>stores/log</module>
+    <module>stores/kafka</module>
     <module>stores/jdbc</module>
     <module>stores/iceberg</module>
     <module>engines/splits</module>
@@ -42,6 +43,8 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <it.included>**/*IT.java</it.included>
+    <it.excluded>**/*LongIT.java</it.excluded>
   </properties>
 
   <dependencyManagement>
@@ -86,6 +89,16 @@
         <groupId>org.duckdb</groupId>
         <artifactId>duckdb_jdbc</artifactId>
         <version>2.0.0.1</version>
+      </dependency>
+      <dependency>
+        <groupId>org.apache.kafka</groupId>
+        <artifactId>kafka-clients</artifactId>
+        <version>4.4.0</version>
+      </dependency>
+      <dependency>
+        <groupId>org.apache.avro</groupId>
+        <artifactId>avro</artifactId>
+        <version>1.12.2</version>
       </dependency>
       <dependency>
         <groupId>net.jqwik</groupId>
@@ -167,6 +180,14 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.5.6</version>
+        <configuration>
+          <includes>
+            <include>${it.included}</include>
+          </includes>
+          <excludes>
+            <exclude>${it.excluded}</exclude>
+          </excludes>
+        </configuration>
         <executions>
           <execution>
             <goals>
@@ -180,6 +201,24 @@
   </build>
 
   <profiles>
+    <!-- In place of the usual tests, those that are slow or need more than a JDK: the classes named *LongIT. -->
+    <profile>
+      <id>long</id>
+      <properties>
+        <it.included>**/*LongIT.java</it.included>
+        <it.excluded>none</it.excluded>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <skipTests>true</skipTests>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- The formatter and the static checks. -Dquick leaves them out, as bin/fedcat does when it builds. -->
     <profile>
       <id>checks</id>

@@ -11,7 +11,7 @@
   </parent>
 
   <artifactId>fedcat-stores-jdbc</artifactId>
-  <description>A row store that keeps revisions and checks tokens, on SQLite.</description>
+  <description>A row store that keeps revisions and checks tokens, on SQLite or PostgreSQL.</description>
 
   <dependencies>
     <dependency>
@@ -23,6 +23,22 @@
       <groupId>org.xerial</groupId>
       <artifactId>sqlite-jdbc</artifactId>
       <version>3.54.1.0</version>
+    </dependency>
+    <dependency>
+      <groupId>org.postgresql</groupId>
+      <artifactId>postgresql</artifactId>
+      <version>42.7.15</version>
+    </dependency>
+    <dependency>
+      <groupId>com.zaxxer</groupId>
+      <artifactId>HikariCP</artifactId>
+      <version>7.1.0</version>
+    </dependency>
+    <dependency>
+      <groupId>io.fedcat</groupId>
+      <artifactId>fedcat-local</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.fedcat</groupId>

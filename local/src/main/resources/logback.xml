@@ -7,6 +7,9 @@
   <logger name="io.fedcat" level="${FEDCAT_LOG:-${fedcat.log:-WARN}}"/>
   <!-- JRaft warns of every message that a dead peer misses. The server logs what changes. -->
   <logger name="com.alipay.sofa.jraft" level="${FEDCAT_RAFT_LOG:-ERROR}"/>
+  <!-- So do Kafka's clients and the connection pool, while a store is down. A call that gives up says why. -->
+  <logger name="org.apache.kafka" level="${FEDCAT_STORES_LOG:-ERROR}"/>
+  <logger name="com.zaxxer.hikari" level="${FEDCAT_STORES_LOG:-ERROR}"/>
 
   <root level="WARN">
     <appender-ref ref="stderr"/>

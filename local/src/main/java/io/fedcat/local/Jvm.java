@@ -14,7 +14,7 @@ import java.util.List;
 
 /** How to start another JVM on this one's JDK and class path. */
 public final class Jvm {
-    static final Path JAVA = Path.of(System.getProperty("java.home"), "bin", "java");
+    public static final Path JAVA = Path.of(System.getProperty("java.home"), "bin", "java");
 
     private Jvm() {}
 

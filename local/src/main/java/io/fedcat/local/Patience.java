@@ -6,9 +6,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Waits for what another process will do. */
-final class Patience {
+public final class Patience {
     /** Enough for a JVM to start on a machine that is busy with other things. */
-    static final Duration LONG = Duration.ofSeconds(90);
+    public static final Duration LONG = Duration.ofSeconds(90);
 
     private static final long POLL_MS = 10;
 
@@ -25,7 +25,7 @@ final class Patience {
     }
 
     /** Whether the condition came true in time. */
-    static boolean until(Duration limit, BooleanSupplier condition) {
+    public static boolean until(Duration limit, BooleanSupplier condition) {
         return poll(limit, () -> condition.getAsBoolean() ? Optional.of(true) : Optional.empty())
                 .isPresent();
     }

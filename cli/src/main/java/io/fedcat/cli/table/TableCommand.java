@@ -1,5 +1,8 @@
 package io.fedcat.cli.table;
 
+import java.util.Optional;
+import io.fedcat.stores.ExistingLog;
+import io.fedcat.model.table.SourceKind;
 import io.fedcat.cli.support.CatalogCommand;
 import io.fedcat.cli.support.CommandFailure;
 import io.fedcat.cli.support.ExitCode;
@@ -56,7 +59,7 @@ public final class TableCommand extends CatalogCommand {
             }
         }
         List<SourceSpec> sources = table.sources().stream()
-                .map(source -> stores.resolve(source, this::clusterId))
+                .map(source -> completed(stores.resolve(source, this::clusterId)))
                 .toList();
         report(
                 save(Commit.of(user(), new CreateTable(table.table(), table.columns(), sources))),
@@ -93,7 +96,7 @@ public final class TableCommand extends CatalogCommand {
         if (stores.isUsedLog(given, this::clusterId)) {
             throw usedLog(given);
         }
-        SourceSpec source = stores.resolve(given, this::clusterId);
+        SourceSpec source = completed(stores.resolve(given, this::clusterId));
         edit(name, table -> new AttachSource(name, table.schema().id(), source), "Attached " + source.name());
     }
 
@@ -180,6 +183,14 @@ public final class TableCommand extends CatalogCommand {
     void retention(@Parameters(paramLabel = "TABLE") TableName name) {
         Retention retention = catalog().retention(name).join();
         print(retention, TableText.retention(retention));
+    }
+
+    /** A log on a server says how many lanes it has and where they start, and what could go wrong. */
+    private SourceSpec completed(SourceSpec source) {
+        Optional<ExistingLog> log =
+                source.kind() == SourceKind.LOG ? Stores.inspectLog(source.location()) : Optional.empty();
+        log.ifPresent(existing -> existing.warnings().forEach(warning -> note("warning: " + warning)));
+        return log.map(existing -> existing.complete(source)).orElse(source);
     }
 
     private static List<ColumnSpec> specsOf(Table table) {

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,8 @@ public record SourceSpec(
         @Omittable int fieldOffset,
         @Omittable Map<String, String> mapping) {
     private static final int MOST_FIELD_OFFSET = 1 << 30;
+    private static final Pattern CREDENTIAL = Pattern.compile(
+            "://[^/:@]*:[^/]*@|[?&;][\\w.-]*(password|secret|token|signature|jaas)[\\w.-]*=", Pattern.CASE_INSENSITIVE);
 
     /** See {@link Snapshot}. */
     public record ExistingSnapshot(long id, String metadata) {
@@ -44,6 +47,12 @@ public record SourceSpec(
     public SourceSpec {
         Limits.identifier("a source name", name);
         Limits.text("a location", location);
+        if (CREDENTIAL.matcher(location).find()) {
+            throw ErrorCode.MALFORMED.exception(
+                    "expected the location of '%s' to hold no password or secret, since every cut shows it."
+                            + " Put those in the file that FEDCAT_STORES_FILE names",
+                    name);
+        }
         boolean files = kind == SourceKind.FILES;
         Limits.atMost("lanes", lanes, Limits.LANES_PER_SOURCE);
         Limits.between("the lanes of '" + name + "'", lanes, files ? 0 : 1, files ? 0 : Limits.LANES_PER_SOURCE);

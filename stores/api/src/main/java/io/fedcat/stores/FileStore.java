@@ -62,6 +62,6 @@ public interface FileStore extends Store {
     /** Found by {@link java.util.ServiceLoader}. */
     interface Provider extends StoreProvider<FileStore> {
         /** See {@link Stores#inspect}. */
-        ExistingTable inspect(Location metadata);
+        ExistingTable inspect(Location metadata, StoreSettings settings);
     }
 }

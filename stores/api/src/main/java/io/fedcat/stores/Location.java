@@ -40,6 +40,14 @@ public record Location(String text) {
         return (hasPath() && other.hasPath()) ? canonical().equals(other.canonical()) : equals(other);
     }
 
+    boolean isSameButForHosts(Location other) {
+        return withoutHosts().equals(other.withoutHosts());
+    }
+
+    private String withoutHosts() {
+        return text.replaceAll("//[^/]*|/?(\\?.*)?$", "");
+    }
+
     private boolean hasPath() {
         return isLocal() && asWritten().isAbsolute();
     }

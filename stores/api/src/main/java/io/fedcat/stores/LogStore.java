@@ -2,6 +2,7 @@ package io.fedcat.stores;
 
 import io.fedcat.model.table.LaneVector;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A partitioned append log. Producers need no claim: a record belongs to a table once a publish covers its position.
@@ -28,11 +29,17 @@ public interface LogStore extends LaneStore {
     long append(int lane, List<byte[]> records);
 
     /**
-     * For each of the first {@code lanes} lanes, the position below which its records are durable and will never change,
-     * and so may be published.
+     * For each lane, the position below which its records are durable and will never change, and so may be published.
+     *
+     * @param lanes how many the table has. A log that has gained more gives them too.
      */
     LaneVector ends(int lanes);
 
     /** Found by {@link java.util.ServiceLoader}. */
-    interface Provider extends StoreProvider<LogStore> {}
+    interface Provider extends StoreProvider<LogStore> {
+        /** See {@link Stores#inspectLog}. */
+        default Optional<ExistingLog> inspect(Location location, StoreSettings settings) {
+            return Optional.empty();
+        }
+    }
 }

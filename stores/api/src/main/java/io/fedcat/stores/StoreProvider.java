@@ -4,6 +4,6 @@ package io.fedcat.stores;
 public interface StoreProvider<S extends Store> {
     boolean opens(Location location);
 
-    /** Opening writes nothing. A store that does not exist yet is created by the first write to it. */
-    S open(Tenancy tenancy);
+    /** Opening writes nothing. Whatever fedcat keeps at a location is created by the first write to it. */
+    S open(Tenancy tenancy, StoreSettings settings);
 }

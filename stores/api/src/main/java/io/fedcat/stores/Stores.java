@@ -7,6 +7,7 @@ import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.error.StoreException;
 import java.util.Map;
+import java.util.Optional;
 import java.util.ServiceLoader;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -16,6 +17,15 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 public final class Stores implements AutoCloseable {
     private final Map<Tenancy, Store> opened = new ConcurrentHashMap<>();
+    private final StoreSettings settings;
+
+    public Stores() {
+        this(StoreSettings.ofThisProcess());
+    }
+
+    public Stores(StoreSettings settings) {
+        this.settings = settings;
+    }
 
     public LogStore log(Table table, Source source) {
         return open(table, source, LogStore.class);
@@ -36,12 +46,12 @@ public final class Stores implements AutoCloseable {
 
     /** A store of any kind. */
     public Store open(Table table, Source source) {
-        return opened.computeIfAbsent(Tenancy.of(table, source), Stores::open);
+        return opened.computeIfAbsent(Tenancy.of(table, source), this::open);
     }
 
     /** See {@link Store#vacate}. */
     public long vacate(TableName table, Retention.Departed source) {
-        return opened.computeIfAbsent(Tenancy.of(table, source), Stores::open).vacate(source);
+        return opened.computeIfAbsent(Tenancy.of(table, source), this::open).vacate(source);
     }
 
     /**
@@ -52,7 +62,19 @@ public final class Stores implements AutoCloseable {
      */
     public static ExistingTable inspect(String metadata) {
         Location location = new Location(metadata);
-        return provider(FileStore.Provider.class, SourceKind.FILES, location).inspect(location);
+        return provider(FileStore.Provider.class, SourceKind.FILES, location)
+                .inspect(location, StoreSettings.ofThisProcess());
+    }
+
+    /**
+     * Looks at a log that is to be attached. It is empty for one on the local disk.
+     *
+     * @throws StoreException if fedcat could not read its records right, as when it is compacted
+     */
+    public static Optional<ExistingLog> inspectLog(String address) {
+        Location location = new Location(address);
+        return provider(LogStore.Provider.class, SourceKind.LOG, location)
+                .inspect(location, StoreSettings.ofThisProcess());
     }
 
     private <S extends Store> S open(Table table, Source source, Class<S> expected) {
@@ -64,13 +86,13 @@ public final class Stores implements AutoCloseable {
         return expected.cast(store);
     }
 
-    private static Store open(Tenancy tenancy) {
+    private Store open(Tenancy tenancy) {
         Class<? extends StoreProvider<?>> type = switch (tenancy.kind()) {
             case LOG -> LogStore.Provider.class;
             case ROWS -> RowStore.Provider.class;
             case FILES -> FileStore.Provider.class;
         };
-        return provider(type, tenancy.kind(), tenancy.location()).open(tenancy);
+        return provider(type, tenancy.kind(), tenancy.location()).open(tenancy, settings);
     }
 
     private static <P extends StoreProvider<?>> P provider(Class<P> type, SourceKind kind, Location location) {

@@ -26,8 +26,14 @@ public record Tenancy(TableName table, long tableId, String source, SourceKind k
     /** The entries of {@code retention} that are about this store, under any spelling of its location. */
     public List<Retention.Store> retainedBy(Retention retention) {
         return retention.stores().stream()
-                .filter(store -> store.kind() == kind && location.isSameStore(new Location(store.location())))
+                .filter(store -> store.kind() == kind && isAt(new Location(store.location())))
                 .toList();
+    }
+
+    /** Brokers have many names. To take two logs for one only keeps more, while the opposite would lose a hold. */
+    private boolean isAt(Location other) {
+        return location.isSameStore(other)
+                || (kind == SourceKind.LOG && !location.isLocal() && location.isSameButForHosts(other));
     }
 
     /** For each lane, the lowest {@code start} or revision that those entries have. */

@@ -1,5 +1,6 @@
 package io.fedcat.workers.publish;
 
+import io.fedcat.model.change.AddLanes;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.Publish;
 import io.fedcat.model.claim.ClaimKind;
@@ -65,7 +66,7 @@ public final class Publisher extends Worker {
         }
     }
 
-    /** Returns whether nothing was refused. */
+    /** Returns whether the claim is still good for every lane. */
     private boolean publish(Turn turn) {
         Table table = turn.table();
         Source log = table.source(source);
@@ -80,9 +81,18 @@ public final class Publisher extends Worker {
                 .filter(lane -> durable.get(lane) > published.get(lane))
                 .mapToObj(lane -> LaneRange.of(lane, published.get(lane), durable.get(lane)))
                 .toList();
-        if (ranges.isEmpty()) {
-            return true;
+        boolean saved = ranges.isEmpty() || commit(turn, table, ranges);
+        if (durable.size() == published.size()) {
+            return saved;
         }
+        // In a commit of its own, so that the other lanes go on even if this publisher may not alter the table.
+        int added = durable.size() - published.size();
+        AddLanes more = new AddLanes(table.name(), table.schema().id(), source, published.size(), LaneVector.zeros(added));
+        turn.commit(List.of(more), 0, added + " new lanes");
+        return false;
+    }
+
+    private boolean commit(Turn turn, Table table, List<LaneRange> ranges) {
         long records = ranges.stream().mapToLong(Lanes::length).sum();
         String what = records + " positions";
         turn.report(Step.STAGED, records, what);

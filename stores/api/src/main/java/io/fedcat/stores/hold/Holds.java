@@ -64,12 +64,16 @@ public final class Holds {
     }
 
     /**
-     * Moves a table's hold to what a retention needs, and returns for each lane the position below which to trim.
+     * Moves a table's hold to what a retention needs.
      *
      * @param version of the retention
      */
-    public LaneVector moveTo(TableName table, long version, LaneVector start) {
+    public void move(TableName table, long version, LaneVector start) {
         replace(read(note -> note.isCoveredBy(table, version)), new Note(table, version, start));
+    }
+
+    /** For each lane, the position below which a collector that has moved its hold to {@code start} may now trim. */
+    public LaneVector trimmable(LaneVector start) {
         LaneVector unheld = unheld(start);
         Map<String, Note> floors = read(Note::isFloor);
         int lanes =

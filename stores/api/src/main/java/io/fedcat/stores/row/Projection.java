@@ -68,7 +68,7 @@ public record Projection(long schemaId, String source, SourceKind kind, List<Col
         }
     }
 
-    MisfitException misfit(int lane, long position, String reason) {
+    public MisfitException misfit(int lane, long position, String reason) {
         return new MisfitException(source, lane, position, reason);
     }
 }

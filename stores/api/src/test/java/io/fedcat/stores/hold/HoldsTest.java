@@ -31,7 +31,7 @@ class HoldsTest {
         AtomicLong floor = new AtomicLong();
         board.before(step, () -> floor.set(holds.take(AUDIT, 7, 1).get(0)));
 
-        long trimmedTo = holds.moveTo(EVENTS, 5, LaneVector.of(100)).get(0);
+        long trimmedTo = collect(EVENTS, 5, LaneVector.of(100)).get(0);
         board.finish();
 
         assertThat(trimmedTo).isLessThanOrEqualTo(floor.get());
@@ -40,35 +40,40 @@ class HoldsTest {
     @ParameterizedTest
     @MethodSource("steps")
     void twoCollectorsOfOneTableNeverLeaveItWithoutAHold(int step) {
-        holds.moveTo(EVENTS, 5, LaneVector.of(10));
-        board.before(step, () -> holds.moveTo(EVENTS, 6, LaneVector.of(30)));
+        collect(EVENTS, 5, LaneVector.of(10));
+        board.before(step, () -> collect(EVENTS, 6, LaneVector.of(30)));
 
-        holds.moveTo(EVENTS, 6, LaneVector.of(20));
+        collect(EVENTS, 6, LaneVector.of(20));
         board.finish();
 
-        assertThat(holds.moveTo(AUDIT, 7, LaneVector.of(100)).get(0)).isBetween(20L, 30L);
+        assertThat(collect(AUDIT, 7, LaneVector.of(100)).get(0)).isBetween(20L, 30L);
     }
 
     @Test
     void anOldRetentionNeitherMovesNorEndsTheHoldOfALogThatWasAttachedAgain() {
-        holds.moveTo(EVENTS, 5, LaneVector.of(0));
+        collect(EVENTS, 5, LaneVector.of(0));
         holds.take(EVENTS, 9, 1);
 
         holds.release(EVENTS, 8);
 
-        assertThat(holds.moveTo(EVENTS, 6, LaneVector.of(100))).isEqualTo(LaneVector.of(0));
-        assertThat(holds.moveTo(EVENTS, 9, LaneVector.of(40))).isEqualTo(LaneVector.of(40));
+        assertThat(collect(EVENTS, 6, LaneVector.of(100))).isEqualTo(LaneVector.of(0));
+        assertThat(collect(EVENTS, 9, LaneVector.of(40))).isEqualTo(LaneVector.of(40));
     }
 
     @Test
     void theFloorNeverGoesBackAndNotesDoNotPileUp() {
-        holds.moveTo(EVENTS, 6, LaneVector.of(50, 60));
-        holds.moveTo(EVENTS, 5, LaneVector.of(10));
+        collect(EVENTS, 6, LaneVector.of(50, 60));
+        collect(EVENTS, 5, LaneVector.of(10));
         assertThat(holds.take(EVENTS, 6, 3)).isEqualTo(LaneVector.of(50, 60, 0));
 
-        holds.moveTo(EVENTS, 7, LaneVector.of(70, 60));
+        collect(EVENTS, 7, LaneVector.of(70, 60));
         holds.take(EVENTS, 7, 2);
         assertThat(board.read()).hasSize(2);
+    }
+
+    private LaneVector collect(TableName table, long version, LaneVector start) {
+        holds.move(table, version, start);
+        return holds.trimmable(start);
     }
 
     /** A board on which another process acts just before some call. */

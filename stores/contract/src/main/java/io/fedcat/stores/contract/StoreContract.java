@@ -1,5 +1,6 @@
 package io.fedcat.stores.contract;
 
+import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
@@ -20,9 +21,13 @@ abstract class StoreContract {
     /** A location at which there is no store yet. It stays the same throughout a test. */
     protected abstract String location();
 
+    protected StoreSettings settings() {
+        return StoreSettings.NONE;
+    }
+
     /** Opens stores afresh, as another process would. */
     protected final synchronized Stores anotherProcess() {
-        Stores stores = new Stores();
+        Stores stores = new Stores(settings());
         opened.add(stores);
         return stores;
     }

@@ -1,5 +1,6 @@
 package io.fedcat.stores.iceberg;
 
+import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.ExistingTable;
 import io.fedcat.stores.FileStore;
 import io.fedcat.stores.Location;
@@ -13,12 +14,12 @@ public final class IcebergProvider implements FileStore.Provider {
     }
 
     @Override
-    public FileStore open(Tenancy tenancy) {
+    public FileStore open(Tenancy tenancy, StoreSettings settings) {
         return new IcebergStore(tenancy, new LocalFileIO());
     }
 
     @Override
-    public ExistingTable inspect(Location metadata) {
+    public ExistingTable inspect(Location metadata, StoreSettings settings) {
         return new Inspection(new LocalFileIO()).of(metadata.path().toString());
     }
 }

@@ -50,8 +50,9 @@ final class Fields {
         for (int i = 0; i < columns.size(); i++) {
             String name = columns.fields().get(i).name();
             if (!states.containsKey(name)) {
-                // With no type, SQLite keeps each value as it is given, so a column can widen in place.
-                sql.execute("ALTER TABLE versions ADD COLUMN " + quote(name));
+                sql.execute("ALTER TABLE versions ADD COLUMN "
+                        + sql.dialect()
+                                .column(quote(name), columns.columns().get(i).type()));
                 set(name, State.PLAIN);
             }
             if (columns.columns().get(i).key() && states.get(name) != State.DROPPED) {

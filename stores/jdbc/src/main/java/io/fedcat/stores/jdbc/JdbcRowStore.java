@@ -8,15 +8,13 @@ import io.fedcat.model.table.LaneVector;
 import io.fedcat.stores.Revision;
 import io.fedcat.stores.RowStore;
 import io.fedcat.stores.Tenancy;
-import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.error.StoreException;
-import io.fedcat.stores.jdbc.sqlite.LaneDatabase;
+import io.fedcat.stores.jdbc.sql.Database;
+import io.fedcat.stores.jdbc.sql.Dialect;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
 import io.fedcat.stores.row.Values;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Instant;
@@ -24,18 +22,22 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
-/** A row store with a database for each lane, so that the writers of different lanes never wait for each other. */
+/** A row store in a SQL database. */
 final class JdbcRowStore implements RowStore {
     private final Tenancy tenancy;
-    private final Path home;
-    private final Map<Integer, LaneDatabase> lanes = new ConcurrentHashMap<>();
+    private final Dialect dialect;
+    private final Database database;
 
-    JdbcRowStore(Tenancy tenancy) {
+    /** @param open is given what creates a lane's tables */
+    JdbcRowStore(Tenancy tenancy, Dialect dialect, Function<Database.Update, Database> open) {
         this.tenancy = tenancy;
-        this.home = tenancy.location().path().resolve(tenancy.tableId() + "-" + tenancy.source());
+        this.dialect = dialect;
+        this.database = open.apply(connection -> Versions.create(new Transaction(connection, dialect)));
     }
 
     @Override
@@ -43,7 +45,7 @@ final class JdbcRowStore implements RowStore {
         List<StoredRow> rows = revision.rows().stream()
                 .map(row -> StoredRow.of(row, revision.lane(), columns))
                 .toList();
-        lane(revision.lane()).write(connection -> versions(connection).stage(revision, rows, columns));
+        database.write(revision.lane(), connection -> versions(connection).stage(revision, rows, columns));
     }
 
     @Override
@@ -73,7 +75,7 @@ final class JdbcRowStore implements RowStore {
         if (range.from() >= range.to()) {
             return range.to();
         }
-        return lane(range.lane()).read(connection -> versions(connection).positionAt(range, time.toEpochMilli()));
+        return database.read(range.lane(), connection -> versions(connection).positionAt(range, time.toEpochMilli()));
     }
 
     @Override
@@ -83,54 +85,39 @@ final class JdbcRowStore implements RowStore {
         Set<String> fields = tenancy.retainedBy(retention).stream()
                 .flatMap(store -> store.fields().stream())
                 .collect(Collectors.toSet());
-        long freed = 0;
-        for (int lane = 0; lane < start.size(); lane++) {
-            freed += collect(
-                    lane(lane), new Versions.Kept(retention.version(), start.get(lane), revision.get(lane), fields));
-        }
-        return freed;
+        return IntStream.range(0, start.size())
+                .filter(database::exists)
+                .mapToLong(lane -> {
+                    Versions.Kept kept =
+                            new Versions.Kept(retention.version(), start.get(lane), revision.get(lane), fields);
+                    return database.reclaim(lane, () -> collect(lane, kept));
+                })
+                .sum();
     }
 
     @Override
     public long vacate(Retention.Departed source) {
-        // The space of a file that is open would not come back.
-        close();
-        try {
-            return Disk.deleteTree(home);
-        } catch (IOException e) {
-            throw new StoreException("could not delete " + home, e);
-        }
+        return database.drop();
     }
 
     @Override
     public void close() {
-        lanes.values().forEach(LaneDatabase::close);
+        database.close();
     }
 
-    private static long collect(LaneDatabase lane, Versions.Kept kept) {
-        long before = lane.bytes();
-        if (!lane.exists()) {
-            return 0;
+    private long collect(int lane, Versions.Kept kept) {
+        AtomicLong deleted = new AtomicLong();
+        if (database.read(lane, connection -> versions(connection).hasGarbage(kept))) {
+            database.write(lane, connection -> deleted.set(versions(connection).collect(kept)));
         }
-        if (lane.read(connection -> versions(connection).hasGarbage(kept))) {
-            lane.write(connection -> versions(connection).collect(kept));
-        }
-        lane.shrink();
-        return Math.max(0, before - lane.bytes());
+        return deleted.get();
     }
 
     private List<StoredRow> select(LaneRange range, Projection columns, Map<Field, Object> wanted, int limit) {
-        return lane(range.lane()).read(connection -> versions(connection).read(range, columns, wanted, limit));
+        return database.read(range.lane(), connection -> versions(connection).read(range, columns, wanted, limit));
     }
 
-    private LaneDatabase lane(int number) {
-        return lanes.computeIfAbsent(
-                number,
-                unused -> new LaneDatabase(
-                        home.resolve("lane-" + number), connection -> Versions.create(new Transaction(connection))));
-    }
-
-    private static Versions versions(Connection connection) throws SQLException {
-        return new Versions(new Transaction(connection));
+    private Versions versions(Connection connection) throws SQLException {
+        return new Versions(new Transaction(connection, dialect));
     }
 }

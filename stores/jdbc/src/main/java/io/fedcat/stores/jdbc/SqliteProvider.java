@@ -2,7 +2,11 @@ package io.fedcat.stores.jdbc;
 
 import io.fedcat.stores.Location;
 import io.fedcat.stores.RowStore;
+import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Tenancy;
+import io.fedcat.stores.jdbc.sqlite.SqliteDatabase;
+import io.fedcat.stores.jdbc.sqlite.SqliteDialect;
+import java.nio.file.Path;
 
 /** Opens the row store in a directory of the local disk. */
 public final class SqliteProvider implements RowStore.Provider {
@@ -12,7 +16,8 @@ public final class SqliteProvider implements RowStore.Provider {
     }
 
     @Override
-    public RowStore open(Tenancy tenancy) {
-        return new JdbcRowStore(tenancy);
+    public RowStore open(Tenancy tenancy, StoreSettings settings) {
+        Path home = tenancy.location().path().resolve(tenancy.tableId() + "-" + tenancy.source());
+        return new JdbcRowStore(tenancy, new SqliteDialect(), setUp -> new SqliteDatabase(home, setUp));
     }
 }

@@ -1,5 +1,6 @@
 package io.fedcat.stores.jdbc;
 
+import io.fedcat.stores.jdbc.sql.Dialect;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
@@ -11,7 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A row in the four kinds of value that SQLite has: whole numbers, doubles, text and bytes. */
+/** A row in the four kinds of value that every {@link Dialect} has. */
 record StoredRow(Origin origin, long position, List<@Nullable Object> values) {
     /** The SQL columns that come before the fields. */
     static final List<String> HEAD =
@@ -27,19 +28,18 @@ record StoredRow(Origin origin, long position, List<@Nullable Object> values) {
         return new StoredRow(row.origin(), row.position(), values);
     }
 
-    static StoredRow read(ResultSet row, int fields) throws SQLException {
+    static StoredRow read(ResultSet row, int fields, Dialect dialect) throws SQLException {
         List<@Nullable Object> values = new ArrayList<>(fields);
         for (int i = 1; i <= fields; i++) {
-            values.add(row.getObject(HEAD.size() + i));
+            Object stored = row.getObject(HEAD.size() + i);
+            values.add(stored == null ? null : dialect.decode(stored));
         }
         return new StoredRow(new Origin(row.getString(2), row.getInt(3), row.getLong(4)), row.getLong(1), values);
     }
 
     static Object store(Object value) {
         if (value instanceof Float || value instanceof Double) {
-            double number = ((Number) value).doubleValue();
-            // SQLite would make it null.
-            return Double.isNaN(number) ? "NaN" : number;
+            return ((Number) value).doubleValue();
         }
         if (value instanceof ByteBuffer binary) {
             return Values.bytes(binary);

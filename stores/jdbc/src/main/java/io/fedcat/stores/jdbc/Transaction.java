@@ -1,5 +1,6 @@
 package io.fedcat.stores.jdbc;
 
+import io.fedcat.stores.jdbc.sql.Dialect;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -11,13 +12,19 @@ import org.jspecify.annotations.Nullable;
 /** The statements of one transaction, which someone else begins and ends. */
 final class Transaction {
     private final Connection connection;
+    private final Dialect dialect;
 
     interface RowMapper<T> {
         T map(ResultSet row) throws SQLException;
     }
 
-    Transaction(Connection connection) {
+    Transaction(Connection connection, Dialect dialect) {
         this.connection = connection;
+        this.dialect = dialect;
+    }
+
+    Dialect dialect() {
+        return dialect;
     }
 
     /** Returns how many rows it changed. */
@@ -52,9 +59,10 @@ final class Transaction {
         }
     }
 
-    private static void bind(PreparedStatement statement, @Nullable Object[] parameters) throws SQLException {
+    private void bind(PreparedStatement statement, @Nullable Object[] parameters) throws SQLException {
         for (int i = 0; i < parameters.length; i++) {
-            statement.setObject(i + 1, parameters[i]);
+            Object value = parameters[i];
+            statement.setObject(i + 1, value == null ? null : dialect.encode(value));
         }
     }
 }

@@ -37,7 +37,7 @@ final class Versions {
                 CREATE TABLE versions (
                     fedcat_position BIGINT, fedcat_since BIGINT, fedcat_until BIGINT,
                     fedcat_origin_source TEXT, fedcat_origin_lane INTEGER, fedcat_origin_position BIGINT,
-                    PRIMARY KEY (fedcat_position, fedcat_since)) WITHOUT ROWID""");
+                    PRIMARY KEY (fedcat_position, fedcat_since)) %s""".formatted(sql.dialect().orderedTableOptions()));
         sql.execute("CREATE INDEX superseded ON versions (fedcat_until) WHERE fedcat_until IS NOT NULL");
         sql.execute("CREATE TABLE arrivals (end_position BIGINT PRIMARY KEY, first_position BIGINT, time_ms BIGINT)");
     }
@@ -80,7 +80,7 @@ final class Versions {
                 WHERE fedcat_position >= ? AND fedcat_position < ?
                     AND fedcat_since <= ? AND (fedcat_until IS NULL OR fedcat_until > ?) %s
                 ORDER BY fedcat_position LIMIT %d""".formatted(String.join(", ", select(columns)), conditions, limit);
-        return sql.query(row -> StoredRow.read(row, columns.size()), query, parameters.toArray());
+        return sql.query(row -> StoredRow.read(row, columns.size(), sql.dialect()), query, parameters.toArray());
     }
 
     long positionAt(LaneRange range, long timeMs) throws SQLException {
@@ -101,16 +101,19 @@ final class Versions {
                         || !fields.unused(kept.fields()).isEmpty());
     }
 
-    void collect(Kept kept) throws SQLException {
-        if (hasGarbage(kept)) {
-            state.keepFrom(sql, kept.start(), kept.revision());
-            sql.execute("DELETE FROM versions WHERE fedcat_position < ?", kept.start());
-            sql.execute("DELETE FROM versions WHERE fedcat_until <= ?", kept.revision());
-            sql.execute("DELETE FROM arrivals WHERE end_position <= ?", kept.start());
-            for (String name : fields.unused(kept.fields())) {
-                fields.drop(name);
-            }
+    /** Returns how many versions of rows it deleted. */
+    long collect(Kept kept) throws SQLException {
+        if (!hasGarbage(kept)) {
+            return 0;
         }
+        state.keepFrom(sql, kept.start(), kept.revision());
+        long deleted = sql.execute("DELETE FROM versions WHERE fedcat_position < ?", kept.start());
+        deleted += sql.execute("DELETE FROM versions WHERE fedcat_until <= ?", kept.revision());
+        sql.execute("DELETE FROM arrivals WHERE end_position <= ?", kept.start());
+        for (String name : fields.unused(kept.fields())) {
+            fields.drop(name);
+        }
+        return deleted;
     }
 
     /** What the versions from the horizon to {@code version} use of the lane. */

@@ -7,6 +7,7 @@ import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.stores.Revision;
 import io.fedcat.stores.RowStore;
+import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.contract.ChildProcess;
 import io.fedcat.stores.contract.Fixture;
@@ -50,7 +51,7 @@ class FrozenWriterIT {
         }
     }
 
-    private static Revision revision(long token, long attempt, long base, String note) {
+    static Revision revision(long token, long attempt, long base, String note) {
         return new Revision(
                 token, attempt, 0, base * BATCH, base, rows(base * BATCH, (base + 1) * BATCH, note), List.of());
     }
@@ -62,7 +63,9 @@ class FrozenWriterIT {
         public static void main(String[] arguments) {
             Fixture events = Fixture.of(SourceKind.ROWS, arguments[0]);
             long base = Long.parseLong(arguments[1]);
-            try (Stores stores = new Stores()) {
+            StoreSettings settings =
+                    arguments.length > 2 ? StoreSettings.read(Path.of(arguments[2])) : StoreSettings.NONE;
+            try (Stores stores = new Stores(settings)) {
                 for (long attempt = 1; attempt < 100_000; attempt++) {
                     stores.rows(events.table(), events.source())
                             .stage(revision(2 * base + 1, attempt, base, "stale"), events.all());

@@ -84,7 +84,8 @@ final class LocalLog implements LogStore {
             return 0;
         }
         try {
-            LaneVector unheld = holds.moveTo(tenancy.table(), retention.version(), start);
+            holds.move(tenancy.table(), retention.version(), start);
+ LaneVector unheld = holds.trimmable(start);
             long freed = 0;
             for (int lane = 0; lane < unheld.size(); lane++) {
                 freed += lane(lane).trim(unheld.get(lane));

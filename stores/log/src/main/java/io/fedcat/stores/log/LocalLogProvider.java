@@ -1,5 +1,6 @@
 package io.fedcat.stores.log;
 
+import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Location;
 import io.fedcat.stores.LogStore;
 import io.fedcat.stores.Tenancy;
@@ -14,7 +15,7 @@ public final class LocalLogProvider implements LogStore.Provider {
     }
 
     @Override
-    public LogStore open(Tenancy tenancy) {
+    public LogStore open(Tenancy tenancy, StoreSettings settings) {
         return new LocalLog(tenancy, SEGMENT_BYTES);
     }
 }

@@ -2,9 +2,10 @@ package io.fedcat.stores.jdbc.sqlite;
 
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.jdbc.sql.Database.Query;
+import io.fedcat.stores.jdbc.sql.Database.Update;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.sql.Connection;
 import java.sql.SQLException;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * transaction counts only if its generation is still unsealed after it has committed, since then every copy will have
  * it. Any other runs again in the next generation, where a stale writer meets the newer token.
  */
-public final class LaneDatabase implements AutoCloseable {
+final class LaneDatabase implements AutoCloseable {
     private final Path directory;
     private final Generations generations;
     private final Update setUp;
@@ -25,28 +26,18 @@ public final class LaneDatabase implements AutoCloseable {
     private long openGeneration;
     private long durableGeneration;
 
-    /** A transaction that reads. It may be run more than once. */
-    public interface Query<T> {
-        T apply(Connection connection) throws SQLException;
-    }
-
-    /** A transaction that writes. It may be run again after it has committed, which must then change nothing. */
-    public interface Update {
-        void apply(Connection connection) throws SQLException;
-    }
-
     /** @param setUp creates the tables, before the first write */
-    public LaneDatabase(Path directory, Update setUp) {
+    LaneDatabase(Path directory, Update setUp) {
         this.directory = directory;
         this.generations = new Generations(directory);
         this.setUp = setUp;
     }
 
-    public boolean exists() {
+    boolean exists() {
         return newest().number() > 0;
     }
 
-    public synchronized <T> T read(Query<T> query) {
+    synchronized <T> T read(Query<T> query) {
         while (true) {
             long generation = newest().number();
             if (generation == 0) {
@@ -64,7 +55,7 @@ public final class LaneDatabase implements AutoCloseable {
         }
     }
 
-    public synchronized void write(Update update) {
+    synchronized void write(Update update) {
         while (true) {
             Generations.Newest newest = newest();
             try {
@@ -84,7 +75,7 @@ public final class LaneDatabase implements AutoCloseable {
     }
 
     /** Gives back the space of old generations and of deleted rows. */
-    public synchronized void shrink() {
+    synchronized void shrink() {
         long generation = newest().number();
         try {
             generations.deleteObsolete();
@@ -94,7 +85,7 @@ public final class LaneDatabase implements AutoCloseable {
         }
     }
 
-    public long bytes() {
+    long bytes() {
         try {
             return generations.bytes();
         } catch (IOException e) {

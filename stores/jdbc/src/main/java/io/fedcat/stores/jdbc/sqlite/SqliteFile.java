@@ -1,6 +1,7 @@
 package io.fedcat.stores.jdbc.sqlite;
 
 import io.fedcat.stores.disk.Disk;
+import io.fedcat.stores.jdbc.sql.Database;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,7 +35,7 @@ final class SqliteFile implements AutoCloseable {
     }
 
     /** Makes a draft that nobody else has open ready for use, after {@code first} has run on it. */
-    static void prepare(Path draft, LaneDatabase.Update first) throws SQLException {
+    static void prepare(Path draft, Database.Update first) throws SQLException {
         try (Connection connection = connect(draft, new SQLiteConfig())) {
             // So that deleting rows gives their space back.
             run(connection, "PRAGMA auto_vacuum = FULL");
@@ -66,11 +67,11 @@ final class SqliteFile implements AutoCloseable {
                         || sql.getErrorCode() == SQLiteErrorCode.SQLITE_PROTOCOL.code);
     }
 
-    <T> T read(LaneDatabase.Query<T> query) throws SQLException {
+    <T> T read(Database.Query<T> query) throws SQLException {
         return inTransaction(reader, "BEGIN", query);
     }
 
-    void write(LaneDatabase.Update update) throws SQLException {
+    void write(Database.Update update) throws SQLException {
         SQLiteConnection connection = writer();
         connection.setBusyTimeout(PATIENCE_MS + (int) (Disk.size(path) / BYTES_PER_FURTHER_MS));
         inTransaction(connection, "BEGIN IMMEDIATE", locked -> {
@@ -127,7 +128,7 @@ final class SqliteFile implements AutoCloseable {
         return config.createConnection("jdbc:sqlite:" + path.toUri()).unwrap(SQLiteConnection.class);
     }
 
-    private static <T> T inTransaction(Connection connection, String begin, LaneDatabase.Query<T> work)
+    private static <T> T inTransaction(Connection connection, String begin, Database.Query<T> work)
             throws SQLException {
         run(connection, begin);
         try {

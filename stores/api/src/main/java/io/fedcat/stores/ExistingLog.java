@@ -1,0 +1,32 @@
+package io.fedcat.stores;
+
+import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.table.LaneVector;
+import java.util.List;
+
+/**
+ * A log on a server, as it can be attached.
+ *
+ * @param start the first position that each of its lanes still has
+ * @param warnings how the server itself could lose records that a table needs
+ */
+public record ExistingLog(LaneVector start, List<String> warnings) {
+    public ExistingLog {
+        warnings = List.copyOf(warnings);
+    }
+
+    /** The source with all the log's lanes, from their first records on, unless it says where to start. */
+    public SourceSpec complete(SourceSpec source) {
+        return source.start().size() > 0
+                ? source
+                : new SourceSpec(
+                        source.name(),
+                        source.kind(),
+                        source.location(),
+                        start.size(),
+                        start,
+                        null,
+                        source.fieldOffset(),
+                        source.mapping());
+    }
+}

@@ -1,0 +1,145 @@
+package io.fedcat.stores.jdbc.postgres;
+
+import io.fedcat.stores.Address;
+import io.fedcat.stores.StoreSettings;
+import io.fedcat.stores.Tenancy;
+import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.jdbc.sql.Database;
+import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.LongSupplier;
+
+/** A PostgreSQL database with a schema for each lane: {@code fedcat_<table id>_<source>_<lane>}. It touches no other. */
+public final class PostgresDatabase implements Database {
+    private static final String UNDEFINED_TABLE = "42P01";
+    private static final int MOST_SOURCE_CHARACTERS = 30;
+
+    private final Sessions sessions;
+    private final String prefix;
+    private final Update setUp;
+
+    /** @param setUp creates a lane's tables */
+    public PostgresDatabase(Tenancy tenancy, StoreSettings settings, Update setUp) {
+        this.sessions = new Sessions(Address.of(tenancy.location(), Set.of()), settings.at(tenancy.location()));
+        this.prefix = "fedcat_" + tenancy.tableId() + "_" + shortened(tenancy.source()) + "_";
+        this.setUp = setUp;
+    }
+
+    @Override
+    public boolean exists(int lane) {
+        return sessions.run(prefix + lane, PostgresDatabase::exists);
+    }
+
+    @Override
+    public <T> T read(int lane, Query<T> query) {
+        return sessions.run(prefix + lane, connection -> {
+            try {
+                // The snapshot is taken after the lock, so no column that it knows of can have been dropped.
+                Sessions.execute(
+                        connection,
+                        "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY; LOCK versions IN ACCESS SHARE MODE");
+            } catch (SQLException e) {
+                if (UNDEFINED_TABLE.equals(e.getSQLState())) {
+                    throw new MissingDataException("expected the schema " + prefix + lane + "; found none");
+                }
+                throw e;
+            }
+            return query.apply(connection);
+        });
+    }
+
+    @Override
+    public void write(int lane, Update update) {
+        sessions.run(prefix + lane, connection -> {
+            lock(connection, prefix + lane);
+            if (!exists(connection)) {
+                Sessions.execute(connection, "CREATE SCHEMA \"" + prefix + lane + "\"");
+                setUp.apply(connection);
+            }
+            update.apply(connection);
+            return true;
+        });
+    }
+
+    /** Autovacuum makes the room of deleted rows available to new ones. */
+    @Override
+    public long reclaim(int lane, LongSupplier deletion) {
+        long rowBytes = read(
+                lane,
+                connection -> number(
+                        connection,
+                        "SELECT avg(pg_column_size(oldest.*))::bigint FROM (TABLE versions LIMIT 20) oldest"));
+        return rowBytes * deletion.getAsLong();
+    }
+
+    @Override
+    public long drop() {
+        long bytes = 0;
+        for (String schema : sessions.run(prefix, this::schemas)) {
+            bytes += sessions.run(schema, connection -> {
+                lock(connection, schema);
+                long size = number(connection, "SELECT pg_total_relation_size(to_regclass('versions'))");
+                Sessions.execute(connection, "DROP SCHEMA IF EXISTS \"" + schema + "\" CASCADE");
+                return size;
+            });
+        }
+        return bytes;
+    }
+
+    @Override
+    public void close() {
+        sessions.close();
+    }
+
+    private List<String> schemas(Connection connection) throws SQLException {
+        List<String> schemas = new ArrayList<>();
+        try (Statement sql = connection.createStatement();
+                ResultSet found =
+                        sql.executeQuery("SELECT nspname FROM pg_namespace WHERE nspname ~ '^" + prefix + "[0-9]+$'")) {
+            while (found.next()) {
+                schemas.add(found.getString(1));
+            }
+        }
+        return schemas;
+    }
+
+    /** An advisory lock, since it must also cover creating the lane. Each later statement sees all earlier holders' work. */
+    private static void lock(Connection connection, String schema) throws SQLException {
+        Sessions.execute(
+                connection,
+                "SET TRANSACTION ISOLATION LEVEL READ COMMITTED; SELECT pg_advisory_xact_lock(hashtextextended('%s', 0))"
+                        .formatted(schema));
+    }
+
+    private static boolean exists(Connection connection) throws SQLException {
+        return number(
+                        connection,
+                        "SELECT count(*) FROM pg_namespace WHERE nspname = current_setting('application_name')")
+                > 0;
+    }
+
+    private static long number(Connection connection, String query) throws SQLException {
+        try (Statement sql = connection.createStatement();
+                ResultSet result = sql.executeQuery(query)) {
+            result.next();
+            return result.getLong(1);
+        }
+    }
+
+    /** A long name gives way to its digest, after a digit, with which no name begins. */
+    private static String shortened(String source) {
+        String digest = UUID.nameUUIDFromBytes(source.getBytes(StandardCharsets.UTF_8))
+                .toString()
+                .replace("-", "");
+        return source.length() <= MOST_SOURCE_CHARACTERS
+                ? source
+                : "0" + digest.substring(0, MOST_SOURCE_CHARACTERS - 1);
+    }
+}

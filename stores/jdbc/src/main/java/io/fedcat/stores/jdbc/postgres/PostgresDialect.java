@@ -1,0 +1,42 @@
+package io.fedcat.stores.jdbc.postgres;
+
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.jdbc.sql.Dialect;
+import java.nio.charset.StandardCharsets;
+
+/** PostgreSQL's ways. Its text cannot hold the character 0, so 0 is kept as 1 2, and 1 as 1 3. */
+public final class PostgresDialect implements Dialect {
+    /** PostgreSQL cuts a longer name short, so two could become one. */
+    static final int MOST_NAME_BYTES = 63;
+
+    @Override
+    public String orderedTableOptions() {
+        return "";
+    }
+
+    @Override
+    public String column(String quotedName, ColumnType type) {
+        if (quotedName.getBytes(StandardCharsets.UTF_8).length > MOST_NAME_BYTES + 2) {
+            throw new StoreException(
+                    "expected a field of at most %d bytes; found %s. Remap it".formatted(MOST_NAME_BYTES, quotedName));
+        }
+        return quotedName
+                + switch (type.kind()) {
+                    case INT, LONG -> " BIGINT";
+                    case FLOAT, DOUBLE -> " DOUBLE PRECISION";
+                    case BINARY -> " BYTEA";
+                    default -> " TEXT";
+                };
+    }
+
+    @Override
+    public Object encode(Object value) {
+        return value instanceof String text ? text.replace("\1", "\1\3").replace("\0", "\1\2") : value;
+    }
+
+    @Override
+    public Object decode(Object stored) {
+        return stored instanceof String text ? text.replace("\1\2", "\0").replace("\1\3", "\1") : stored;
+    }
+}

@@ -1,0 +1,133 @@
+package io.fedcat.stores.jdbc.postgres;
+
+import com.zaxxer.hikari.HikariConfig;
+import com.zaxxer.hikari.HikariDataSource;
+import io.fedcat.stores.Address;
+import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.jdbc.sql.Database.Query;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.SQLTransientConnectionException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
+import org.postgresql.ds.PGSimpleDataSource;
+
+/**
+ * Runs transactions on one database, through restarts of its server and past frozen processes.
+ *
+ * <p>The server's own idle timeout misses a client that froze halfway through sending a batch. So whoever has waited too
+ * long for a lock ends the sessions that are in a transaction on that schema and waiting for their client. One that was
+ * only slow runs its transaction again.
+ */
+final class Sessions implements AutoCloseable {
+    private static final Duration PATIENCE = Duration.ofMinutes(1);
+    private static final Duration PAUSE = Duration.ofMillis(100);
+    private static final int MOST_CONNECTIONS = 8;
+
+    private static final String LOCK_TIMEOUT = "55P03";
+    /** A lost connection, a deadlock, too many connections, a lock's timeout, and a session or server that was stopped. */
+    private static final String PASSING = "08...|40...|53300|55P03|57P0.";
+
+    private static final String BEGIN = """
+            SET LOCAL search_path = "%1$s"; SET LOCAL application_name = '%1$s';
+            SET LOCAL lock_timeout = '2s'; SET LOCAL synchronous_commit = on""";
+
+    private static final String EVICT = """
+            SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+            WHERE datname = current_database() AND application_name = ?
+                AND wait_event_type = 'Client' AND state_change < clock_timestamp() - interval '1s'""";
+
+    private final Address address;
+    private final HikariDataSource pool;
+
+    /** @param settings the JDBC driver's properties */
+    Sessions(Address address, Map<String, String> settings) {
+        this.address = address;
+        HikariConfig config = new HikariConfig();
+        config.setDataSource(driver(address, settings));
+        config.setAutoCommit(false);
+        config.setMaximumPoolSize(MOST_CONNECTIONS);
+        config.setMinimumIdle(0);
+        config.setIdleTimeout(Duration.ofSeconds(30).toMillis());
+        config.setConnectionTimeout(Duration.ofSeconds(2).toMillis());
+        config.setInitializationFailTimeout(-1);
+        this.pool = new HikariDataSource(config);
+    }
+
+    /** @param schema whose tables the work names. It holds no quotes. */
+    <T> T run(String schema, Query<T> work) {
+        long start = System.nanoTime();
+        boolean blocked = false;
+        while (true) {
+            try (Connection connection = pool.getConnection()) {
+                if (blocked) {
+                    evict(connection, schema);
+                }
+                execute(connection, BEGIN.formatted(schema));
+                T result = work.apply(connection);
+                connection.commit();
+                return result;
+            } catch (SQLException e) {
+                if (!isPassing(e)
+                        || System.nanoTime() - start > PATIENCE.toNanos()
+                        || Thread.currentThread().isInterrupted()) {
+                    throw new StoreException(
+                            "could not use the database %s at %s".formatted(address.name(), address.hosts()),
+                            e instanceof SQLTransientConnectionException && e.getCause() != null ? e.getCause() : e);
+                }
+                blocked = LOCK_TIMEOUT.equals(e.getSQLState());
+                LockSupport.parkNanos(PAUSE.toNanos());
+            }
+        }
+    }
+
+    static void execute(Connection connection, String sql) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute(sql);
+        }
+    }
+
+    @Override
+    public void close() {
+        pool.close();
+    }
+
+    /** The pool's own timeout has no state while all its connections are busy. */
+    private static boolean isPassing(SQLException e) {
+        return Objects.requireNonNullElse(e.getSQLState(), e instanceof SQLTransientConnectionException ? "08000" : "")
+                .matches(PASSING);
+    }
+
+    private static void evict(Connection connection, String schema) throws SQLException {
+        try (PreparedStatement evict = connection.prepareStatement(EVICT)) {
+            evict.setString(1, schema);
+            evict.execute();
+        }
+        connection.commit();
+    }
+
+    private static PGSimpleDataSource driver(Address address, Map<String, String> settings) {
+        PGSimpleDataSource driver = new PGSimpleDataSource();
+        driver.setUrl("jdbc:postgresql://" + address.hosts() + "/" + address.name());
+        driver.setApplicationName("fedcat");
+        // A standby may lack a revision that a cut names.
+        driver.setTargetServerType("primary");
+        driver.setTcpKeepAlive(true);
+        driver.setSocketTimeout((int) Duration.ofMinutes(10).toSeconds());
+        driver.setReWriteBatchedInserts(true);
+        // The same text names another lane's tables in each transaction, so a plan is not worth keeping.
+        driver.setPrepareThreshold(0);
+        try {
+            for (Map.Entry<String, String> setting : settings.entrySet()) {
+                driver.setProperty(setting.getKey(), setting.getValue());
+            }
+        } catch (SQLException e) {
+            throw new StoreException("expected settings that PostgreSQL's JDBC driver knows", e);
+        }
+        return driver;
+    }
+}

@@ -1,0 +1,46 @@
+package io.fedcat.stores.jdbc.sql;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.function.LongSupplier;
+
+/**
+ * Where one table's lanes are kept. Each lane has SQL tables of its own under the same few names, so the writers of
+ * different lanes never wait for each other. A frozen process holds up a lane for seconds at most.
+ */
+public interface Database extends AutoCloseable {
+    /** A transaction that reads. It may be run more than once. */
+    interface Query<T> {
+        T apply(Connection connection) throws SQLException;
+    }
+
+    /** A transaction that writes. It may be run again after it has committed, which must then change nothing. */
+    interface Update {
+        void apply(Connection connection) throws SQLException;
+    }
+
+    boolean exists(int lane);
+
+    /**
+     * Sees the lane as it was at one moment.
+     *
+     * @throws io.fedcat.stores.error.MissingDataException if it does not exist
+     */
+    <T> T read(int lane, Query<T> query);
+
+    /** Has the lane to itself, and creates it if need be. */
+    void write(int lane, Update update);
+
+    /**
+     * Lets some rows be deleted, and returns about how many bytes that freed.
+     *
+     * @param deletion returns how many rows it deleted
+     */
+    long reclaim(int lane, LongSupplier deletion);
+
+    /** Deletes every lane, and returns their size. */
+    long drop();
+
+    @Override
+    void close();
+}

@@ -1,0 +1,17 @@
+package io.fedcat.stores.jdbc.sql;
+
+import io.fedcat.model.schema.ColumnType;
+
+/** What differs between databases. All of them hold four kinds of value: whole numbers, doubles, text and bytes. */
+public interface Dialect {
+    /** What follows the columns of a table that is read in the order of its primary key. */
+    String orderedTableOptions();
+
+    /** The definition of a column that also holds every type that {@code type} widens to. */
+    String column(String quotedName, ColumnType type);
+
+    /** What to store for a value that the database cannot keep as it is. */
+    Object encode(Object value);
+
+    Object decode(Object stored);
+}

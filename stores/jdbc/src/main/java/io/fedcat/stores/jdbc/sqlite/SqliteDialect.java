@@ -1,0 +1,29 @@
+package io.fedcat.stores.jdbc.sqlite;
+
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.stores.jdbc.sql.Dialect;
+
+/** SQLite's ways. */
+public final class SqliteDialect implements Dialect {
+    @Override
+    public String orderedTableOptions() {
+        return "WITHOUT ROWID";
+    }
+
+    /** With no type, SQLite keeps each value as it is given. */
+    @Override
+    public String column(String quotedName, ColumnType type) {
+        return quotedName;
+    }
+
+    /** SQLite would make NaN null. Its text fits a column just as well, so there is nothing to decode. */
+    @Override
+    public Object encode(Object value) {
+        return value instanceof Double number && number.isNaN() ? "NaN" : value;
+    }
+
+    @Override
+    public Object decode(Object stored) {
+        return stored;
+    }
+}

@@ -1,0 +1,153 @@
+package io.fedcat.stores.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import io.fedcat.local.stores.PostgresServer;
+import io.fedcat.local.stores.StoreServers;
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.stores.Revision;
+import io.fedcat.stores.RowStore;
+import io.fedcat.stores.StoreSettings;
+import io.fedcat.stores.Stores;
+import io.fedcat.stores.contract.ChildProcess;
+import io.fedcat.stores.contract.Fixture;
+import io.fedcat.stores.contract.RowStoreContract;
+import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.row.Row;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The contract, and what only a server can do, on a real PostgreSQL. Each test has a database of its own. */
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@SuppressWarnings("NullAway.Init") // JUnit fills the fields.
+class PostgresLongIT extends RowStoreContract {
+    @TempDir
+    private static Path dir;
+
+    private static PostgresServer server;
+    private static Path settingsFile;
+
+    private final String database = "test_" + UUID.randomUUID().toString().substring(0, 8);
+    private final Fixture events = Fixture.of(SourceKind.ROWS, location());
+
+    PostgresLongIT() throws SQLException {
+        try (Connection connection = connect();
+                Statement sql = connection.createStatement()) {
+            sql.execute("CREATE DATABASE " + database);
+        }
+    }
+
+    @BeforeAll
+    static void start() {
+        server = new PostgresServer(dir.resolve("postgres"));
+        server.start();
+        settingsFile = StoreServers.of(server).writeSettings(dir);
+    }
+
+    @AfterAll
+    static void stop() {
+        server.close();
+    }
+
+    @Override
+    protected String location() {
+        return server.location() + "/" + database;
+    }
+
+    @Override
+    protected StoreSettings settings() {
+        return StoreSettings.read(settingsFile);
+    }
+
+    @Test
+    void keepsTextThatPostgresCannot() {
+        RowStore store = open();
+        List<Row> rows = rows(0, 1, "\0\1\2\1\3\1\0\2");
+        store.stage(new Revision(1, 1, 0, 0, 0, rows, List.of()), events.all());
+
+        assertThat(store.read(new LaneRange(0, 0, 1, 1), events.all()).toList()).isEqualTo(rows);
+    }
+
+    @Test
+    void aCallOutlastsACrashOfTheServerWhichLosesNothing() {
+        RowStore store = open();
+        store.stage(new Revision(1, 1, 0, 0, 0, rows(0, 3, "kept"), List.of()), events.all());
+
+        server.kill();
+        CompletableFuture<List<Row>> read = CompletableFuture.supplyAsync(
+                () -> store.read(new LaneRange(0, 0, 3, 1), events.all()).toList());
+        server.start();
+
+        assertThat(read.join()).isEqualTo(rows(0, 3, "kept"));
+    }
+
+    @Test
+    void aWrongPasswordIsNamedAsTheCauseAndNotShown() {
+        Map<String, String> wrong = Map.of("user", "fedcat", "password", "hunter2");
+        try (Stores stores = new Stores(new StoreSettings(Map.of(server.location(), wrong)))) {
+            assertThatExceptionOfType(StoreException.class)
+                    .isThrownBy(() -> stores.vacate(events.table().name(), events.departed(0)))
+                    .withMessageContaining("password authentication failed")
+                    .withMessageNotContaining("hunter2");
+        }
+    }
+
+    @Test
+    void writersThatAreFrozenWithTheLockAreEndedAndThenFenced() throws IOException, SQLException {
+        RowStore store = open();
+        List<Row> committed = new ArrayList<>();
+        for (int base = 0, caught = 0; caught < 2; base++) {
+            try (ChildProcess stale = new ChildProcess(
+                    dir, FrozenWriterIT.Writer.class, location(), Integer.toString(base), settingsFile.toString())) {
+                stale.readLine();
+                stale.freeze();
+                caught += advisoryLocks();
+
+                Revision replacement = FrozenWriterIT.revision(2L * base + 2, 1, base, "replacement");
+                store.stage(replacement, events.all());
+                committed.addAll(replacement.rows());
+                stale.thaw();
+
+                assertThat(stale.readLine()).isEqualTo("fenced");
+            }
+            LaneRange all = new LaneRange(0, 0, committed.size(), base + 1);
+            assertThat(store.read(all, events.all()).toList()).isEqualTo(committed);
+        }
+    }
+
+    private RowStore open() {
+        return anotherProcess().rows(events.table(), events.source());
+    }
+
+    private static int advisoryLocks() throws SQLException {
+        try (Connection connection = connect();
+                Statement sql = connection.createStatement();
+                ResultSet count = sql.executeQuery("SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'")) {
+            count.next();
+            return count.getInt(1);
+        }
+    }
+
+    private static Connection connect() throws SQLException {
+        Map<String, String> login = server.settings();
+        return DriverManager.getConnection(
+                "jdbc:" + server.location() + "/postgres", login.get("user"), login.get("password"));
+    }
+}

@@ -1,0 +1,158 @@
+package io.fedcat.stores.kafka;
+
+import io.fedcat.stores.Address;
+import io.fedcat.stores.error.StoreException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.jspecify.annotations.Nullable;
+
+/** Kafka's clients for one cluster, each made when it is first needed. They retry by themselves while a broker is down. */
+final class Clients implements AutoCloseable {
+    private static final int MOST_IDLE_CONSUMERS = 16;
+
+    /** A user's settings cannot change these, since the right answers depend on them. */
+    private static final Map<String, String> CONSUMER = Map.of(
+            "isolation.level", "read_committed",
+            // Otherwise a range that was deleted reads as empty.
+            "auto.offset.reset", "none",
+            "enable.auto.commit", "false",
+            "allow.auto.create.topics", "false",
+            // A consumer fetches ahead. At a partition's end that would wait for records, and the next range with it.
+            "fetch.max.wait.ms", "0");
+
+    private static final Map<String, String> PRODUCER = Map.of("acks", "all", "enable.idempotence", "true");
+
+    private final Address address;
+    private final Map<String, String> settings;
+    private final Deque<Consumer<byte[], byte[]>> idle = new ArrayDeque<>();
+    private @Nullable Admin admin;
+    private @Nullable Producer<byte[], byte[]> producer;
+
+    Clients(Address address, Map<String, String> settings) {
+        this.address = address;
+        this.settings = settings;
+    }
+
+    Map<String, String> settings() {
+        return settings;
+    }
+
+    synchronized Admin admin() {
+        if (admin == null) {
+            admin = make(() -> Admin.create(config(Map.of())));
+        }
+        return admin;
+    }
+
+    /** Sends records, and returns the offset after the last once every replica in sync has them all. */
+    long send(List<ProducerRecord<byte[], byte[]>> records) {
+        try {
+            List<Future<RecordMetadata>> sent =
+                    records.stream().map(producer()::send).toList();
+            producer().flush();
+            long end = 0;
+            for (Future<RecordMetadata> record : sent) {
+                end = await("append to " + records.get(0).topic(), record).offset() + 1;
+            }
+            return end;
+        } catch (KafkaException e) {
+            throw failure("append to " + records.get(0).topic(), e);
+        }
+    }
+
+    /** A consumer for this thread alone, until it is given back. */
+    Consumer<byte[], byte[]> borrow() {
+        synchronized (this) {
+            if (!idle.isEmpty()) {
+                return idle.pop();
+            }
+        }
+        return make(
+                () -> new KafkaConsumer<>(config(CONSUMER), new ByteArrayDeserializer(), new ByteArrayDeserializer()));
+    }
+
+    void giveBack(Consumer<byte[], byte[]> consumer) {
+        synchronized (this) {
+            if (idle.size() < MOST_IDLE_CONSUMERS) {
+                idle.push(consumer);
+                return;
+            }
+        }
+        consumer.close();
+    }
+
+    /** @param what finishes the sentence "could not ..." */
+    <T> T await(String what, Future<T> result) {
+        try {
+            return result.get();
+        } catch (ExecutionException e) {
+            throw failure(what, e.getCause() == null ? e : e.getCause());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw failure(what, e);
+        }
+    }
+
+    StoreException failure(String what, Throwable cause) {
+        return new StoreException("could not %s on Kafka at %s".formatted(what, address.hosts()), cause);
+    }
+
+    @Override
+    public synchronized void close() {
+        idle.forEach(Consumer::close);
+        idle.clear();
+        if (producer != null) {
+            producer.close(Duration.ZERO);
+        }
+        if (admin != null) {
+            admin.close(Duration.ZERO);
+        }
+    }
+
+    private synchronized Producer<byte[], byte[]> producer() {
+        if (producer == null) {
+            producer = make(
+                    () -> new KafkaProducer<>(config(PRODUCER), new ByteArraySerializer(), new ByteArraySerializer()));
+        }
+        return producer;
+    }
+
+    private Map<String, Object> config(Map<String, String> fixed) {
+        Map<String, Object> config = new HashMap<>(Map.of("enable.metrics.push", "false", "metric.reporters", ""));
+        config.putAll(settings);
+        config.putAll(fixed);
+        config.put("bootstrap.servers", address.hosts());
+        return config;
+    }
+
+    /** Kafka finds its own classes through the thread's loader, which in an engine's thread is not its plugin's. */
+    private <T> T make(Supplier<T> client) {
+        Thread thread = Thread.currentThread();
+        ClassLoader before = thread.getContextClassLoader();
+        thread.setContextClassLoader(Admin.class.getClassLoader());
+        try {
+            return client.get();
+        } catch (KafkaException e) {
+            throw failure("make a client", e.getCause() == null ? e : e.getCause());
+        } finally {
+            thread.setContextClassLoader(before);
+        }
+    }
+}

@@ -1,0 +1,127 @@
+package io.fedcat.stores.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import com.sun.net.httpserver.HttpServer;
+import io.fedcat.model.codec.Json;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.stores.contract.Fixture;
+import io.fedcat.stores.error.MisfitException;
+import io.fedcat.stores.error.StoreException;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.avro.Schema;
+import org.apache.avro.generic.GenericData;
+import org.apache.avro.generic.GenericRecord;
+import org.apache.avro.generic.GenericRecordBuilder;
+import org.apache.avro.message.BinaryMessageEncoder;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class AvroRecordsTest {
+    private static final UUID TAG = UUID.fromString("123e4567-e89b-12d3-a456-426614174000");
+
+    private static final Schema WRITTEN = new Schema.Parser().parse("""
+            {"type": "record", "name": "Event", "fields": [
+              {"name": "id", "type": "int"},
+              {"name": "unmapped", "type": {"type": "array", "items": "long"}},
+              {"name": "note", "type": ["null", "string"]},
+              {"name": "status", "type": {"type": "enum", "name": "Status", "symbols": ["LOST"]}},
+              {"name": "at", "type": {"type": "long", "logicalType": "timestamp-millis"}},
+              {"name": "day", "type": {"type": "int", "logicalType": "date"}},
+              {"name": "fee", "type": {"type": "bytes", "logicalType": "decimal", "precision": 5, "scale": 2}},
+              {"name": "tag", "type": {"type": "string", "logicalType": "uuid"}}]}""");
+
+    private static final Fixture EVENTS = Fixture.of(SourceKind.LOG, "kafka://broker/events")
+            .add(3, "status", "string")
+            .add(4, "at", "timestamptz")
+            .add(5, "day", "date")
+            .add(6, "fee", "decimal(9,2)")
+            .add(7, "tag", "uuid")
+            .add(8, "unwritten", "long");
+
+    private static final List<Object> ROW = Arrays.asList(
+            7L, "é", "LOST", Instant.ofEpochMilli(1500), LocalDate.ofEpochDay(3), new BigDecimal("1.27"), TAG, null);
+
+    @Test
+    void readsASingleObjectByItsFingerprint(@TempDir Path dir) throws IOException {
+        AvroRecords records = records(Map.of("avro.schema.directory", dir.toString()));
+        assertThatExceptionOfType(MisfitException.class).isThrownBy(() -> records.decode(0, 0, singleObject()));
+
+        Files.writeString(dir.resolve("event.avsc"), WRITTEN.toString());
+        assertThat(records.decode(0, 0, singleObject()).values()).isEqualTo(ROW);
+
+        for (int change : new int[] {-1, 1}) {
+            byte[] damaged = Arrays.copyOf(singleObject(), singleObject().length + change);
+            assertThatExceptionOfType(MisfitException.class).isThrownBy(() -> records.decode(0, 0, damaged));
+        }
+    }
+
+    /** The registry is a stand-in that answers the one request of Confluent's protocol that we send. */
+    @Test
+    void readsByARegistrysIdAndTellsAnUnknownSchemaFromARegistryThatIsDown() throws IOException {
+        HttpServer registry = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        registry.createContext("/schemas/ids/42", exchange -> {
+            byte[] reply = Json.write(Map.of("schema", WRITTEN.toString(), "guid", "ignored"));
+            exchange.sendResponseHeaders(200, reply.length);
+            exchange.getResponseBody().write(reply);
+            exchange.close();
+        });
+        registry.start();
+        AvroRecords records = records(Map.of(
+                "schema.registry.url",
+                "http://localhost:" + registry.getAddress().getPort()));
+        try {
+            assertThat(records.decode(0, 0, withId(42)).values()).isEqualTo(ROW);
+            assertThatExceptionOfType(MisfitException.class).isThrownBy(() -> records.decode(0, 0, withId(7)));
+        } finally {
+            registry.stop(0);
+        }
+        assertThatExceptionOfType(StoreException.class)
+                .isThrownBy(() -> records.decode(0, 0, withId(7)))
+                .isNotInstanceOf(MisfitException.class);
+    }
+
+    private static AvroRecords records(Map<String, String> settings) {
+        return new AvroRecords(EVENTS.all(), new AvroSchemas(settings));
+    }
+
+    private static byte[] withId(int id) throws IOException {
+        byte[] single = singleObject();
+        return ByteBuffer.allocate(single.length - 5)
+                .put((byte) 0)
+                .putInt(id)
+                .put(single, 10, single.length - 10)
+                .array();
+    }
+
+    private static byte[] singleObject() throws IOException {
+        GenericRecord record = new GenericRecordBuilder(WRITTEN)
+                .set("id", 7)
+                .set("unmapped", List.of(1L, 2L))
+                .set("note", "é")
+                .set(
+                        "status",
+                        new GenericData.EnumSymbol(WRITTEN.getField("status").schema(), "LOST"))
+                .set("at", 1500L)
+                .set("day", 3)
+                .set("fee", ByteBuffer.wrap(new byte[] {127}))
+                .set("tag", TAG.toString())
+                .build();
+        return new BinaryMessageEncoder<GenericRecord>(new GenericData(), WRITTEN)
+                .encode(record)
+                .array();
+    }
+}
