@@ -26,6 +26,7 @@
     <module>stores/kafka</module>
     <module>stores/jdbc</module>
     <module>stores/iceberg</module>
+    <module>stores/s3</module>
     <module>engines/splits</module>
     <module>engines/duckdb</module>
     <module>server</module>

@@ -1,8 +1,5 @@
 package io.fedcat.cli.table;
 
-import java.util.Optional;
-import io.fedcat.stores.ExistingLog;
-import io.fedcat.model.table.SourceKind;
 import io.fedcat.cli.support.CatalogCommand;
 import io.fedcat.cli.support.CommandFailure;
 import io.fedcat.cli.support.ExitCode;
@@ -27,13 +24,17 @@ import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.Receipt;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
+import io.fedcat.stores.ExistingLog;
 import io.fedcat.stores.ExistingTable;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.error.StoreException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -187,10 +188,16 @@ public final class TableCommand extends CatalogCommand {
 
     /** A log on a server says how many lanes it has and where they start, and what could go wrong. */
     private SourceSpec completed(SourceSpec source) {
-        Optional<ExistingLog> log =
-                source.kind() == SourceKind.LOG ? Stores.inspectLog(source.location()) : Optional.empty();
-        log.ifPresent(existing -> existing.warnings().forEach(warning -> note("warning: " + warning)));
-        return log.map(existing -> existing.complete(source)).orElse(source);
+        try {
+            Optional<ExistingLog> log =
+                    source.kind() == SourceKind.LOG ? Stores.inspectLog(source.location()) : Optional.empty();
+            log.ifPresent(existing -> existing.warnings().forEach(warning -> note("warning: " + warning)));
+            return log.map(existing -> existing.complete(source)).orElse(source);
+        } catch (StoreException e) {
+            // Whoever defines a table need not be able to reach its stores. The publisher checks again.
+            note("warning: '%s' is attached as written, and may not work: %s".formatted(source.name(), e.getMessage()));
+            return source;
+        }
     }
 
     private static List<ColumnSpec> specsOf(Table table) {

@@ -1,5 +1,7 @@
 package io.fedcat.local.stores;
 
+import static java.util.stream.Collectors.toMap;
+
 import io.fedcat.local.LocalClusterException;
 import io.fedcat.local.Patience;
 import io.fedcat.local.net.Port;
@@ -8,9 +10,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 
 /** Kafka as one process that is both broker and controller. */
@@ -31,12 +35,14 @@ public final class KafkaBroker extends StoreServer {
     /** Creates a topic, and returns its location once the broker serves every partition. */
     public String createTopic(String name, int partitions, Map<String, String> config) {
         try (Admin admin = Admin.create(Map.of("bootstrap.servers", address()))) {
-            admin.createTopics(List.of(new NewTopic(name, partitions, (short) 1).configs(config)))
-                    .all()
-                    .toCompletionStage()
-                    .toCompletableFuture()
-                    .join();
-            if (!Patience.until(Patience.LONG, () -> serves(admin, new TopicPartition(name, partitions - 1)))) {
+            // An error is judged below: a request that was sent again finds that the topic exists.
+            succeeds(admin.createTopics(List.of(new NewTopic(name, partitions, (short) 1).configs(config)))
+                    .all());
+            Map<TopicPartition, OffsetSpec> ends = IntStream.range(0, partitions)
+                    .boxed()
+                    .collect(toMap(partition -> new TopicPartition(name, partition), partition -> OffsetSpec.latest()));
+            if (!Patience.until(
+                    Patience.LONG, () -> succeeds(admin.listOffsets(ends).all()))) {
                 throw new LocalClusterException("Kafka does not serve the new topic " + name);
             }
         }
@@ -78,16 +84,14 @@ public final class KafkaBroker extends StoreServer {
     }
 
     @Override
-    public void close() {
+    public synchronized void close() {
         super.close();
         controller.close();
     }
 
-    private static boolean serves(Admin admin, TopicPartition partition) {
-        return admin.listOffsets(Map.of(partition, OffsetSpec.latest()))
-                .all()
-                .toCompletionStage()
-                .handle((offsets, failure) -> failure == null)
+    private static boolean succeeds(KafkaFuture<?> call) {
+        return call.toCompletionStage()
+                .handle((result, failure) -> failure == null)
                 .toCompletableFuture()
                 .join();
     }

@@ -55,11 +55,24 @@ public final class S3Server extends StoreServer {
                 jclouds.filesystem.basedir=%s
                 """.formatted(
                         address(), KEY_ID, secret, dir.resolve("data")));
-        return java(Artifacts.classPath("s3", dir), "org.gaul.s3proxy.Main", "--properties", config.toString());
+        // Without a configuration it logs every byte.
+        Path logging = Files.writeString(dir.resolve("logback.xml"), """
+                <configuration>
+                  <appender name="out" class="ch.qos.logback.core.ConsoleAppender">
+                    <encoder><pattern>%d %level %msg%n</pattern></encoder>
+                  </appender>
+                  <root level="INFO"><appender-ref ref="out"/></root>
+                </configuration>""");
+        return java(
+                Artifacts.classPath("s3", dir),
+                "-Dlogback.configurationFile=" + logging,
+                "org.gaul.s3proxy.Main",
+                "--properties",
+                config.toString());
     }
 
     @Override
     String readyLine() {
-        return "Started oejs.Server";
+        return "Started ogsoejs.Server@";
     }
 }

@@ -27,6 +27,7 @@ public abstract class StoreServer implements AutoCloseable {
     private final Reaper reaper;
     private @Nullable List<String> command;
     private @Nullable Process process;
+    private boolean closed;
 
     StoreServer(String name, Path dir) {
         this.name = name;
@@ -50,6 +51,9 @@ public abstract class StoreServer implements AutoCloseable {
 
     /** Returns once it serves. */
     public final synchronized void start() {
+        if (closed) {
+            throw new LocalClusterException(name + " has been stopped for good");
+        }
         try {
             if (command == null) {
                 Files.createDirectories(dir.resolve("tmp"));
@@ -84,7 +88,8 @@ public abstract class StoreServer implements AutoCloseable {
     }
 
     @Override
-    public void close() {
+    public synchronized void close() {
+        closed = true;
         kill();
         reaper.close();
         port.close();

@@ -87,7 +87,8 @@ public final class Publisher extends Worker {
         }
         // In a commit of its own, so that the other lanes go on even if this publisher may not alter the table.
         int added = durable.size() - published.size();
-        AddLanes more = new AddLanes(table.name(), table.schema().id(), source, published.size(), LaneVector.zeros(added));
+        AddLanes more =
+                new AddLanes(table.name(), table.schema().id(), source, published.size(), LaneVector.zeros(added));
         turn.commit(List.of(more), 0, added + " new lanes");
         return false;
     }

@@ -1,25 +1,62 @@
 package io.fedcat.stores.iceberg;
 
-import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.ExistingTable;
 import io.fedcat.stores.FileStore;
 import io.fedcat.stores.Location;
+import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Tenancy;
+import io.fedcat.stores.error.StoreException;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.iceberg.CatalogProperties;
+import org.apache.iceberg.CatalogUtil;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.SupportsPrefixOperations;
 
-/** Opens an Iceberg table in a directory of the local disk. */
+/** Opens an Iceberg table on the local disk, on S3, or through the FileIO that the setting {@code io-impl} names. */
 public final class IcebergProvider implements FileStore.Provider {
+    /** The JDK's HTTP client, so that AWS's others need not be on the class path. */
+    private static final Map<String, String> S3 = Map.of(
+            CatalogProperties.FILE_IO_IMPL, "org.apache.iceberg.aws.s3.S3FileIO", "http-client.type", "urlconnection");
+
     @Override
     public boolean opens(Location location) {
-        return location.isLocal();
+        return true;
     }
 
     @Override
     public FileStore open(Tenancy tenancy, StoreSettings settings) {
-        return new IcebergStore(tenancy, new LocalFileIO());
+        return new IcebergStore(tenancy, fileIo(tenancy.location(), settings));
     }
 
     @Override
     public ExistingTable inspect(Location metadata, StoreSettings settings) {
-        return new Inspection(new LocalFileIO()).of(metadata.path().toString());
+        try (FileIO io = fileIo(metadata, settings)) {
+            return new Inspection(io).of(Layout.rootOf(metadata));
+        }
+    }
+
+    private static SupportsPrefixOperations fileIo(Location location, StoreSettings settings) {
+        if (location.isLocal()) {
+            return new LocalFileIO();
+        }
+        Map<String, String> properties = new HashMap<>(location.scheme().matches("s3[an]?") ? S3 : Map.of());
+        properties.putAll(settings.at(location));
+        String name = properties.get(CatalogProperties.FILE_IO_IMPL);
+        if (name == null) {
+            throw new StoreException(
+                    "expected the setting io-impl for '%s', naming an Iceberg FileIO; found none".formatted(location));
+        }
+        FileIO io;
+        try {
+            io = CatalogUtil.loadFileIO(name, properties, null);
+        } catch (IllegalArgumentException e) {
+            throw new StoreException("could not load %s; is it on the class path?".formatted(name), e);
+        }
+        if (io instanceof SupportsPrefixOperations listing) {
+            return listing;
+        }
+        io.close();
+        throw new StoreException("expected a FileIO that can list files, as the collector must; found " + name);
     }
 }

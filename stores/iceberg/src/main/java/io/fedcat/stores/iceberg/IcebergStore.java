@@ -15,7 +15,6 @@ import io.fedcat.stores.iceberg.parquet.ParquetWriter;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.RowReader;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -28,7 +27,6 @@ import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.ManifestWriter;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.io.OutputFile;
 import org.apache.iceberg.io.SupportsPrefixOperations;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +51,7 @@ final class IcebergStore implements FileStore {
 
     @Override
     public Optional<Manifest> write(long token, Projection columns, RowReader rows) {
-        List<DataFile> files = attempt("write to", () -> writer(token, columns).write(rows));
+        List<DataFile> files = writer(token, columns).write(rows);
         return files.isEmpty() ? Optional.empty() : Optional.of(writeManifest(token, columns, files));
     }
 
@@ -63,7 +61,7 @@ final class IcebergStore implements FileStore {
         OutputFile file = io.newOutputFile(layout.newManifest(token, rows));
         try (ManifestWriter<DataFile> manifest = ManifestFiles.write(NextSnapshot.FORMAT_VERSION, spec, file, null)) {
             files.forEach(manifest::add);
-        } catch (IOException | UncheckedIOException e) {
+        } catch (IOException | RuntimeException e) {
             throw new StoreException("could not write " + file.location(), e);
         }
         return new Manifest(layout.relative(file.location()), rows, columns.schemaId());
@@ -88,8 +86,7 @@ final class IcebergStore implements FileStore {
 
     @Override
     public RowReader read(io.fedcat.stores.DataFile file, Projection columns) {
-        CheckedFile.check(io.newInputFile(file.path()), FileField.of(columns));
-        return new ParquetReader(file, columns);
+        return new ParquetReader(io, file, columns);
     }
 
     @Override
@@ -169,13 +166,16 @@ final class IcebergStore implements FileStore {
     }
 
     private ParquetWriter writer(long token, Projection columns) {
-        return new ParquetWriter(FileField.of(columns), () -> layout.newDataFile(token));
+        return new ParquetWriter(io, FileField.of(columns), () -> layout.newDataFile(token));
     }
 
     private <T> T attempt(String verb, Supplier<T> work) {
         try {
             return work.get();
-        } catch (UncheckedIOException | NotFoundException e) {
+        } catch (StoreException e) {
+            throw e;
+        } catch (RuntimeException e) {
+            // Each FileIO has exceptions of its own.
             throw new StoreException("could not " + verb + " " + layout.home(), e);
         }
     }

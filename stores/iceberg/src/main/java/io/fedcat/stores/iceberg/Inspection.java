@@ -6,17 +6,19 @@ import io.fedcat.model.change.SourceSpec.ExistingSnapshot;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.stores.ExistingTable;
 import io.fedcat.stores.ExistingTable.ExistingField;
-import io.fedcat.stores.Location;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.iceberg.parquet.IcebergTypes;
+import io.fedcat.stores.iceberg.parquet.LocalCopies;
 import io.fedcat.stores.iceberg.parquet.ParquetReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.types.Types.NestedField;
 
@@ -38,7 +40,7 @@ final class Inspection {
         }
         Snapshot snapshot = table.currentSnapshot();
         if (snapshot != null) {
-            Listing.of(io, table, snapshot).forEach(Inspection::checkFieldIds);
+            Listing.of(io, table, snapshot).forEach(this::checkFieldIds);
         }
         return new ExistingTable(
                 table.location(),
@@ -61,14 +63,17 @@ final class Inspection {
         return fields;
     }
 
-    private static void checkFieldIds(Listing listing) {
-        List<String> paths =
-                listing.bareFiles(file -> new Location(file.location()).path().toString());
-        if (!paths.isEmpty()) {
-            ParquetReader.anyWithoutFieldIds(paths).ifPresent(path -> {
-                throw new StoreException(
-                        "expected field ids in %s; found none. Rewrite the table's data files first.".formatted(path));
-            });
+    private void checkFieldIds(Listing listing) {
+        try (LocalCopies local = new LocalCopies(io)) {
+            Map<String, String> byCopy = new HashMap<>();
+            listing.bareFiles(DataFile::location).forEach(location -> byCopy.put(local.withFooter(location), location));
+            if (!byCopy.isEmpty()) {
+                ParquetReader.anyWithoutFieldIds(List.copyOf(byCopy.keySet())).ifPresent(copy -> {
+                    throw new StoreException(
+                            "expected field ids in %s; found none. Rewrite the table's data files first."
+                                    .formatted(byCopy.getOrDefault(copy, copy)));
+                });
+            }
         }
     }
 
@@ -77,7 +82,7 @@ final class Inspection {
         try (InputStream hint =
                 io.newInputFile(directory + "/metadata/version-hint.text").newStream()) {
             return directory + "/metadata/v" + new String(hint.readAllBytes(), UTF_8).strip() + ".metadata.json";
-        } catch (IOException | NotFoundException e) {
+        } catch (IOException | RuntimeException e) {
             throw new StoreException(
                     "%s does not say which metadata file is current; name the one that its catalog does"
                             .formatted(directory),

@@ -6,7 +6,6 @@ import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.error.StoreException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
@@ -22,13 +21,20 @@ final class Layout {
     private static final SecureRandom RANDOM = new SecureRandom();
     private static final Pattern MANIFEST = Pattern.compile("-(\\d+)\\.avro$");
 
-    private final Path location;
-    private final Path home;
+    private final String location;
+    private final String home;
     private volatile boolean created;
 
     Layout(Tenancy tenancy) {
-        this.location = tenancy.location().path();
-        this.home = location.resolve("fedcat").resolve(tenancy.tableId() + "-" + tenancy.source());
+        this.location = rootOf(tenancy.location());
+        this.home = location + "/fedcat/" + tenancy.tableId() + "-" + tenancy.source();
+        // An object store has no directories.
+        this.created = !tenancy.location().isLocal();
+    }
+
+    /** A plain path or a URL, with no slash at its end. */
+    static String rootOf(Location location) {
+        return (location.isLocal() ? location.path().toString() : location.text()).replaceFirst("/+$", "");
     }
 
     static String nameOf(String path) {
@@ -44,11 +50,11 @@ final class Layout {
     }
 
     String home() {
-        return home.toString();
+        return home;
     }
 
     List<String> directories() {
-        return List.of(home + "/data", home + "/metadata");
+        return List.of(home + "/data/", home + "/metadata/");
     }
 
     String newDataFile(long token) {
@@ -70,14 +76,15 @@ final class Layout {
 
     /** A path as the catalog holds it, which is short because every cut carries it. */
     String relative(String path) {
-        return location.relativize(Path.of(path)).toString();
+        return path.substring(location.length() + 1);
     }
 
     String resolve(String path) {
-        Location given = new Location(path);
-        return given.isLocal()
-                ? location.resolve(path.replaceFirst("^file:", "")).toString()
-                : path;
+        if (!new Location(path).isLocal()) {
+            return path;
+        }
+        String plain = path.replaceFirst("^file:", "");
+        return plain.startsWith("/") ? Path.of(plain).toString() : location + "/" + plain;
     }
 
     private String newFile(String directory, long token, String suffix) {
@@ -85,7 +92,7 @@ final class Layout {
             create();
         }
         String name = FileToken.prefix(token) + HexFormat.of().toHexDigits(RANDOM.nextLong()) + suffix;
-        return home.resolve(directory).resolve(name).toString();
+        return home + "/" + directory + "/" + name;
     }
 
     private void create() {
@@ -95,7 +102,7 @@ final class Layout {
             }
             created = true;
         } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            throw new StoreException("could not create " + home, e);
         }
     }
 }

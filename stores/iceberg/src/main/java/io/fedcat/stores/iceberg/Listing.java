@@ -4,12 +4,10 @@ import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.file.DataFileStream;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.iceberg.DataFile;
@@ -23,7 +21,6 @@ import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.io.FileIO;
 
 /**
@@ -35,8 +32,13 @@ record Listing(FileIO io, ManifestFile manifest, Map<Integer, PartitionSpec> spe
             List.of("file_path", "file_format", "partition", "record_count", "file_size_in_bytes");
 
     static Listing loose(FileIO io, String path, long rows) {
-        ManifestFile manifest = new LooseManifest(path, io.newInputFile(path).getLength(), rows);
-        return new Listing(io, manifest, Map.of(0, PartitionSpec.unpartitioned()));
+        try {
+            ManifestFile manifest =
+                    new LooseManifest(path, io.newInputFile(path).getLength(), rows);
+            return new Listing(io, manifest, Map.of(0, PartitionSpec.unpartitioned()));
+        } catch (RuntimeException e) {
+            throw new MissingDataException("could not read " + path, e);
+        }
     }
 
     /** The manifests of a snapshot, the newest first. */
@@ -51,7 +53,10 @@ record Listing(FileIO io, ManifestFile manifest, Map<Integer, PartitionSpec> spe
             listings = snapshot.dataManifests(io).stream()
                     .map(manifest -> new Listing(io, manifest, table.specsById()))
                     .toList();
-        } catch (NotFoundException | UncheckedIOException | AvroRuntimeException e) {
+        } catch (StoreException e) {
+            throw e;
+        } catch (RuntimeException e) {
+            // Avro and each FileIO have exceptions of their own.
             throw new MissingDataException("could not read the manifests of " + table.metadataFileLocation(), e);
         }
         String total = snapshot.summary() == null ? null : snapshot.summary().get(SnapshotSummary.TOTAL_RECORDS_PROP);
@@ -77,7 +82,7 @@ record Listing(FileIO io, ManifestFile manifest, Map<Integer, PartitionSpec> spe
         try (InputStream in = io.newInputFile(manifest).newStream();
                 DataFileStream<?> avro = new DataFileStream<>(in, new GenericDatumReader<>())) {
             return SchemaParser.fromJson(avro.getMetaString("schema"));
-        } catch (IOException | NotFoundException | AvroRuntimeException e) {
+        } catch (IOException | RuntimeException e) {
             throw new MissingDataException("could not read " + manifest.path(), e);
         }
     }
@@ -94,7 +99,7 @@ record Listing(FileIO io, ManifestFile manifest, Map<Integer, PartitionSpec> spe
                 rows += file.recordCount();
                 kept.add(keep.apply(file));
             }
-        } catch (IOException | UncheckedIOException | NotFoundException | AvroRuntimeException e) {
+        } catch (IOException | RuntimeException e) {
             throw new MissingDataException("could not read " + manifest.path(), e);
         }
         if (isCounted()) {

@@ -1,12 +1,10 @@
 package io.fedcat.stores.iceberg;
 
 import io.fedcat.stores.error.MissingDataException;
-import java.io.UncheckedIOException;
 import java.util.List;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
-import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.io.FileIO;
 
 /** What a snapshot pointer points to. */
@@ -23,7 +21,7 @@ record StoredSnapshot(FileIO io, TableMetadata table, Snapshot snapshot) {
     static TableMetadata readMetadata(FileIO io, String path) {
         try {
             return TableMetadataParser.read(io, path);
-        } catch (NotFoundException | UncheckedIOException | IllegalArgumentException e) {
+        } catch (RuntimeException e) {
             throw new MissingDataException("could not read " + path, e);
         }
     }

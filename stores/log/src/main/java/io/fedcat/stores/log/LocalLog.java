@@ -85,7 +85,7 @@ final class LocalLog implements LogStore {
         }
         try {
             holds.move(tenancy.table(), retention.version(), start);
- LaneVector unheld = holds.trimmable(start);
+            LaneVector unheld = holds.trimmable(start);
             long freed = 0;
             for (int lane = 0; lane < unheld.size(); lane++) {
                 freed += lane(lane).trim(unheld.get(lane));

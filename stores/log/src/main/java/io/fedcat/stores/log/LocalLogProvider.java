@@ -1,8 +1,8 @@
 package io.fedcat.stores.log;
 
-import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Location;
 import io.fedcat.stores.LogStore;
+import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Tenancy;
 
 /** Opens the log in a directory of the local disk. */

@@ -7,7 +7,6 @@ import io.fedcat.stores.FileBytes;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.iceberg.parquet.Checksums.Part;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -30,6 +29,8 @@ public final class CheckedFile implements FileBytes {
     private @Nullable Part loaded;
     private byte[] buffer = new byte[0];
 
+    record Span(long from, long to) {}
+
     private CheckedFile(InputFile file) {
         this.path = file.location();
         this.length = file.getLength();
@@ -42,7 +43,8 @@ public final class CheckedFile implements FileBytes {
             file = new CheckedFile(input);
         } catch (NotFoundException e) {
             throw new MissingDataException("expected the file %s; found none".formatted(input.location()), e);
-        } catch (UncheckedIOException e) {
+        } catch (RuntimeException e) {
+            // Each FileIO has exceptions of its own.
             throw new MissingDataException("could not open " + input.location(), e);
         }
         try {
@@ -62,6 +64,17 @@ public final class CheckedFile implements FileBytes {
             file.parts.pollLastEntry();
             file.parts.values().stream().filter(part -> part.mattersTo(wanted)).forEach(file::load);
         }
+    }
+
+    /** Where those of the file's bytes are that a reader of these fields needs, in order. */
+    List<Span> spansOf(List<FileField> fields) {
+        Set<Integer> wanted = fields.stream().map(FileField::id).collect(toSet());
+        return parts.isEmpty()
+                ? List.of(new Span(0, length))
+                : parts.values().stream()
+                        .filter(part -> part.mattersTo(wanted))
+                        .map(part -> new Span(part.start(), part.start() + part.length()))
+                        .toList();
     }
 
     @Override
@@ -122,7 +135,7 @@ public final class CheckedFile implements FileBytes {
         try {
             in.seek(position);
             IOUtil.readFully(in, into, offset, count);
-        } catch (IOException | UncheckedIOException | NotFoundException e) {
+        } catch (IOException | RuntimeException e) {
             throw new MissingDataException("could not read " + path, e);
         }
     }

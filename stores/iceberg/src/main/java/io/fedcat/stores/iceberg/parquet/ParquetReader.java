@@ -15,6 +15,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Optional;
+import org.apache.iceberg.io.FileIO;
 import org.jspecify.annotations.Nullable;
 
 /** Streams the rows of one Parquet file, through DuckDB. */
@@ -22,18 +23,26 @@ public final class ParquetReader implements RowReader {
     private final DataFile file;
     private final List<FileField> fields;
     private final int columns;
+    private final LocalCopies local;
+    private final String path;
     private final Connection database;
 
     private @Nullable ResultSet result;
     private long position;
 
-    public ParquetReader(DataFile file, Projection projection) {
+    public ParquetReader(FileIO io, DataFile file, Projection projection) {
         this.file = file;
         this.fields = FileField.of(projection);
         this.columns = projection.size();
+        this.local = new LocalCopies(io);
         try {
+            this.path = local.withFields(file.path(), fields);
             this.database = Sql.connectStreaming();
+        } catch (StoreException e) {
+            local.close();
+            throw e;
         } catch (SQLException e) {
+            local.close();
             throw new StoreException("could not start DuckDB", e);
         }
     }
@@ -60,8 +69,7 @@ public final class ParquetReader implements RowReader {
             if (result == null) {
                 String select = Sql.each(fields, field -> Sql.asStored(field, Sql.name(field)));
                 result = database.createStatement()
-                        .executeQuery(
-                                "SELECT %s FROM %s".formatted(select, Sql.readParquet(List.of(file.path()), fields)));
+                        .executeQuery("SELECT %s FROM %s".formatted(select, Sql.readParquet(List.of(path), fields)));
             }
             if (!result.next()) {
                 throw new MissingDataException(
@@ -93,7 +101,7 @@ public final class ParquetReader implements RowReader {
 
     @Override
     public void close() {
-        try {
+        try (local) {
             database.close();
         } catch (SQLException e) {
             throw new StoreException("could not stop DuckDB", e);

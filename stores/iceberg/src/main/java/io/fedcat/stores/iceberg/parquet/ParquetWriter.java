@@ -5,7 +5,6 @@ import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
 import io.fedcat.stores.row.Values;
-import java.io.File;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
@@ -23,8 +22,8 @@ import java.util.function.Supplier;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
-import org.apache.iceberg.Files;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.util.DateTimeUtil;
 import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
@@ -36,10 +35,12 @@ public final class ParquetWriter {
 
     private static final int BYTES_PER_VALUE = 16;
 
+    private final FileIO io;
     private final List<FileField> fields;
     private final Supplier<String> newPath;
 
-    public ParquetWriter(List<FileField> fields, Supplier<String> newPath) {
+    public ParquetWriter(FileIO io, List<FileField> fields, Supplier<String> newPath) {
+        this.io = io;
         this.fields = fields;
         this.newPath = newPath;
     }
@@ -48,9 +49,10 @@ public final class ParquetWriter {
     public List<DataFile> write(RowReader rows) {
         List<DataFile> files = new ArrayList<>();
         for (Row first = rows.next(); first != null; first = rows.next()) {
-            try (DuckDBConnection database = Sql.connect()) {
+            try (LocalCopies local = new LocalCopies(io);
+                    DuckDBConnection database = Sql.connect()) {
                 long count = buffer(database, first, rows);
-                files.add(save(database, "FROM buffer", count));
+                files.add(save(database, local, "FROM buffer", count));
             } catch (SQLException | IOException e) {
                 throw new StoreException("could not write a Parquet file", e);
             }
@@ -60,12 +62,15 @@ public final class ParquetWriter {
 
     /** Writes one file with all the rows of some others, which never pass through Java. */
     public DataFile merge(List<DataFile> files) {
-        List<String> paths = files.stream().map(DataFile::location).toList();
-        // Otherwise damage would get a good checksum, and the files that show it would be collected.
-        paths.forEach(path -> CheckedFile.check(Files.localInput(new File(path)), fields));
         long count = files.stream().mapToLong(DataFile::recordCount).sum();
-        try (DuckDBConnection database = Sql.connect()) {
-            return save(database, "FROM " + Sql.readParquet(paths, fields), count);
+        try (LocalCopies local = new LocalCopies(io);
+                DuckDBConnection database = Sql.connect()) {
+            // They are checked first. Otherwise damage would get a good checksum, and the files that show it would be
+            // collected.
+            List<String> paths = files.stream()
+                    .map(file -> local.withFields(file.location(), fields))
+                    .toList();
+            return save(database, local, "FROM " + Sql.readParquet(paths, fields), count);
         } catch (SQLException | IOException e) {
             throw new StoreException("could not merge Parquet files", e);
         }
@@ -88,19 +93,20 @@ public final class ParquetWriter {
         return count;
     }
 
-    private DataFile save(DuckDBConnection database, String query, long expectedRows) throws SQLException, IOException {
-        String draft = newPath.get();
+    private DataFile save(DuckDBConnection database, LocalCopies local, String query, long expectedRows)
+            throws SQLException, IOException {
+        String location = newPath.get();
+        Path draft = local.draftFor(location);
         try (Statement sql = database.createStatement()) {
-            sql.execute(Sql.copy(query, fields, draft));
+            sql.execute(Sql.copy(query, fields, draft.toString()));
         }
-        Path file = Checksums.addTo(Path.of(draft), fields, database);
-        String path = file.toString();
-        Disk.syncWithName(file);
+        Path file = Checksums.addTo(draft, fields, database);
+        String path = local.store(file, location);
         DataFile saved = DataFiles.builder(PartitionSpec.unpartitioned())
                 .withPath(path)
                 .withFormat(FileFormat.PARQUET)
                 .withFileSizeInBytes(Disk.size(file))
-                .withMetrics(FileMetrics.read(database, path, fields))
+                .withMetrics(FileMetrics.read(database, file.toString(), fields))
                 .build();
         if (saved.recordCount() != expectedRows) {
             throw new StoreException(

@@ -1,0 +1,120 @@
+package io.fedcat.stores.iceberg.parquet;
+
+import io.fedcat.stores.Location;
+import io.fedcat.stores.disk.Disk;
+import io.fedcat.stores.error.StoreException;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.iceberg.io.FileIO;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes one job's files between a {@link FileIO} and the local disk, which is all that the embedded DuckDB can reach. A
+ * file that is local already stays where it is. A copy has holes where the job does not read, and goes with the job.
+ */
+public final class LocalCopies implements AutoCloseable {
+    private static final int MAGIC_BYTES = 4;
+    private static final int TRAILER_BYTES = Integer.BYTES + MAGIC_BYTES;
+    private static final int BUFFER_BYTES = 1 << 20;
+
+    private final FileIO io;
+    private @Nullable Path directory;
+
+    public LocalCopies(FileIO io) {
+        this.io = io;
+    }
+
+    /** A local path at which these fields of a file can be read. They have passed their checksums. */
+    String withFields(String location, List<FileField> fields) {
+        if (isLocal(location)) {
+            CheckedFile.check(io.newInputFile(location), fields);
+            return location;
+        }
+        try (CheckedFile file = CheckedFile.open(io.newInputFile(location))) {
+            return copy(file, file.spansOf(fields));
+        }
+    }
+
+    /** A local path at which a file's footer can be read. */
+    public String withFooter(String location) {
+        if (isLocal(location)) {
+            return new Location(location).path().toString();
+        }
+        try (CheckedFile file = CheckedFile.open(io.newInputFile(location))) {
+            ByteBuffer trailer = ByteBuffer.allocate(TRAILER_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+            file.read(file.length() - TRAILER_BYTES, trailer.array(), 0, TRAILER_BYTES);
+            long footer = Math.max(0, file.length() - TRAILER_BYTES - trailer.getInt());
+            return copy(
+                    file, List.of(new CheckedFile.Span(0, MAGIC_BYTES), new CheckedFile.Span(footer, file.length())));
+        }
+    }
+
+    /** Where to write a file that is meant for this location. */
+    Path draftFor(String location) throws IOException {
+        return isLocal(location) ? Path.of(location) : directory().resolve(location.replaceFirst(".*/", ""));
+    }
+
+    /** Makes a draft durable, under its own name, beside the location that it was meant for. Returns where it is. */
+    String store(Path draft, String location) throws IOException {
+        if (isLocal(location)) {
+            Disk.syncWithName(draft);
+            return draft.toString();
+        }
+        String stored = location.substring(0, location.lastIndexOf('/') + 1) + draft.getFileName();
+        // No name is used twice, so it is not worth a request to see that this one is free.
+        try (OutputStream upload = io.newOutputFile(stored).createOrOverwrite()) {
+            Files.copy(draft, upload);
+        } catch (RuntimeException e) {
+            throw new StoreException("could not write " + stored, e);
+        }
+        return stored;
+    }
+
+    @Override
+    public void close() {
+        try {
+            if (directory != null) {
+                Disk.deleteTree(directory);
+            }
+        } catch (IOException e) {
+            throw new StoreException("could not delete " + directory, e);
+        }
+    }
+
+    private String copy(CheckedFile file, List<CheckedFile.Span> spans) {
+        try {
+            Path path = Files.createTempFile(directory(), null, ".parquet");
+            byte[] buffer = new byte[(int) Math.min(BUFFER_BYTES, file.length())];
+            try (RandomAccessFile copy = new RandomAccessFile(path.toFile(), "rw")) {
+                for (CheckedFile.Span span : spans) {
+                    copy.seek(span.from());
+                    for (long at = span.from(); at < span.to(); at += buffer.length) {
+                        int count = (int) Math.min(buffer.length, span.to() - at);
+                        file.read(at, buffer, 0, count);
+                        copy.write(buffer, 0, count);
+                    }
+                }
+            }
+            return path.toString();
+        } catch (IOException e) {
+            throw new StoreException("could not make a local copy of a Parquet file", e);
+        }
+    }
+
+    private Path directory() throws IOException {
+        if (directory == null) {
+            directory = Files.createTempDirectory("fedcat-parquet-");
+        }
+        return directory;
+    }
+
+    private static boolean isLocal(String location) {
+        return new Location(location).isLocal();
+    }
+}
