@@ -37,7 +37,7 @@ class CatchingUpTest {
     void theLogAfterASnapshotIsKeptWhileAFollowerInstallsIt(@TempDir Path directory) throws IOException {
         try (Group group = new Group(directory, 3, 10)) {
             Voter leader = group.elect(2);
-            truncate(leader);
+            leader.truncateLog();
             Voter follower = group.last();
             AtomicInteger installs = new AtomicInteger();
             CompletableFuture<Void> slowly = new CompletableFuture<>();
@@ -85,7 +85,7 @@ class CatchingUpTest {
             while (appends.size() <= new RaftOptions().getMaxReplicatorInflightMsgs()) {
                 leader.write(1);
             }
-            truncate(leader);
+            leader.truncateLog();
 
             // One answer makes room for the snapshot. The next is a refusal, as when an append has gone missing.
             appends.get(0).answerLike(appends.get(0));
@@ -104,15 +104,5 @@ class CatchingUpTest {
         void answerLike(Held delivered) {
             reply.complete(delivered.deliver.get().join());
         }
-    }
-
-    /** The library keeps the log back to the snapshot before the last. */
-    private static void truncate(Voter leader) {
-        long end = leader.disk.position().index();
-        for (int i = 0; i < 2; i++) {
-            leader.write(2);
-            leader.snapshot();
-        }
-        eventually("the log is truncated", () -> leader.disk.firstIndex() > end + 1);
     }
 }

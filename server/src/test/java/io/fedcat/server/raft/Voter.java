@@ -9,6 +9,7 @@ import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.server.barrier.Confirmer;
+import io.fedcat.server.barrier.VoterRounds;
 import io.fedcat.server.disk.DataDirectory;
 import io.fedcat.server.disk.DiskState;
 import io.fedcat.server.disk.Position;
@@ -49,6 +50,7 @@ final class Voter {
     Replica replica;
     private DataDirectory directory;
     private Peers peers;
+    private VoterRounds rounds;
     private volatile boolean running;
 
     Voter(Path home, Member member, List<Member> founders, int snapshotEvery) throws IOException {
@@ -72,11 +74,12 @@ final class Voter {
         gate = new Gate(Witness.at(config.witnessFile()));
         disk = new DiskState(directory.founders(), gate);
         replica = Replica.start(config, directory, disk, gate, peers, new Tail());
-        Recovery recovery = new Recovery(
-                config, peers, gate, disk, new Confirmer(config.member(), peers, gate, disk, replica.machine()));
+        Confirmer confirmer = new Confirmer(config.member(), peers, gate, disk, replica.machine());
+        Recovery recovery = new Recovery(config, peers, gate, disk, confirmer);
+        rounds = new VoterRounds(config.member(), confirmer, replica);
         gate.start(disk.term(), disk.position(), false);
         gate.learn(leastTerm, Position.NONE);
-        peers.listen(Map.of(Verb.RAFT, this::receive, Verb.REPORT, (asker, query) -> {
+        peers.listen(Map.of(Verb.RAFT, this::receive, Verb.CONFIRM, confirmer::answer, Verb.REPORT, (asker, query) -> {
             reportsGiven.incrementAndGet();
             return recovery.answer(asker, query);
         }));
@@ -100,13 +103,27 @@ final class Voter {
         }
     }
 
-    /** Writes a snapshot, once the one that may be under way has ended. */
-    void snapshot() {
-        Group.eventually(
-                "a snapshot",
-                () -> replica.snapshot()
-                        .handle((unused, failure) -> failure == null)
-                        .join());
+    /** Drops all the entries that it holds now. The library keeps its log back to the snapshot before the last. */
+    void truncateLog() {
+        long end = disk.position().index();
+        for (int i = 0; i < 2; i++) {
+            write(2);
+            Group.eventually(
+                    "a snapshot, after any that is under way",
+                    () -> replica.snapshot()
+                            .handle((unused, failure) -> failure == null)
+                            .join());
+        }
+        Group.eventually("the log is truncated", () -> disk.firstIndex() > end + 1);
+    }
+
+    /** What the barrier does while reads wait. */
+    void beginRound() {
+        peers.loop().execute(() -> rounds.begin(true));
+    }
+
+    void cutOff() {
+        peers.close();
     }
 
     void awaitLogOf(Voter leader) {

@@ -1,0 +1,91 @@
+package io.fedcat.acceptance.client;
+
+import static io.fedcat.acceptance.support.Checks.PATIENCE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fedcat.acceptance.support.Call;
+import io.fedcat.acceptance.support.Http;
+import io.fedcat.acceptance.support.Testbed;
+import io.fedcat.client.ClientOptions;
+import io.fedcat.client.FedcatClient;
+import io.fedcat.local.LocalCluster;
+import io.fedcat.local.LocalNode;
+import io.fedcat.model.request.RenewClaims;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Where the Java client sends its writes, and how often, as the nodes count them. */
+class WriteRoutingIT {
+    private static final int WRITES = 40;
+
+    @RegisterExtension
+    static final Testbed TESTBED = new Testbed();
+
+    private static LocalCluster cluster;
+
+    @BeforeAll
+    static void start() {
+        cluster = TESTBED.cluster(builder -> builder.nodes(3).proxied().electionTimeout(Duration.ofMillis(1500)));
+    }
+
+    @AfterEach
+    void heal() {
+        cluster.network().heal();
+    }
+
+    @Test
+    void aSlowLeaderIsNotSentCopiesOfEveryWrite() {
+        FedcatClient client = TESTBED.client(cluster);
+        write(client);
+        cluster.followers()
+                .forEach(follower -> cluster.network().delay(follower, cluster.leader(), Duration.ofMillis(350)));
+        // It learns from the first round. The others let that round's copies, which take longer, be counted.
+        for (int round = 0; round < 3; round++) {
+            write(client);
+        }
+        long before = taken(cluster.nodes());
+
+        write(client);
+        write(client);
+
+        assertThat(taken(cluster.nodes()) - before)
+                .as("requests for two rounds")
+                .isLessThanOrEqualTo(3 * WRITES);
+    }
+
+    @Test
+    void lateRepliesThroughAFollowerDoNotTakeWritesAwayFromTheLeader() {
+        List<LocalNode> followers = cluster.followers();
+        FedcatClient client =
+                TESTBED.client(ClientOptions.of(List.of(followers.get(0).url())).withTimeout(PATIENCE));
+        write(TESTBED.client(cluster));
+        write(client);
+        long before = taken(followers);
+
+        write(client);
+
+        assertThat(taken(followers) - before).isLessThan(WRITES);
+    }
+
+    /** Many at once. They are refused, which takes the same way through the log. */
+    private static void write(FedcatClient client) {
+        CompletableFuture.allOf(Stream.generate(() -> client.submit(new RenewClaims(List.of(Long.MAX_VALUE))))
+                        .limit(WRITES)
+                        .toArray(CompletableFuture<?>[]::new))
+                .join();
+    }
+
+    private static long taken(List<LocalNode> nodes) {
+        return nodes.stream()
+                .flatMap(node -> new Http(node).ask(Call.get("/metrics")).text().lines())
+                .filter(line -> line.startsWith("fedcat_requests_total"))
+                .mapToLong(line -> (long) Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+                .sum();
+    }
+}

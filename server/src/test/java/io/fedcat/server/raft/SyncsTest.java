@@ -1,0 +1,38 @@
+package io.fedcat.server.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Promise 1.1. Killing a process would not show a missing sync, but the kernel can. */
+class SyncsTest {
+    @Test
+    void entriesAndSnapshotsAreOnTheDiskOnceTheyCount(@TempDir Path directory) throws IOException {
+        assumeTrue(PageCache.showsSyncsIn(directory), "The kernel does not show unsynced pages here.");
+        try (Group group = new Group(directory, 3, 1000)) {
+            // The third voter is down, so each commit needs both of these.
+            Voter leader = group.elect(2);
+            for (int i = 0; i < 5; i++) {
+                leader.write(1);
+                assertThat(unsynced(group.voters.get(0), "log")).isEmpty();
+                assertThat(unsynced(group.voters.get(1), "log")).isEmpty();
+            }
+
+            leader.truncateLog();
+            assertThat(unsynced(leader, "snapshots")).isEmpty();
+
+            group.last().start(0);
+            group.last().awaitLogOf(leader);
+            assertThat(unsynced(group.last(), "snapshots")).isEmpty();
+        }
+    }
+
+    private static Set<String> unsynced(Voter voter, String part) {
+        return PageCache.unsynced(Path.of(voter.config.dataDir(), part));
+    }
+}
