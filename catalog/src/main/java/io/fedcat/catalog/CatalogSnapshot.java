@@ -20,7 +20,7 @@ import java.io.OutputStream;
 
 /** A whole catalog as a stream of bytes. Equal catalogs give equal bytes, so replicas can be compared by them. */
 public final class CatalogSnapshot {
-    private static final String FORMAT = "fedcat catalog snapshot, format 2";
+    private static final String FORMAT = "fedcat catalog snapshot, format 3";
 
     private CatalogSnapshot() {}
 

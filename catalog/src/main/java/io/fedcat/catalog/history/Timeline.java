@@ -1,6 +1,5 @@
 package io.fedcat.catalog.history;
 
-import io.fedcat.catalog.BrokenInvariant;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.report.History;
 import io.fedcat.model.report.SchemaHistory;
@@ -83,7 +82,8 @@ public record Timeline(TableName name, @Nullable Table current, long lastChange,
     private long shortcutTo(long through) {
         boolean onChain = through < lastChange
                 && isKept(through + 1)
-                && versions.entry(through + 1).partFor(name) != null;
+                && current != null
+                && versions.entry(through + 1).touched(current);
         return onChain ? through + 1 : lastChange;
     }
 
@@ -115,11 +115,6 @@ public record Timeline(TableName name, @Nullable Table current, long lastChange,
     }
 
     private VersionEntry.Part part(long version) {
-        VersionEntry.Part part = versions.entry(version).partFor(name);
-        if (part == null) {
-            throw new BrokenInvariant(
-                    "expected version " + version + " to have changed " + name + "; found that it did not");
-        }
-        return part;
+        return versions.entry(version).partFor(name);
     }
 }

@@ -1,7 +1,9 @@
 package io.fedcat.catalog.history;
 
+import io.fedcat.catalog.BrokenInvariant;
 import io.fedcat.catalog.snapshot.Values;
 import io.fedcat.model.Limits;
+import io.fedcat.model.codec.BoundsDelta;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.codec.TableDelta;
@@ -9,13 +11,24 @@ import io.fedcat.model.report.History;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One commit as history keeps it: the clock, the author, the principal, and a part for each table that it touched. A part holds the
- * table's name, the version of that name's previous commit, notes on the changes, and how to undo them.
+ * One commit as history keeps it: the clock, the author, the principal, and a part for each table that it touched. A
+ * part holds the version of that name's previous commit, notes on the changes, and how to undo them.
+ *
+ * <p>A node holds tens of millions. So the usual one, which changes a single table, gives its id in place of its name.
  */
 public final class VersionEntry {
+    /** In place of an id: each part is named. */
+    private static final long NAMED = 0;
+
+    private static final int WAS_CREATED = 0;
+    private static final int UNDO_TABLE = 1;
+    private static final int UNDO_BOUNDS = 2;
+
     /** Dropping many huge tables at once takes a small request, but an entry as large as all of them. */
     private static final int MOST_BYTES = 64 << 20;
 
@@ -39,43 +52,81 @@ public final class VersionEntry {
     public record Effect(
             TableName name,
             long previous,
-            List<History.Note> notes,
+            List<Note> notes,
             @Nullable Table before,
             @Nullable Table after) {}
 
-    public static byte[] encode(long clockMs, String author, @Nullable String principal, List<Effect> effects) {
-        ByteWriter out = Values.writePrincipal(new ByteWriter().number(clockMs).text(author), principal)
-                .number(effects.size());
+    public static byte[] encode(
+            long version, long clockMs, String author, @Nullable String principal, List<Effect> effects) {
+        ByteWriter out = Values.writePrincipal(new ByteWriter().number(clockMs).text(author), principal);
+        Effect first = effects.get(0);
+        if (effects.size() == 1 && first.before != null && first.after != null) {
+            return writePart(out.number(first.after.id()), version, first).toArray();
+        }
+        out.number(NAMED).number(effects.size());
         for (Effect effect : effects) {
             Limits.atMost("bytes of history from one commit", out.size(), MOST_BYTES);
-            ByteWriter part = new ByteWriter().number(effect.previous);
-            part.list(
-                    effect.notes,
-                    (item, note) -> item.text(note.type()).number(note.token()).text(note.summary()));
-            part.flag(effect.before != null);
-            if (effect.before != null) {
-                TableDelta.write(part, orBlank(effect.name, effect.after), effect.before);
-            }
-            out.text(effect.name.toString()).bytes(part.toArray());
+            out.text(effect.name.toString())
+                    .bytes(writePart(new ByteWriter(), version, effect).toArray());
         }
         return out.toArray();
     }
 
-    /** The part for one name, or null if the commit did not touch it. */
-    @Nullable
+    private static ByteWriter writePart(ByteWriter out, long version, Effect effect) {
+        out.number(version - effect.previous).list(effect.notes, NoteCodec::write);
+        if (effect.before == null) {
+            out.number(WAS_CREATED);
+        } else if (effect.after != null && BoundsDelta.fits(effect.after, effect.before)) {
+            BoundsDelta.write(out.number(UNDO_BOUNDS), effect.after, effect.before);
+        } else {
+            TableDelta.write(out.number(UNDO_TABLE), orBlank(effect.name, effect.after), effect.before);
+        }
+        return out;
+    }
+
+    /** The part for a name that the commit is known to have touched. */
     Part partFor(TableName name) {
-        String wanted = name.toString();
+        Part part = find(name, unused -> true);
+        if (part == null) {
+            throw new BrokenInvariant(
+                    "expected version " + version + " to have changed " + name + "; found that it did not");
+        }
+        return part;
+    }
+
+    /** Whether the commit touched this table. It may also say so of an earlier table of its name. */
+    boolean touched(Table table) {
+        return find(table.name(), id -> id == table.id()) != null;
+    }
+
+    private @Nullable Part find(TableName name, LongPredicate isItsId) {
         ByteReader in = new ByteReader(bytes, offset);
         long clockMs = in.number();
         String author = in.text();
         String principal = Values.readPrincipal(in);
+        long id = in.number();
+        ByteReader part = id == NAMED ? skipTo(in, name.toString()) : isItsId.test(id) ? in : null;
+        if (part == null) {
+            return null;
+        }
+        long previous = version - part.number();
+        List<Note> notes = part.list(NoteCodec::read);
+        Supplier<History.Entry> report = () -> new History.Entry(
+                version,
+                clockMs,
+                author,
+                principal,
+                notes.stream().map(Note::report).toList());
+        return new Part(name, previous, report, part);
+    }
+
+    private @Nullable ByteReader skipTo(ByteReader parts, String name) {
+        ByteReader in = parts;
         for (long left = in.number(); left > 0; left--) {
-            boolean found = in.text().equals(wanted);
+            boolean found = in.text().equals(name);
             int length = in.upTo(in.remaining());
             if (found) {
-                long previous = in.number();
-                List<History.Note> notes = in.list(item -> new History.Note(item.text(), item.number(), item.text()));
-                return new Part(name, previous, new History.Entry(version, clockMs, author, principal, notes), in);
+                return in;
             }
             in = new ByteReader(bytes, bytes.length - in.remaining() + length);
         }
@@ -83,11 +134,19 @@ public final class VersionEntry {
     }
 
     /** @param undoBytes positioned at how to undo the changes, which is decoded only if asked for */
-    record Part(TableName name, long previous, History.Entry report, ByteReader undoBytes) {
+    record Part(TableName name, long previous, Supplier<History.Entry> wording, ByteReader undoBytes) {
+        History.Entry report() {
+            return wording.get();
+        }
+
         /** The table before this commit, given the table after it. It can be called once. */
         @Nullable
         Table undo(@Nullable Table after) {
-            return undoBytes.flag() ? TableDelta.read(undoBytes, orBlank(name, after)) : null;
+            return switch (undoBytes.upTo(UNDO_BOUNDS)) {
+                case UNDO_BOUNDS -> BoundsDelta.read(undoBytes, orBlank(name, after), previous);
+                case UNDO_TABLE -> TableDelta.read(undoBytes, orBlank(name, after));
+                default -> null;
+            };
         }
     }
 

@@ -2,6 +2,7 @@ package io.fedcat.catalog.rules;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fedcat.catalog.history.Summaries;
 import io.fedcat.catalog.tables.TableState;
 import io.fedcat.model.Limits;
 import io.fedcat.model.change.Alter;

@@ -1,6 +1,7 @@
 package io.fedcat.catalog.rules;
 
 import io.fedcat.catalog.claims.Claims;
+import io.fedcat.catalog.history.Note;
 import io.fedcat.catalog.tables.Tables;
 import io.fedcat.model.change.AddLanes;
 import io.fedcat.model.change.Alter;
@@ -49,12 +50,17 @@ public final class Committer {
         return draft.finish(clockMs, commit.author(), principal);
     }
 
-    private static History.Note apply(Draft draft, Change change) {
+    private static Note apply(Draft draft, Change change) {
         if (change instanceof Publish publish) {
             return Publishes.apply(draft, publish);
         } else if (change instanceof HandOff handOff) {
             return HandOffs.apply(draft, handOff);
-        } else if (change instanceof Correct correct) {
+        }
+        return new Note.Worded(applyRare(draft, change));
+    }
+
+    private static History.Note applyRare(Draft draft, Change change) {
+        if (change instanceof Correct correct) {
             return Corrections.apply(draft, correct);
         } else if (change instanceof Seal seal) {
             return Corrections.seal(draft, seal);

@@ -4,9 +4,8 @@ import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
-import java.util.HashSet;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
 
 /** Rule 2: a change begins exactly where the lane stands, so that no position is skipped or covered twice. */
 final class Continuity {
@@ -14,7 +13,7 @@ final class Continuity {
 
     /** Checks that the ranges run forward, each in a lane of its own. */
     static void requireWellFormed(Source source, List<LaneRange> ranges) {
-        Set<Integer> seen = new HashSet<>();
+        BitSet seen = new BitSet();
         for (LaneRange range : ranges) {
             requireLane(source, range.lane());
             if (range.to() < range.from()) {
@@ -22,10 +21,11 @@ final class Continuity {
                         "expected a range that runs forward in lane %d of '%s'; found %d to %d",
                         range.lane(), source.name(), range.from(), range.to());
             }
-            if (!seen.add(range.lane())) {
+            if (seen.get(range.lane())) {
                 throw ErrorCode.OVERLAPPING_RANGES.exception(
                         "expected one range for lane %d of '%s'; found several", range.lane(), source.name());
             }
+            seen.set(range.lane());
         }
     }
 

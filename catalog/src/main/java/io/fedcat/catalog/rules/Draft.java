@@ -1,12 +1,12 @@
 package io.fedcat.catalog.rules;
 
 import io.fedcat.catalog.claims.Claims;
+import io.fedcat.catalog.history.Note;
 import io.fedcat.catalog.history.VersionEntry;
 import io.fedcat.catalog.tables.TableState;
 import io.fedcat.catalog.tables.Tables;
 import io.fedcat.model.Limits;
 import io.fedcat.model.claim.Claim;
-import io.fedcat.model.report.History;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import java.util.ArrayList;
@@ -20,14 +20,14 @@ import org.jspecify.annotations.Nullable;
 final class Draft {
     private final long version;
     private final Tables base;
-    private final Map<TableName, Touched> touched = new LinkedHashMap<>();
+    private final Map<TableName, Touched> touched = new LinkedHashMap<>(2);
     private Claims claims;
     private long lastTableId;
     private long definedBytes;
 
     private static final class Touched {
         private final @Nullable TableState before;
-        private final List<History.Note> notes = new ArrayList<>();
+        private final List<Note> notes = new ArrayList<>(1);
         private @Nullable TableState after;
 
         Touched(@Nullable TableState before) {
@@ -94,7 +94,7 @@ final class Draft {
         claims = claims.end(table, which);
     }
 
-    void note(TableName name, History.Note note) {
+    void note(TableName name, Note note) {
         touch(name).notes.add(note);
     }
 
@@ -126,7 +126,7 @@ final class Draft {
         return new Committer.Result(
                 tables,
                 claims,
-                VersionEntry.encode(clockMs, author, principal, effects),
+                VersionEntry.encode(version, clockMs, author, principal, effects),
                 List.copyOf(touched.keySet()));
     }
 

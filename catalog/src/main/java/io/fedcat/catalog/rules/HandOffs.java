@@ -1,6 +1,7 @@
 package io.fedcat.catalog.rules;
 
 import io.fedcat.catalog.claims.Claims;
+import io.fedcat.catalog.history.Note;
 import io.fedcat.catalog.tables.TableState;
 import io.fedcat.model.Limits;
 import io.fedcat.model.change.Destination;
@@ -14,33 +15,35 @@ import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Manifest;
+import io.fedcat.model.table.ManifestList;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
-import java.util.List;
 
 /** Moves rows between sources. They leave one and enter the other in the same version, so no cut shows them twice. */
 final class HandOffs {
     private HandOffs() {}
 
-    static History.Note apply(Draft draft, HandOff handOff) {
+    static Note apply(Draft draft, HandOff handOff) {
         TableState state = draft.get(handOff.table());
         Table table = state.table();
         Source source = table.source(handOff.source());
         state = leave(draft.claims(), state, source, handOff);
-        String arrival = ", no rows";
+        Note.Stretch left = Note.Stretch.of(source.name(), handOff.ranges());
         if (handOff.into() instanceof Destination.ToFiles files) {
-            state = state.with(addManifest(table, handOff, files));
-            arrival = " to " + files.source() + ", " + Summaries.count(files.rows(), "row");
-        } else if (handOff.into() instanceof Destination.ToRows rows) {
+            draft.put(state.with(addManifest(table, handOff, files)));
+            return new Note.Filed(handOff.token(), left, files.source(), files.rows());
+        }
+        String arrival = ", no rows";
+        if (handOff.into() instanceof Destination.ToRows rows) {
             Source target = table.source(rows.source());
             Continuity.requireKind(source, SourceKind.LOG);
             Continuity.requireKind(target, SourceKind.ROWS);
             state = Publishes.extend(draft.claims(), state, target, rows.token(), handOff.schemaId(), rows.ranges());
-            arrival = " to " + Summaries.ranges(target, rows.ranges());
+            arrival = " to " + Note.Stretch.of(target.name(), rows.ranges());
         }
         draft.put(state);
-        return new History.Note("hand_off", handOff.token(), Summaries.ranges(source, handOff.ranges()) + arrival);
+        return new Note.Worded(new History.Note("hand_off", handOff.token(), left + arrival));
     }
 
     private static TableState leave(Claims claims, TableState before, Source source, HandOff handOff) {
@@ -75,23 +78,18 @@ final class HandOffs {
         FileBounds files = target.files();
         SchemaFit.require(table, target, handOff.schemaId());
         Fence.requireOwnFile(handOff.token(), into.manifest());
-        for (Manifest listed : files.manifests()) {
-            // Paths share long prefixes, and a string keeps its hash.
-            if (listed.path().hashCode() == into.manifest().hashCode()
-                    && listed.path().equals(into.manifest())) {
-                throw ErrorCode.FOREIGN_FILE.exception(
-                        "expected a new manifest; found '%s', which '%s' lists already",
-                        into.manifest(), target.name());
-            }
+        ManifestList manifests = ManifestList.of(files.manifests());
+        if (manifests.hasPath(into.manifest())) {
+            throw ErrorCode.FOREIGN_FILE.exception(
+                    "expected a new manifest; found '%s', which '%s' lists already", into.manifest(), target.name());
         }
-        int count = files.manifests().size();
+        int count = manifests.size();
         if (count >= Limits.MANIFESTS_PER_SOURCE) {
             throw ErrorCode.TOO_MANY_MANIFESTS.exception(
                     "expected room for a manifest in '%s'; found %d, the most it may list. Fold it, then try again",
                     target.name(), count);
         }
-        Manifest[] manifests = files.manifests().toArray(new Manifest[count + 1]);
-        manifests[count] = new Manifest(into.manifest(), into.rows(), handOff.schemaId());
-        return target.with(new FileBounds(files.snapshot(), List.of(manifests)));
+        Manifest added = new Manifest(into.manifest(), into.rows(), handOff.schemaId());
+        return target.with(new FileBounds(files.snapshot(), manifests.plus(added)));
     }
 }

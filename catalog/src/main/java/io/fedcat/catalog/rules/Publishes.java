@@ -1,13 +1,13 @@
 package io.fedcat.catalog.rules;
 
 import io.fedcat.catalog.claims.Claims;
+import io.fedcat.catalog.history.Note;
 import io.fedcat.catalog.tables.RowLane;
 import io.fedcat.catalog.tables.TableState;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.Publish;
 import io.fedcat.model.claim.Claim;
 import io.fedcat.model.claim.ClaimKind;
-import io.fedcat.model.report.History;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
@@ -19,11 +19,11 @@ import java.util.List;
 final class Publishes {
     private Publishes() {}
 
-    static History.Note apply(Draft draft, Publish publish) {
+    static Note apply(Draft draft, Publish publish) {
         TableState state = draft.get(publish.table());
         Source source = state.table().source(publish.source());
         draft.put(extend(draft.claims(), state, source, publish.token(), publish.schemaId(), publish.ranges()));
-        return new History.Note("publish", publish.token(), Summaries.ranges(source, publish.ranges()));
+        return new Note.Published(publish.token(), Note.Stretch.of(source.name(), publish.ranges()));
     }
 
     /** The table with the ends of some of the source's lanes raised. */

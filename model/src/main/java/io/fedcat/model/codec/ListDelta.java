@@ -1,5 +1,6 @@
 package io.fedcat.model.codec;
 
+import io.fedcat.model.table.ManifestList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +56,8 @@ final class ListDelta<T> {
         if (base instanceof PackedList<T> was && target instanceof PackedList<T> is) {
             head = is.sameChunksAtStart(was);
             tail = Math.min(is.sameChunksAtEnd(was), Math.min(was.size(), is.size()) - head);
+        } else if (base instanceof ManifestList was && target instanceof ManifestList is) {
+            head = is.sameAtStart(was);
         }
         writeRun(0, head);
         writeBetween(head, base.size() - tail, target.size() - tail);

@@ -100,7 +100,7 @@ public final class TableDelta {
         return kind == SourceKind.FILES ? FileBounds.NONE : LaneBounds.NONE;
     }
 
-    private static void writeBounds(ByteWriter out, Bounds base, Bounds target) {
+    static void writeBounds(ByteWriter out, Bounds base, Bounds target) {
         if (target instanceof LaneBounds lanes) {
             LaneBounds old = (LaneBounds) base;
             VectorDelta.write(out, old.start(), lanes.start());
@@ -115,7 +115,7 @@ public final class TableDelta {
         }
     }
 
-    private static Bounds readBounds(ByteReader in, Bounds base) {
+    static Bounds readBounds(ByteReader in, Bounds base) {
         if (base instanceof LaneBounds old) {
             LaneVector start = VectorDelta.read(in, old.start());
             LaneVector end = VectorDelta.read(in, old.count() == 0 ? start : old.end());

@@ -15,6 +15,8 @@ public record FileBounds(@Omittable @Nullable Snapshot snapshot, List<Manifest> 
 
     public FileBounds {
         // A node reads a table's manifests at each hand-off, so only those that were decoded are packed.
-        manifests = manifests instanceof PackedList ? manifests : List.copyOf(manifests);
+        manifests = manifests instanceof PackedList || manifests instanceof ManifestList
+                ? manifests
+                : List.copyOf(manifests);
     }
 }

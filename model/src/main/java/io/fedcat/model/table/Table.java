@@ -2,7 +2,7 @@ package io.fedcat.model.table;
 
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Schema;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
@@ -35,8 +35,8 @@ public record Table(TableName name, long id, long changedAt, Schema schema, List
 
     /** This table with {@code replacement} in place of the source of the same name. */
     public Table with(Source replacement) {
-        List<Source> replaced = new ArrayList<>(sources);
-        replaced.replaceAll(source -> source.name().equals(replacement.name()) ? replacement : source);
-        return new Table(name, id, changedAt, schema, replaced);
+        Source[] replaced = new Source[sources.size()];
+        Arrays.setAll(replaced, i -> sources.get(i).name().equals(replacement.name()) ? replacement : sources.get(i));
+        return new Table(name, id, changedAt, schema, List.of(replaced));
     }
 }

@@ -57,6 +57,7 @@ final class Headroom {
 
     private volatile long freeBytes = mostBytes;
     private long collections;
+    private long leastSinceCollection;
     private long unmeasuredAtLastCheck;
     private long collectAtNanos = System.nanoTime();
 
@@ -114,11 +115,16 @@ final class Headroom {
         unmeasuredAtLastCheck = unmeasured;
         long inUse = measured + unmeasured;
         // Much of it may be garbage, which a node that takes no commits would have no reason to collect.
-        if (inUse > 0.9 * mostBytes && System.nanoTime() - collectAtNanos >= 0) {
-            LOG.warn(
-                    "{} MiB of the heap are in use. At {} MiB a leader turns commits away.",
-                    inUse >> 20,
-                    mostBytes >> 20);
+        // The collection starts halfway to the limit, so that garbage alone does not get there while it runs.
+        leastSinceCollection = Math.min(leastSinceCollection, inUse);
+        if (inUse >= (leastSinceCollection + mostBytes) / 2 && System.nanoTime() - collectAtNanos >= 0) {
+            if (inUse > 0.9 * mostBytes) {
+                LOG.warn(
+                        "{} MiB of the heap are in use. At {} MiB a leader turns commits away.",
+                        inUse >> 20,
+                        mostBytes >> 20);
+            }
+            leastSinceCollection = Math.min(inUse, mostBytes);
             collectAtNanos = System.nanoTime() + COLLECT_EVERY_NANOS;
             System.gc();
         }

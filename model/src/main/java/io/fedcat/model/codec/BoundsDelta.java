@@ -1,0 +1,41 @@
+package io.fedcat.model.codec;
+
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.Table;
+import java.util.List;
+
+/** A shorter {@link TableDelta} for the usual commit, which moves some bounds and changes nothing else. */
+@SuppressWarnings("ReferenceEquality") // What a commit did not touch is the same instance after it.
+public final class BoundsDelta {
+    private static final int END = 0;
+
+    private BoundsDelta() {}
+
+    public static boolean fits(Table base, Table target) {
+        boolean fits = base.id() == target.id() && base.schema() == target.schema();
+        for (int i = 0; fits && i < base.sources().size(); i++) {
+            fits = base.sources().get(i).mapping() == target.sources().get(i).mapping();
+        }
+        return fits;
+    }
+
+    public static void write(ByteWriter out, Table base, Table target) {
+        for (int i = 0; i < base.sources().size(); i++) {
+            Source was = base.sources().get(i);
+            Source is = target.sources().get(i);
+            if (was != is) {
+                TableDelta.writeBounds(out.number(i + 1), was.bounds(), is.bounds());
+            }
+        }
+        out.number(END);
+    }
+
+    public static Table read(ByteReader in, Table base, long changedAt) {
+        Source[] sources = base.sources().toArray(new Source[0]);
+        for (int next = in.upTo(sources.length); next != END; next = in.upTo(sources.length)) {
+            Source was = sources[next - 1];
+            sources[next - 1] = was.with(TableDelta.readBounds(in, was.bounds()));
+        }
+        return new Table(base.name(), base.id(), changedAt, base.schema(), List.of(sources));
+    }
+}
