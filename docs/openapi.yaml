@@ -13,8 +13,13 @@ info:
     0, false or empty. Integers take 64 bits.
 
     Any request may carry the header `Fedcat-Nodes`, with any value. Its reply then lists the nodes' URLs.
+
+    A node with security speaks only `https`. Every operation but those marked open may then also answer 401
+    `unauthenticated` or 403 `forbidden`, with a `Problem`. To a write that is no refusal: an earlier attempt may have
+    applied. `security.md` says which grant each operation needs.
 servers:
   - url: http://127.0.0.1:7400
+security: [{credential: []}]
 tags:
   - {name: cuts, description: What a query needs to scan tables at one version.}
   - {name: tables, description: "Commits, listing and history."}
@@ -402,6 +407,17 @@ paths:
         "503": {$ref: "#/components/responses/Unavailable"}
 
   /v1/access:
+    get:
+      operationId: getAccess
+      tags: [access]
+      summary: The access keys and grants that are the caller's own, or that it may change.
+      responses:
+        "200":
+          description: The keys, without their secrets, and the grants.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/AccessList"}
+        "503": {$ref: "#/components/responses/Unavailable"}
     post:
       operationId: changeAccess
       tags: [access]
@@ -488,6 +504,7 @@ paths:
   /:
     get:
       operationId: getConsole
+      security: []
       tags: [cluster]
       summary: The web console.
       responses:
@@ -499,6 +516,7 @@ paths:
   /console/{file}:
     get:
       operationId: getConsoleFile
+      security: []
       tags: [cluster]
       summary: One of the console's files.
       parameters:
@@ -516,18 +534,28 @@ paths:
   /healthz:
     get:
       operationId: getHealth
+      security: []
       tags: [cluster]
       summary: Whether the process lives.
       responses:
-        "200": {$ref: "#/components/responses/NodeStatus"}
+        "200":
+          description: The node's status, or with security, an empty object.
+          content:
+            application/json:
+              schema: {oneOf: [$ref: "#/components/schemas/NodeStatus", {type: object, maxProperties: 0}]}
 
   /readyz:
     get:
       operationId: getReadiness
+      security: []
       tags: [cluster]
       summary: Whether this node can serve a cut now.
       responses:
-        "200": {$ref: "#/components/responses/Clock"}
+        "200":
+          description: Where the catalog stands, or with security, an empty object.
+          content:
+            application/json:
+              schema: {oneOf: [$ref: "#/components/schemas/Clock", {type: object, maxProperties: 0}]}
         "503": {$ref: "#/components/responses/Unavailable"}
 
   /metrics:
@@ -542,6 +570,9 @@ paths:
             text/plain: {}
 
 components:
+  securitySchemes:
+    credential: {type: http, scheme: bearer, description: "An access key's secret, or a JWT of the OIDC provider."}
+
   parameters:
     Table: {name: table, in: path, required: true, schema: {$ref: "#/components/schemas/TableName"}}
     Pin:
@@ -1306,6 +1337,12 @@ components:
         to: {$ref: "#/components/schemas/Text", description: "A principal, or `group:` and a group of the OIDC provider."}
         privilege: {type: string, enum: [read, write, alter, monitor, admin]}
         scope: {type: string, description: "`*`, a namespace or a table. For `monitor`, always `*`."}
+    AccessList:
+      type: object
+      required: [keys, grants]
+      properties:
+        keys: {type: array, items: {$ref: "#/components/schemas/AccessKey"}}
+        grants: {type: array, items: {$ref: "#/components/schemas/Grant"}}
     ChangeAccess:
       type: object
       description: From 1 to 1,024 keys and grants in all. What is removed goes first, and must exist.

@@ -8,6 +8,9 @@ import io.fedcat.cli.cluster.ServerCommand;
 import io.fedcat.cli.cluster.VoterCommand;
 import io.fedcat.cli.query.SqlCommand;
 import io.fedcat.cli.query.VerifyCommand;
+import io.fedcat.cli.security.GrantCommand;
+import io.fedcat.cli.security.KeyCommand;
+import io.fedcat.cli.security.SecurityCommand;
 import io.fedcat.cli.support.Connection;
 import io.fedcat.cli.support.Converters;
 import io.fedcat.cli.support.Failures;
@@ -70,6 +73,9 @@ public final class Fedcat {
             ClaimCommand.class,
             PinCommand.class,
             ClockCommand.class,
+            KeyCommand.class,
+            GrantCommand.class,
+            SecurityCommand.class,
             ServerCommand.class,
             ClusterCommand.class,
             VoterCommand.class,

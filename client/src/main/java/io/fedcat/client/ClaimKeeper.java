@@ -2,6 +2,7 @@ package io.fedcat.client;
 
 import io.fedcat.client.transport.Loop;
 import io.fedcat.model.claim.Claim;
+import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.Receipt;
 import io.fedcat.model.request.RenewClaims;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Renews held claims three times a lifetime. Those that fall due together share a request. */
 final class ClaimKeeper {
@@ -61,6 +63,11 @@ final class ClaimKeeper {
                 .whenComplete((outcome, failure) -> loop.execute(() -> {
                     if (outcome instanceof Outcome.Saved<Receipt.Renewed> saved) {
                         renewed(batch, new HashSet<>(saved.receipt().ended()));
+                    } else if (outcome instanceof Outcome.Refused<?> refused && refused.code() == ErrorCode.FORBIDDEN) {
+                        renewed(batch, batch.stream().map(HeldClaim::token).collect(Collectors.toSet()));
+                    } else if (failure != null) {
+                        // Its credential was turned down, which takes longer to mend than an election does.
+                        batch.forEach(this::schedule);
                     } else {
                         // The catalog clock stands still without a majority, so the claims may well be live yet.
                         batch.forEach(this::fallDue);

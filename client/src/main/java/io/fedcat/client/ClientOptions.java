@@ -1,5 +1,6 @@
 package io.fedcat.client;
 
+import io.fedcat.model.cluster.Member;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Arrays;
@@ -14,21 +15,30 @@ import java.util.Objects;
  * @param discover whether to use the nodes that the cluster names too. Turn it off behind a proxy.
  * @param heldTables how many tables' last cuts are kept, so that only their changes need be sent
  * @param zone it reads from the nodes in this zone while one of them serves; empty for no preference
+ * @param credentials what it shows to, and asks of, nodes at {@code https} URLs
  */
-public record ClientOptions(List<URI> nodes, Duration timeout, boolean discover, int heldTables, String zone) {
+public record ClientOptions(
+        List<URI> nodes, Duration timeout, boolean discover, int heldTables, String zone, Credentials credentials) {
     public ClientOptions {
         nodes = List.copyOf(nodes);
         if (nodes.isEmpty()
-                || !nodes.stream().allMatch(node -> "http".equals(node.getScheme()) && node.getHost() != null)) {
+                || !nodes.stream()
+                        .allMatch(node -> ("http".equals(node.getScheme()) || "https".equals(node.getScheme()))
+                                && node.getHost() != null)) {
             throw new IllegalArgumentException(
                     "Expected one or more URLs such as http://127.0.0.1:7400; found " + nodes);
         }
     }
 
-    /** With the zone that {@code FEDCAT_ZONE} names, if any. */
+    /** With the zone that {@code FEDCAT_ZONE} names, if any, and {@link Credentials#fromEnvironment}. */
     public static ClientOptions of(List<URI> nodes) {
         return new ClientOptions(
-                nodes, Duration.ofSeconds(5), true, 64, Objects.requireNonNullElse(System.getenv("FEDCAT_ZONE"), ""));
+                nodes,
+                Duration.ofSeconds(5),
+                true,
+                64,
+                Objects.requireNonNullElse(System.getenv("FEDCAT_ZONE"), ""),
+                Credentials.fromEnvironment());
     }
 
     /** From URLs between commas, as in {@code FEDCAT_URL}. */
@@ -39,18 +49,27 @@ public record ClientOptions(List<URI> nodes, Duration timeout, boolean discover,
     }
 
     public ClientOptions withTimeout(Duration newTimeout) {
-        return new ClientOptions(nodes, newTimeout, discover, heldTables, zone);
+        return new ClientOptions(nodes, newTimeout, discover, heldTables, zone, credentials);
     }
 
     public ClientOptions withoutDiscovery() {
-        return new ClientOptions(nodes, timeout, false, heldTables, zone);
+        return new ClientOptions(nodes, timeout, false, heldTables, zone, credentials);
     }
 
     public ClientOptions withHeldTables(int count) {
-        return new ClientOptions(nodes, timeout, discover, count, zone);
+        return new ClientOptions(nodes, timeout, discover, count, zone, credentials);
     }
 
     public ClientOptions withZone(String newZone) {
-        return new ClientOptions(nodes, timeout, discover, heldTables, newZone);
+        return new ClientOptions(nodes, timeout, discover, heldTables, newZone, credentials);
+    }
+
+    public ClientOptions withCredentials(Credentials newCredentials) {
+        return new ClientOptions(nodes, timeout, discover, heldTables, zone, newCredentials);
+    }
+
+    /** Where this client finds a node of its cluster. */
+    public URI urlOf(Member node) {
+        return node.url(nodes.get(0).getScheme());
     }
 }

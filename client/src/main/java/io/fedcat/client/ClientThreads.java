@@ -1,5 +1,6 @@
 package io.fedcat.client;
 
+import io.fedcat.client.transport.Dialler;
 import io.fedcat.client.transport.Loop;
 import io.vertx.core.ThreadingModel;
 import io.vertx.core.Vertx;
@@ -8,12 +9,15 @@ import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.HttpClientAgent;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.internal.VertxInternal;
+import io.vertx.core.net.OpenSSLEngineOptions;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Event loops that any number of clients can run on. Clients that share them share no connection and no state. */
 public final class ClientThreads implements AutoCloseable {
     private final VertxInternal vertx;
     private final HttpClientAgent http;
+    private @Nullable HttpClientAgent https;
 
     public ClientThreads(int eventLoops) {
         vertx = (VertxInternal) Vertx.vertx(new VertxOptions()
@@ -23,8 +27,7 @@ public final class ClientThreads implements AutoCloseable {
                 // A frozen process is an everyday event here, not a sign of a blocked loop.
                 .setMaxEventLoopExecuteTime(TimeUnit.HOURS.toNanos(1))
                 .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
-        http = vertx.createHttpClient(
-                new HttpClientOptions().setConnectTimeout(2000).setTcpNoDelay(true));
+        http = vertx.createHttpClient(httpOptions());
     }
 
     /** A new client on the next event loop in turn. Closing it leaves these threads running. */
@@ -33,11 +36,28 @@ public final class ClientThreads implements AutoCloseable {
     }
 
     FedcatClient connect(ClientOptions options, Runnable onClose) {
-        return new FedcatClient(new Loop(vertx.createContext(ThreadingModel.EVENT_LOOP)), http, options, onClose);
+        Credentials credentials = options.credentials();
+        Dialler dialler = new Dialler(http, this::https, credentials.credential(), credentials.authority());
+        return new FedcatClient(new Loop(vertx.createContext(ThreadingModel.EVENT_LOOP)), dialler, options, onClose);
     }
 
     @Override
     public void close() {
         vertx.close();
+    }
+
+    private synchronized HttpClientAgent https() {
+        if (https == null) {
+            HttpClientOptions options = httpOptions();
+            https = vertx.createHttpClient(
+                    OpenSSLEngineOptions.isAvailable()
+                            ? options.setSslEngineOptions(new OpenSSLEngineOptions())
+                            : options);
+        }
+        return https;
+    }
+
+    private static HttpClientOptions httpOptions() {
+        return new HttpClientOptions().setConnectTimeout(2000).setTcpNoDelay(true);
     }
 }

@@ -43,6 +43,10 @@ final class CutReader {
     private final Set<TableName> toForget = new HashSet<>();
     private final Deque<Ask> waiting = new ArrayDeque<>(2);
     private boolean underWay;
+
+    /** How many of the first waiting cuts are asked for one by one, to find those that the grants do not allow. */
+    private int suspects;
+
     private long highestVersion;
 
     CutReader(Loop loop, Caller caller, int mostHeld) {
@@ -83,12 +87,19 @@ final class CutReader {
             Ask ask = waiting.remove();
             batch.add(ask);
             ask.tables.forEach(name -> tables.computeIfAbsent(name, this::heldOrBlank));
+            if (suspects > 0) {
+                suspects--;
+                break;
+            }
         }
         List<Wanted> wanted = new ArrayList<>(tables.size());
         tables.forEach((name, base) -> wanted.add(new Wanted(name, base.changedAt())));
         caller.call(Call.cut(wanted), firstAskedAt).whenComplete((reply, failure) -> {
             try {
-                if (failure == null) {
+                if (failure == null && reply.status() == ErrorCode.FORBIDDEN.httpStatus() && batch.size() > 1) {
+                    suspects = batch.size();
+                    new ArrayDeque<>(batch).descendingIterator().forEachRemaining(waiting::addFirst);
+                } else if (failure == null) {
                     deliver(batch, tables, reply);
                 } else {
                     failOverdue(batch, failure);

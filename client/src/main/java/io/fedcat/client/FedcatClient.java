@@ -2,11 +2,13 @@ package io.fedcat.client;
 
 import io.fedcat.client.transport.Call;
 import io.fedcat.client.transport.Caller;
+import io.fedcat.client.transport.Dialler;
 import io.fedcat.client.transport.Loop;
 import io.fedcat.client.transport.Query;
 import io.fedcat.model.Limits;
 import io.fedcat.model.claim.Claim;
 import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.report.AccessList;
 import io.fedcat.model.report.ClaimList;
 import io.fedcat.model.report.Clock;
 import io.fedcat.model.report.History;
@@ -20,7 +22,6 @@ import io.fedcat.model.request.TakePin;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.Cut;
 import io.fedcat.model.table.TableName;
-import io.vertx.core.http.HttpClientAgent;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Every call tries node after node until its timeout. A read that fails does so with a {@link CatalogException},
  * whose code is {@code unavailable} if no majority answered. A write ends in an {@link Outcome}, and fails only if it is
- * malformed. Futures complete on the client's event loop, so callbacks must not block.
+ * malformed, or was never sent for want of a credential. Futures complete on the client's event loop, so callbacks must not block.
  */
 public final class FedcatClient implements AutoCloseable {
     private final Loop loop;
@@ -43,9 +44,9 @@ public final class FedcatClient implements AutoCloseable {
     private final ClaimKeeper keeper;
     private final Runnable onClose;
 
-    FedcatClient(Loop loop, HttpClientAgent http, ClientOptions options, Runnable onClose) {
+    FedcatClient(Loop loop, Dialler dialler, ClientOptions options, Runnable onClose) {
         this.loop = loop;
-        this.caller = new Caller(loop, http, options);
+        this.caller = new Caller(loop, dialler, options);
         this.cuts = new CutReader(loop, caller, options.heldTables());
         this.writer = new Writer(caller);
         this.keeper = new ClaimKeeper(loop, writer);
@@ -158,6 +159,11 @@ public final class FedcatClient implements AutoCloseable {
     /** What the collector must keep of a table. */
     public CompletableFuture<Retention> retention(TableName table) {
         return caller.json(Call.read(Query.of(table, "retention")).taking(Duration.ofSeconds(5)), Retention.class);
+    }
+
+    /** The access keys and grants that are this client's own, or that it may change with {@link ChangeAccess}. */
+    public CompletableFuture<AccessList> access() {
+        return caller.get(new Query("/v1/access"), AccessList.class);
     }
 
     /** Runs tasks on the thread that this client's futures complete on. They must not block. */

@@ -46,8 +46,10 @@ final class Writer {
     <R extends Receipt> CompletableFuture<Outcome<R>> submit(Request<R> request) {
         return newId().handle((id, failure) -> failure == null
                         ? submit(id, request)
-                        : CompletableFuture.completedFuture(
-                                Writer.<R>unknown(RequestId.random(reading.clockMs), failure)))
+                        : Reply.isDenial(failure)
+                                ? CompletableFuture.<Outcome<R>>failedFuture(failure)
+                                : CompletableFuture.completedFuture(
+                                        Writer.<R>unknown(RequestId.random(reading.clockMs), failure)))
                 .thenCompose(outcome -> outcome);
     }
 

@@ -1,14 +1,18 @@
 package io.fedcat.local;
 
+import io.fedcat.local.security.Keyring;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeConfig;
+import io.fedcat.model.cluster.SecurityConfig;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Founds a {@link LocalCluster}. What is not set here has the server's default. */
 public final class ClusterBuilder {
@@ -26,6 +30,7 @@ public final class ClusterBuilder {
     private String heap = "1g";
     private boolean detached;
     private boolean proxied;
+    private @Nullable UnaryOperator<SecurityConfig> security;
     private int spareNodes = 2;
 
     ClusterBuilder(Path dir) {
@@ -118,6 +123,17 @@ public final class ClusterBuilder {
         return this;
     }
 
+    /** Gives it TLS and an operator's key, which its own clients use. They are in {@link LocalCluster#keyring}. */
+    public ClusterBuilder secured() {
+        return secured(UnaryOperator.identity());
+    }
+
+    /** Likewise, with changes to each node's settings. */
+    public ClusterBuilder secured(UnaryOperator<SecurityConfig> settings) {
+        security = settings;
+        return this;
+    }
+
     /** How many nodes can be added to a proxied cluster, whose routes must be laid beforehand; 2 if not set. */
     public ClusterBuilder spareNodes(int count) {
         spareNodes = count;
@@ -156,6 +172,9 @@ public final class ClusterBuilder {
         Network network = proxied ? new Network(planned) : null;
         String id = "local-" + UUID.randomUUID().toString().substring(0, 13);
         Path root = Directories.create(dir);
+        if (security != null) {
+            Keyring.create(LocalCluster.keyringIn(root).dir());
+        }
         for (int index = 0; index < members.size(); index++) {
             Member member = members.get(index);
             NodeHome home = new NodeHome(root.resolve(member.name()));
@@ -172,7 +191,11 @@ public final class ClusterBuilder {
                     Math.toIntExact(electionTimeout.toMillis()),
                     eventLoops,
                     index >= nodes,
-                    zones.isEmpty() ? null : zones.get(index % zones.size()));
+                    zones.isEmpty() ? null : zones.get(index % zones.size()),
+                    security == null
+                            ? null
+                            : security.apply(LocalCluster.keyringIn(root).certify(id, member)),
+                    false);
             home.found(config, flags());
         }
         return new LocalCluster(root, !detached, addresses, planned, network);

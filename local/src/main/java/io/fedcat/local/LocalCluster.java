@@ -3,10 +3,15 @@ package io.fedcat.local;
 import static java.util.stream.Collectors.joining;
 
 import io.fedcat.client.ClientOptions;
+import io.fedcat.client.Credentials;
 import io.fedcat.client.FedcatClient;
+import io.fedcat.local.security.Keyring;
+import io.fedcat.model.access.Grant;
+import io.fedcat.model.access.Secret;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.cluster.NodeStatus;
+import io.fedcat.model.request.ChangeAccess;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,6 +42,7 @@ public final class LocalCluster implements AutoCloseable {
     private final List<Member> planned;
     private final @Nullable Network network;
     private final @Nullable Reaper reaper;
+    private final Credentials credentials;
     private final List<LocalNode> nodes = new CopyOnWriteArrayList<>();
 
     LocalCluster(Path dir, boolean owned, Addresses addresses, List<Member> planned, @Nullable Network network) {
@@ -45,8 +51,9 @@ public final class LocalCluster implements AutoCloseable {
         this.planned = List.copyOf(planned);
         this.network = network;
         this.reaper = owned ? new Reaper(witnessPrefix(home(dir, 0).readConfig())) : null;
+        this.credentials = keyring().map(Keyring::credentials).orElse(Credentials.NONE);
         while (Files.exists(home(dir, nodes.size()).config())) {
-            nodes.add(new LocalNode(home(dir, nodes.size()), reaper));
+            nodes.add(new LocalNode(home(dir, nodes.size()), reaper, credentials));
         }
     }
 
@@ -115,12 +122,32 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public ClientOptions clientOptions() {
-        return ClientOptions.of(urls());
+        return ClientOptions.of(urls()).withCredentials(credentials);
+    }
+
+    /** Its secrets, if it is secured. */
+    public Optional<Keyring> keyring() {
+        return Optional.of(keyringIn(dir)).filter(keyring -> Files.exists(keyring.authority()));
     }
 
     /** A new client, for the caller to close. */
     public FedcatClient connect() {
         return FedcatClient.connect(clientOptions());
+    }
+
+    /** Makes a key with one grant, in a secured cluster. Gives the variables with which {@link Credentials#from} shows it. */
+    public Map<String, String> addKey(Grant grant) {
+        Secret secret = Secret.random();
+        try (FedcatClient operator = FedcatClient.connect(clientOptions().withTimeout(Patience.LONG))) {
+            operator.submit(ChangeAccess.addKey(secret.keyFor(grant.to()), grant))
+                    .join()
+                    .orThrow();
+        }
+        return Map.of(
+                Credentials.CREDENTIAL,
+                secret.text(),
+                Credentials.AUTHORITY_FILE,
+                keyringIn(dir).authority().toString());
     }
 
     public Network network() {
@@ -196,11 +223,15 @@ public final class LocalCluster implements AutoCloseable {
                         first.electionTimeoutMs(),
                         first.eventLoops(),
                         replica,
-                        null));
+                        null,
+                        first.security() == null
+                                ? null
+                                : first.security().withFilesOf(keyringIn(dir).certify(first.cluster(), member)),
+                        false));
         if (!replica) {
             IntStream.range(0, index).forEach(other -> home(dir, other).addPeer(member));
         }
-        LocalNode node = new LocalNode(home, reaper);
+        LocalNode node = new LocalNode(home, reaper, credentials);
         nodes.add(node);
         node.start();
         if (!Patience.until(Patience.LONG, () -> node.status().isPresent())) {
@@ -265,6 +296,10 @@ public final class LocalCluster implements AutoCloseable {
         return new LocalClusterException(nodes.stream()
                 .map(LocalNode::describe)
                 .collect(joining("\n  ", "Expected " + expected + ", but:\n  ", "")));
+    }
+
+    static Keyring keyringIn(Path dir) {
+        return new Keyring(dir.resolve("security"));
     }
 
     private static NodeHome home(Path dir, int index) {

@@ -1,16 +1,13 @@
 package io.fedcat.local;
 
 import io.fedcat.client.ClientOptions;
+import io.fedcat.client.Credentials;
 import io.fedcat.local.net.Port;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.cluster.NodeStatus;
 import io.fedcat.model.codec.Json;
-import java.io.IOException;
-import java.io.InputStream;
-import java.net.Proxy;
 import java.net.URI;
-import java.net.URLConnection;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -30,11 +27,15 @@ public final class LocalNode {
     private final NodeHome home;
     private final NodeConfig config;
     private final NodeProcess process;
+    private final Credentials credentials;
+    private final Probe probe;
     private List<String> prefix = List.of();
     private Map<String, String> environment = Map.of();
     private volatile boolean frozen;
 
-    LocalNode(NodeHome home, @Nullable Reaper reaper) {
+    LocalNode(NodeHome home, @Nullable Reaper reaper, Credentials credentials) {
+        this.credentials = credentials;
+        this.probe = new Probe(credentials);
         this.home = home;
         this.config = home.readConfig();
         this.process = new NodeProcess(home, reaper);
@@ -49,12 +50,12 @@ public final class LocalNode {
     }
 
     public URI url() {
-        return member().url();
+        return config.urlOf(member());
     }
 
     /** Options for a client that talks to this node and no other. */
     public ClientOptions clientOptions() {
-        return ClientOptions.of(List.of(url())).withoutDiscovery();
+        return ClientOptions.of(List.of(url())).withoutDiscovery().withCredentials(credentials);
     }
 
     public NodeConfig config() {
@@ -216,19 +217,7 @@ public final class LocalNode {
     }
 
     private Optional<byte[]> get(String path) {
-        if (frozen) {
-            return Optional.empty();
-        }
-        try {
-            URLConnection connection = url().resolve(path).toURL().openConnection(Proxy.NO_PROXY);
-            connection.setConnectTimeout(ANSWER_MS);
-            connection.setReadTimeout(ANSWER_MS);
-            try (InputStream body = connection.getInputStream()) {
-                return Optional.of(body.readAllBytes());
-            }
-        } catch (IOException downOrNotReady) {
-            return Optional.empty();
-        }
+        return frozen ? Optional.empty() : probe.get(url().resolve(path), ANSWER_MS);
     }
 
     private void requireDown(String action) {

@@ -51,7 +51,7 @@ final class ReadReplica {
                 "{} of cluster {} is listening at {}, as a read replica",
                 config.member().name(),
                 config.cluster(),
-                config.member().url());
+                config.urlOf(config.member()));
         return new ReadReplica(roster);
     }
 

@@ -109,7 +109,7 @@ final class Server {
                 "{} of cluster {} is listening at {}, with term {} and its log at {}",
                 config.member().name(),
                 config.cluster(),
-                config.member().url(),
+                config.urlOf(config.member()),
                 disk.term(),
                 disk.position());
         return new Server(directory, replica);

@@ -2,6 +2,7 @@ package io.fedcat.server;
 
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.error.CatalogException;
+import io.fedcat.server.security.Exposure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CountDownLatch;
@@ -27,6 +28,7 @@ public final class ServerMain {
         Thread.setDefaultUncaughtExceptionHandler(
                 (thread, e) -> Halt.because("thread " + thread.getName() + " died", e));
         NodeConfig config = ConfigFile.read(configFile);
+        Exposure.check(config);
         Runnable leave = config.replica()
                 ? ReadReplica.start(config)::leave
                 : Server.start(config, configFile)::handOverLeadership;

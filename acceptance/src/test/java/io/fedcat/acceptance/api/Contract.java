@@ -90,6 +90,12 @@ final class Contract {
                 .toList();
     }
 
+    /** Whether the file says that it needs no credential. */
+    boolean isOpen(Operation operation) {
+        return at(operation.pointer()).has("security")
+                && at(operation.pointer() + "/security").isEmpty();
+    }
+
     Operation operationOf(Call call) {
         return operations().stream()
                 .filter(operation -> operation.matches(call))

@@ -39,6 +39,7 @@ import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.claim.FileToken;
 import io.fedcat.model.cluster.NodeStatus;
 import io.fedcat.model.codec.CutPart;
+import io.fedcat.model.report.AccessList;
 import io.fedcat.model.report.Clock;
 import io.fedcat.model.request.AcquireClaim;
 import io.fedcat.model.request.ChangeAccess;
@@ -196,6 +197,8 @@ class OpenApiIT {
         AccessKey key = new AccessKey(Secret.random().sha256(), "ana", 4_000_000_000L);
         Grant grant = new Grant("ana", Privilege.READ, Scope.ALL);
         expect(200, Call.post(ChangeAccess.addKey(key, grant)));
+        assertThat(expect(200, Call.get("/v1/access")).as(AccessList.class))
+                .isEqualTo(new AccessList(List.of(key), List.of(grant)));
         Call removal = Call.post(new ChangeAccess(List.of(), List.of(key.id()), List.of(), List.of(grant)));
         expect(200, removal);
         expect(409, removal);

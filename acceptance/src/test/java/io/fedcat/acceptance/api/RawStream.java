@@ -1,9 +1,9 @@
 package io.fedcat.acceptance.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.local.LocalNode;
+import io.fedcat.local.Probe;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.stream.StreamReply;
@@ -12,6 +12,8 @@ import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;
+import java.nio.file.Path;
+import javax.net.SocketFactory;
 
 /** A call stream on a plain socket, with none of the Java client's manners. */
 final class RawStream implements AutoCloseable {
@@ -24,16 +26,29 @@ final class RawStream implements AutoCloseable {
     }
 
     static RawStream open(LocalNode node) throws IOException {
-        RawStream stream =
-                new RawStream(new Socket(node.member().host(), node.member().httpPort()));
+        return open(node, "");
+    }
+
+    /** @param credential not looked at by a node without security */
+    static RawStream open(LocalNode node, String credential) throws IOException {
+        Path authority = node.clientOptions().credentials().authority();
+        SocketFactory sockets = authority == null
+                ? SocketFactory.getDefault()
+                : Probe.trusting(authority).getSocketFactory();
+        RawStream stream = new RawStream(
+                sockets.createSocket(node.member().host(), node.member().httpPort()));
         stream.socket.setSoTimeout(60_000);
-        stream.send("GET /v1/stream HTTP/1.1\r\nHost: x\r\nConnection: upgrade\r\nUpgrade: fedcat-stream-1\r\n\r\n"
+        stream.send(("GET /v1/stream HTTP/1.1\r\nHost: x\r\nConnection: upgrade\r\nUpgrade: fedcat-stream-1\r\n"
+                        + (credential.isEmpty() ? "" : "Authorization: Bearer " + credential + "\r\n") + "\r\n")
                 .getBytes(UTF_8));
         StringBuilder head = new StringBuilder();
         while (head.indexOf("\r\n\r\n") < 0) {
             head.append((char) stream.in.readByte());
         }
-        assertThat(head).startsWith("HTTP/1.1 101");
+        if (head.indexOf("HTTP/1.1 101") != 0) {
+            stream.close();
+            throw new IOException(head.toString());
+        }
         return stream;
     }
 

@@ -32,6 +32,10 @@ public record Call(String method, String uri, Map<String, String> headers, Strin
         return with(Headers.REQUEST_ID, id.toString());
     }
 
+    public Call showing(String credential) {
+        return with("authorization", "Bearer " + credential);
+    }
+
     public Call with(String header, String value) {
         Map<String, String> more = new HashMap<>(headers);
         more.put(header, value);

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** What one identity may do, under one state of the grants. Each {@code require} throws {@code forbidden}. */
 public final class Rights {
     public static final Rights OF_ANYONE = new Rights(Identity.ANYONE, List.of(), true);
+    public static final Rights OF_STRANGER = new Rights(new Identity("a stranger", List.of(), ""), List.of(), false);
 
     private final Identity identity;
     private final List<Holdings> held;
@@ -75,6 +76,13 @@ public final class Rights {
     public void requireAnyGrant() {
         if (!unlimited && held.isEmpty()) {
             throw lacking("any privilege");
+        }
+    }
+
+    public void requireOperator() {
+        if (!unlimited) {
+            throw ErrorCode.FORBIDDEN.exception(
+                    "expected the operator's key; found a credential of '%s'", identity.principal());
         }
     }
 

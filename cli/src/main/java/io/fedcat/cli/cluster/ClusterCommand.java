@@ -1,5 +1,6 @@
 package io.fedcat.cli.cluster;
 
+import io.fedcat.cli.security.SecurityCommand;
 import io.fedcat.cli.support.CatalogCommand;
 import io.fedcat.cli.support.NodeSurvey;
 import io.fedcat.local.LocalCluster;
@@ -31,7 +32,12 @@ public final class ClusterCommand extends CatalogCommand {
     void up(@Mixin Local local, @Mixin Founding founding) {
         LocalCluster cluster = founding.bringUp(local.dir);
         ClusterReport report = ClusterReport.of(cluster);
-        print(report, report.text() + "\n\nexport FEDCAT_URL=" + cluster.catalogUrl());
+        print(
+                report,
+                report.text() + "\n\nexport FEDCAT_URL=" + cluster.catalogUrl()
+                        + cluster.keyring()
+                                .map(keyring -> "\n" + SecurityCommand.exports(keyring))
+                                .orElse(""));
     }
 
     @Command(name = "start-node", description = "Restart one node of a local cluster. Returns once it is launched.")

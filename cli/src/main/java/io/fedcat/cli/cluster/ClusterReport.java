@@ -30,14 +30,14 @@ record ClusterReport(List<Node> nodes) {
             @Nullable Long term,
             @Nullable Long version,
             @Nullable String waitingFor) {
-        static Node of(Member member, @Nullable Long pid, @Nullable String dataDir, @Nullable NodeStatus status) {
+        static Node of(
+                Member member, URI url, @Nullable Long pid, @Nullable String dataDir, @Nullable NodeStatus status) {
             if (status == null) {
-                return new Node(
-                        member.name(), member.url(), pid, pid == null ? "down" : "silent", dataDir, null, null, null);
+                return new Node(member.name(), url, pid, pid == null ? "down" : "silent", dataDir, null, null, null);
             }
             return new Node(
                     member.name(),
-                    member.url(),
+                    url,
                     pid,
                     status.role().toString(),
                     dataDir,
@@ -50,7 +50,7 @@ record ClusterReport(List<Node> nodes) {
             Long pid = node.process().map(ProcessHandle::pid).orElse(null);
             // Whatever answers on the port of a dead node is not that node.
             NodeStatus status = pid == null ? null : node.status().orElse(null);
-            return of(node.member(), pid, node.dataDir().toString(), status);
+            return of(node.member(), node.url(), pid, node.dataDir().toString(), status);
         }
     }
 
@@ -75,12 +75,13 @@ record ClusterReport(List<Node> nodes) {
                 .sorted(Comparator.comparing(Member::name))
                 .toList();
         survey.of(members.stream()
-                        .filter(member -> !answers.containsKey(member) && !named.contains(member.url()))
-                        .map(Member::url)
+                        .filter(member -> !answers.containsKey(member)
+                                && !named.contains(survey.options().urlOf(member)))
+                        .map(survey.options()::urlOf)
                         .toList())
                 .forEach(status -> answers.put(status.member(), status));
         return new ClusterReport(members.stream()
-                .map(member -> Node.of(member, null, null, answers.get(member)))
+                .map(member -> Node.of(member, survey.options().urlOf(member), null, null, answers.get(member)))
                 .toList());
     }
 

@@ -37,6 +37,9 @@ final class Founding {
     @Nullable
     String heap;
 
+    @Option(names = "--secured", description = "With TLS and credentials. It prints how to act as the operator.")
+    boolean secured;
+
     /** Founds the cluster unless it exists, starts the nodes that are down, and waits until they serve. */
     LocalCluster bringUp(Path dir) {
         if (!LocalCluster.existsIn(dir)) {
@@ -48,6 +51,7 @@ final class Founding {
         requireAsFounded("--replicas", replicas, cluster.replicas().size());
         requireAsFounded("--base-port", basePort, first.member().httpPort());
         requireAsFounded("--retention", retention, Duration.ofMillis(first.retentionMs()));
+        requireAsFounded("--secured", secured ? Boolean.TRUE : null, first.security() != null);
         cluster.start();
         return cluster;
     }
@@ -59,7 +63,7 @@ final class Founding {
         Optional.ofNullable(basePort).ifPresent(builder::basePort);
         Optional.ofNullable(retention).ifPresent(builder::retention);
         Optional.ofNullable(heap).ifPresent(builder::heap);
-        return builder;
+        return secured ? builder.secured() : builder;
     }
 
     private static <T> void requireAsFounded(String option, @Nullable T given, T founded) {

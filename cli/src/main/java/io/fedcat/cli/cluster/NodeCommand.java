@@ -49,7 +49,8 @@ public final class NodeCommand extends CatalogCommand {
 
     private void ask(String node, BiFunction<ClusterAdmin, URI, CompletableFuture<NodeStatus>> question) {
         ClientOptions only = node.contains(":") ? Connection.parse(node) : ClientOptions.of(List.of(urlOf(node)));
-        try (FedcatClient client = FedcatClient.connect(only.withTimeout(timeout()))) {
+        try (FedcatClient client =
+                FedcatClient.connect(only.withTimeout(timeout()).withCredentials(credentials()))) {
             NodeStatus status =
                     question.apply(client.cluster(), only.nodes().get(0)).join();
             print(status, text(status));
@@ -63,9 +64,9 @@ public final class NodeCommand extends CatalogCommand {
         return nodes.stream()
                 .filter(node -> node.name().equals(name))
                 .findFirst()
+                .map(clientOptions()::urlOf)
                 .orElseThrow(() -> ExitCode.USAGE.failure(
-                        "expected a URL, or one of the nodes " + names(nodes) + "; found " + name))
-                .url();
+                        "expected a URL, or one of the nodes " + names(nodes) + "; found " + name));
     }
 
     private static Grid text(NodeStatus status) {

@@ -1,6 +1,7 @@
 package io.fedcat.cli.support;
 
 import io.fedcat.client.ClientOptions;
+import io.fedcat.client.Credentials;
 import io.fedcat.client.FedcatClient;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.Receipt;
@@ -41,6 +42,10 @@ public abstract class CatalogCommand {
 
     protected final ClientOptions clientOptions() {
         return Connection.of(spec).options().withTimeout(timeout);
+    }
+
+    protected final Credentials credentials() {
+        return Connection.of(spec).credentials();
     }
 
     protected final Duration timeout() {

@@ -3,7 +3,9 @@ package io.fedcat.cli.support;
 import static java.util.Objects.requireNonNull;
 
 import io.fedcat.client.ClientOptions;
+import io.fedcat.client.Credentials;
 import io.fedcat.client.FedcatClient;
+import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
@@ -23,6 +25,22 @@ public final class Connection implements AutoCloseable {
     @Nullable
     String urls;
 
+    @Option(
+            names = "--credential-file",
+            paramLabel = "FILE",
+            scope = ScopeType.INHERIT,
+            description = "An access key's secret, or a JWT. Default: FEDCAT_CREDENTIAL_FILE.")
+    @Nullable
+    Path credentialFile;
+
+    @Option(
+            names = "--ca-file",
+            paramLabel = "FILE",
+            scope = ScopeType.INHERIT,
+            description = "Who signs the nodes' certificates. Default: FEDCAT_CA_FILE.")
+    @Nullable
+    Path authorityFile;
+
     private @Nullable FedcatClient client;
 
     /** That of the run to which a subcommand belongs. */
@@ -35,7 +53,13 @@ public final class Connection implements AutoCloseable {
             throw ExitCode.USAGE.failure(
                     "expected --catalog URL or FEDCAT_URL; found neither. 'fedcat cluster up' starts a catalog and prints its URLs");
         }
-        return parse(urls);
+        return parse(urls).withCredentials(credentials());
+    }
+
+    Credentials credentials() {
+        Credentials given = Credentials.fromEnvironment();
+        given = credentialFile == null ? given : given.showingFile(credentialFile);
+        return authorityFile == null ? given : given.trusting(authorityFile);
     }
 
     /** Reads URLs that the user gave. */

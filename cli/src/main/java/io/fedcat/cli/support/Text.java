@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.fedcat.model.codec.Json;
 import java.time.Duration;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** Values as commands print them. */
 public final class Text {
@@ -34,5 +35,10 @@ public final class Text {
 
     private static String unlessZero(int amount, String unit) {
         return amount == 0 ? "" : amount + unit;
+    }
+
+    /** A name that a client gave itself, with the principal that the catalog found it to be. */
+    public static String signed(String name, @Nullable String principal) {
+        return principal == null ? name : principal + ": " + name;
     }
 }

@@ -90,7 +90,13 @@ final class TableText {
         for (History.Entry entry : history.entries()) {
             for (History.Note note : entry.changes()) {
                 String age = Text.duration(clockMs - entry.clockMs());
-                grid.row(entry.version(), age, entry.author(), note.type(), token(note), note.summary());
+                grid.row(
+                        entry.version(),
+                        age,
+                        Text.signed(entry.author(), entry.principal()),
+                        note.type(),
+                        token(note),
+                        note.summary());
             }
         }
         return grid;
@@ -102,7 +108,7 @@ final class TableText {
                 .map(note -> "version %d  %s  %s%s  %s"
                         .formatted(
                                 entry.version(),
-                                entry.author(),
+                                Text.signed(entry.author(), entry.principal()),
                                 note.type(),
                                 note.token() == 0 ? "" : " under token " + note.token(),
                                 note.summary()))

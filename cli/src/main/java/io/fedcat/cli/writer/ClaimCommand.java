@@ -84,7 +84,7 @@ public final class ClaimCommand extends CatalogCommand {
                     claim.kind(),
                     claim.lanes().isEmpty() ? null : claim.lanes(),
                     Text.duration(claim.expiresAtMs() - clockMs),
-                    claim.holder());
+                    Text.signed(claim.holder(), claim.principal()));
         }
         return grid;
     }

@@ -56,7 +56,11 @@ public final class PinCommand extends CatalogCommand {
         PinList live = catalog().pins().join();
         Grid grid = new Grid("PIN", "VERSION", "ENDS IN", "HOLDER");
         for (Pin pin : live.pins()) {
-            grid.row(pin.name(), pin.version(), Text.duration(pin.expiresAtMs() - live.clockMs()), pin.holder());
+            grid.row(
+                    pin.name(),
+                    pin.version(),
+                    Text.duration(pin.expiresAtMs() - live.clockMs()),
+                    Text.signed(pin.holder(), pin.principal()));
         }
         print(live, grid);
     }

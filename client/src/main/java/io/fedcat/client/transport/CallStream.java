@@ -3,8 +3,10 @@ package io.fedcat.client.transport;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.error.Problem;
 import io.fedcat.model.stream.Frames;
 import io.fedcat.model.stream.Outbox;
 import io.fedcat.model.stream.StreamReply;
@@ -46,11 +48,11 @@ final class CallStream extends ChannelInboundHandlerAdapter {
     private boolean watching;
     private boolean ended;
 
-    CallStream(Loop loop, Future<HttpClientConnection> connection) {
+    CallStream(Loop loop, Dialler dialler, Future<HttpClientConnection> connection) {
         this.loop = loop;
         this.connection = connection;
 
-        this.socket = connection.compose(open -> upgrade(open).map(unused -> takeOver(open)));
+        this.socket = connection.compose(open -> upgrade(dialler, open).map(unused -> takeOver(open)));
         this.outbox = new Outbox(loop::later, bytes -> socket.onComplete(open -> write(open, bytes), this::end));
     }
 
@@ -82,22 +84,27 @@ final class CallStream extends ChannelInboundHandlerAdapter {
         failed.forEach(call -> call.reply.fail(why));
     }
 
-    private static Future<NetSocket> upgrade(HttpClientConnection connection) {
+    private static Future<NetSocket> upgrade(Dialler dialler, HttpClientConnection connection) {
         RequestOptions options = new RequestOptions()
                 .setURI(Frames.PATH)
                 .putHeader(HttpHeaders.CONNECTION, HttpHeaders.UPGRADE)
                 .putHeader(HttpHeaders.UPGRADE, Frames.PROTOCOL);
-        return connection
-                .request(options)
+        return dialler.request(connection, options)
                 // Without a handler of its own, the request would log the socket's eventual close as an error.
                 .compose(request -> request.exceptionHandler(unused -> {}).connect())
-                .map(response -> {
+                .compose(response -> {
+                    if (response.statusCode() >= 401
+                            && "application/json".equals(response.getHeader(HttpHeaders.CONTENT_TYPE))) {
+                        return response.body().map(body -> {
+                            throw new CatalogException(Json.readReply(body.getBytes(), Problem.class));
+                        });
+                    }
                     if (response.statusCode() != 101) {
                         throw ErrorCode.UNAVAILABLE.exception(
                                 "expected an upgrade to %s; found status %d. A proxy on the way must pass upgrades on.",
                                 Frames.PROTOCOL, response.statusCode());
                     }
-                    return response.netSocket();
+                    return Future.succeededFuture(response.netSocket());
                 });
     }
 

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.fedcat.client.ClientOptions;
 import io.fedcat.model.codec.Json;
-import io.vertx.core.http.HttpClientAgent;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -19,9 +18,9 @@ public final class Caller {
     private final Set<Exchange> underWay = new HashSet<>(4);
     private boolean closed;
 
-    public Caller(Loop loop, HttpClientAgent http, ClientOptions options) {
+    public Caller(Loop loop, Dialler dialler, ClientOptions options) {
         this.loop = loop;
-        this.nodes = new Nodes(options, url -> new NodeConnections(loop, http, url));
+        this.nodes = new Nodes(options, url -> new NodeConnections(loop, dialler, url));
         this.timeoutNanos = options.timeout().toNanos();
     }
 

@@ -90,6 +90,11 @@ final class Exchange {
             result.complete(reply);
             return;
         }
+        // An earlier copy of a write may have applied, so a write keeps trying, and ends unknown.
+        if (failure instanceof CatalogException denial && Reply.isDenial(denial) && !call.isWrite()) {
+            fail(denial);
+            return;
+        }
         lastFailure = node.url() + ": " + (failure == null ? reply.problem().message() : failure.getMessage());
         failures++;
         if (call.node() != null) {

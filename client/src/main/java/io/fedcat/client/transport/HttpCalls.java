@@ -22,12 +22,14 @@ final class HttpCalls {
     private static final int MOST_IDLE = 16;
 
     private final Loop loop;
+    private final Dialler dialler;
     private final Supplier<Future<HttpClientConnection>> connect;
     private final Set<HttpClientConnection> open = new HashSet<>();
     private final Deque<HttpClientConnection> idle = new ArrayDeque<>();
 
-    HttpCalls(Loop loop, Supplier<Future<HttpClientConnection>> connect) {
+    HttpCalls(Loop loop, Dialler dialler, Supplier<Future<HttpClientConnection>> connect) {
         this.loop = loop;
+        this.dialler = dialler;
         this.connect = connect;
     }
 
@@ -54,8 +56,7 @@ final class HttpCalls {
     private Future<Reply> exchange(HttpClientConnection connection, RequestOptions request, long silenceMs) {
         Promise<Reply> reply = Promise.promise();
         ScheduledFuture<?> silence = loop.after(silenceMs, () -> reply.tryFail("it stayed silent"));
-        connection
-                .request(request)
+        dialler.request(connection, request)
                 .compose(HttpClientRequest::send)
                 .compose(response -> response.body()
                         .map(body -> new Reply(response.statusCode(), hintsOf(response), body.getBytes())))

@@ -1,24 +1,22 @@
 package io.fedcat.client.transport;
 
 import io.vertx.core.Future;
-import io.vertx.core.http.HttpClientAgent;
 import io.vertx.core.http.HttpClientConnection;
-import io.vertx.core.http.HttpConnectOptions;
 import java.net.URI;
 import org.jspecify.annotations.Nullable;
 
 /** One client's connections to one node: a call stream, and HTTP connections. Each is opened when first needed. */
 final class NodeConnections {
     private final Loop loop;
-    private final HttpClientAgent agent;
+    private final Dialler dialler;
     private final URI url;
     private @Nullable HttpCalls http;
     private @Nullable CallStream stream;
     private boolean closed;
 
-    NodeConnections(Loop loop, HttpClientAgent agent, URI url) {
+    NodeConnections(Loop loop, Dialler dialler, URI url) {
         this.loop = loop;
-        this.agent = agent;
+        this.dialler = dialler;
         this.url = url;
     }
 
@@ -31,7 +29,7 @@ final class NodeConnections {
             return stream().send(message, askForNodes);
         }
         if (http == null) {
-            http = new HttpCalls(loop, this::connect);
+            http = new HttpCalls(loop, dialler, this::connect);
         }
         return http.send((Call.Http) call.message(), askForNodes, call.silenceMs());
     }
@@ -39,7 +37,7 @@ final class NodeConnections {
     /** The open stream, or else a new one. */
     CallStream stream() {
         if (stream == null || stream.hasEnded()) {
-            stream = new CallStream(loop, connect());
+            stream = new CallStream(loop, dialler, connect());
         }
         return stream;
     }
@@ -55,9 +53,8 @@ final class NodeConnections {
     }
 
     private Future<HttpClientConnection> connect() {
-        HttpConnectOptions options =
-                new HttpConnectOptions().setHost(url.getHost()).setPort(url.getPort() < 0 ? 80 : url.getPort());
-        return agent.connect(options).compose(connection -> {
+
+        return dialler.connect(url).compose(connection -> {
             if (closed) {
                 connection.close();
                 return Future.failedFuture(Loop.closed());

@@ -24,6 +24,12 @@ public record Reply(int status, Hints hints, byte[] body) {
         }
     }
 
+    /** Whether the failure says that the client's credential or grants will not do, at any node. */
+    public static boolean isDenial(Throwable failure) {
+        ErrorCode code = Problem.of(failure).code();
+        return code == ErrorCode.UNAUTHENTICATED || code == ErrorCode.FORBIDDEN;
+    }
+
     /** Whether another node, or this one later, may answer differently. A proxy says so with 502 or 504. */
     boolean asksForRetry() {
         return status >= 502 && status <= 504;

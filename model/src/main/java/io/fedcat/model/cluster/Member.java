@@ -38,8 +38,8 @@ public record Member(String name, String host, int httpPort, int peerPort) {
         return parts;
     }
 
-    public URI url() {
-        return URI.create("http://" + host + ":" + httpPort);
+    public URI url(String scheme) {
+        return URI.create(scheme + "://" + host + ":" + httpPort);
     }
 
     @JsonValue

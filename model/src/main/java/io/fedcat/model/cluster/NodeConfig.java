@@ -3,6 +3,7 @@ package io.fedcat.model.cluster;
 import io.fedcat.model.Limits;
 import io.fedcat.model.codec.Omittable;
 import io.fedcat.model.error.ErrorCode;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -27,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * @param eventLoops how many threads serve HTTP; chosen from the cores if 0
  * @param replica whether it is a read replica, which never votes and keeps nothing in {@code dataDir}
  * @param zone where it is. Clients and read replicas prefer the nodes in their own zone.
+ * @param security TLS and credentials; see {@code docs/security.md}
+ * @param unsecured whether it may listen beyond loopback without them
  */
 public record NodeConfig(
         String cluster,
@@ -41,7 +44,9 @@ public record NodeConfig(
         @Omittable int electionTimeoutMs,
         @Omittable int eventLoops,
         @Omittable boolean replica,
-        @Omittable @Nullable String zone) {
+        @Omittable @Nullable String zone,
+        @Omittable @Nullable SecurityConfig security,
+        @Omittable boolean unsecured) {
     private static final Pattern CLUSTER = Pattern.compile("[\\w-]{1,64}");
     private static final Pattern ZONE = Pattern.compile("[\\w.-]{0,64}");
 
@@ -93,7 +98,18 @@ public record NodeConfig(
                 electionTimeoutMs,
                 eventLoops,
                 replica,
-                zone);
+                zone,
+                security,
+                unsecured);
+    }
+
+    /** Where clients find a node of this cluster. */
+    public URI urlOf(Member node) {
+        return node.url(scheme());
+    }
+
+    public String scheme() {
+        return security == null ? "http" : "https";
     }
 
     public String bindAddress() {

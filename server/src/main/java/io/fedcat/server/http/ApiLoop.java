@@ -1,6 +1,5 @@
 package io.fedcat.server.http;
 
-import io.fedcat.catalog.Catalog;
 import io.fedcat.model.Headers;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeConfig;
@@ -8,6 +7,8 @@ import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.RequestKind;
 import io.fedcat.server.Operator;
 import io.fedcat.server.barrier.Lobby;
+import io.fedcat.server.security.Need;
+import io.fedcat.server.security.Security;
 import io.fedcat.server.write.VoterChange;
 import io.netty.channel.EventLoop;
 import io.vertx.core.Future;
@@ -20,6 +21,7 @@ import io.vertx.ext.web.Router;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One event loop's share of the API: its listener, and the way from each route to its endpoint. */
 final class ApiLoop extends VerticleBase {
@@ -29,10 +31,12 @@ final class ApiLoop extends VerticleBase {
     private static final int BACKLOG = 16_384;
 
     private final NodeConfig config;
+    private final @Nullable Security security;
     private final Services services;
     private final Metrics metrics;
 
-    ApiLoop(NodeConfig config, Services services, Metrics metrics) {
+    ApiLoop(NodeConfig config, @Nullable Security security, Services services, Metrics metrics) {
+        this.security = security;
         this.config = config;
         this.services = services;
         this.metrics = metrics;
@@ -44,36 +48,39 @@ final class ApiLoop extends VerticleBase {
         Lobby lobby = new Lobby(loop, services.barrier(), services.machine());
         Reads reads = new Reads(context, lobby, services);
         Cuts cuts = new Cuts(reads, metrics);
-        Writes writes = new Writes(context, services, metrics);
-        Router router = router(new CallStream.Endpoints(loop, reads, cuts, writes, services.roster()::listings));
+        Entrance entrance =
+                security == null ? Entrance.OPEN : new GuardedEntrance(context, security, services.machine(), reads);
+        Writes writes = new Writes(context, config, entrance, services, metrics);
+        Router router =
+                router(entrance, new CallStream.Endpoints(loop, reads, cuts, writes, services.roster()::listings));
         HttpServerOptions options = new HttpServerOptions()
                 .setMaxInitialLineLength(LONGEST_REQUEST_LINE)
                 .setAcceptBacklog(BACKLOG)
                 .setTcpKeepAlive(true)
                 .setHttp2ClearTextEnabled(false)
                 .setHandle100ContinueAutomatically(true);
-        return vertx.createHttpServer(options)
-                .requestHandler(request -> {
-                    if (request.headers().contains(Headers.NODES)) {
-                        request.response()
-                                .putHeader(Headers.NODES, services.roster().listings());
-                    }
-                    router.handle(request);
-                })
+        return entrance.server(vertx, options)
+                .requestHandler(router)
                 .invalidRequestHandler(Exchange::rejectInvalid)
                 // Clients hang up all the time, and their retries are the remedy.
                 .exceptionHandler(unused -> {})
-                .connectionHandler(connection -> connection.exceptionHandler(unused -> {}))
+                .connectionHandler(connection -> entrance.connected(connection.exceptionHandler(unused -> {})))
                 .listen(config.member().httpPort(), config.bindAddress());
     }
 
-    private Router router(CallStream.Endpoints endpoints) {
+    private Router router(Entrance entrance, CallStream.Endpoints endpoints) {
         Router router = Router.router(vertx);
         for (Route route : Route.values()) {
-            add(router, route.method(), route.path(), endpoint(route, endpoints));
+            add(router, entrance, route.method(), route.path(), route.need(), endpoint(route, endpoints));
         }
         for (RequestKind kind : RequestKind.values()) {
-            add(router, "POST", kind.path(), exchange -> endpoints.writes().submit(exchange, kind));
+            add(
+                    router,
+                    entrance,
+                    "POST",
+                    kind.path(),
+                    Need.ANY_GRANT,
+                    exchange -> endpoints.writes().submit(exchange, kind));
         }
         router.route()
                 .handler(routing -> Exchange.of(routing)
@@ -106,15 +113,18 @@ final class ApiLoop extends VerticleBase {
             case RETENTION -> reads::retention;
             case SCHEMAS -> reads::schemas;
             case ACTIVITY -> reads::activity;
-            case PINS -> exchange -> reads.answer(exchange, Catalog::pins);
-            case CLOCK, READY -> exchange -> reads.whenFresh(exchange, catalog -> exchange.json(catalog.clock()));
+            case PINS -> reads::pins;
+            case ACCESS ->
+                exchange -> reads.answer(exchange, catalog -> catalog.access().listFor(exchange.rights()));
+            case CLOCK, READY ->
+                exchange -> reads.whenFresh(exchange, catalog -> exchange.jsonUnlessStranger(catalog::clock));
             case VOTERS -> writes::listVoters;
             case ADD_VOTER ->
                 exchange ->
                         writes.changeVoters(exchange, new VoterChange(Member.parse(exchange.pathPart("voter")), null));
             case REMOVE_VOTER ->
                 exchange -> writes.changeVoters(exchange, new VoterChange(null, exchange.pathPart("voter")));
-            case NODE, HEALTH -> exchange -> exchange.json(operator.status());
+            case NODE, HEALTH -> exchange -> exchange.jsonUnlessStranger(operator::status);
             case NODES -> exchange -> exchange.jsonLater(services.watch().roll().call(), context);
             case CONSOLE -> exchange -> Console.serve(exchange, Console.PAGE);
             case CONSOLE_FILE -> exchange -> Console.serve(exchange, exchange.pathPart("file"));
@@ -127,8 +137,17 @@ final class ApiLoop extends VerticleBase {
         };
     }
 
-    private static void add(Router router, String method, String path, Consumer<Exchange> endpoint) {
+    private void add(
+            Router router, Entrance entrance, String method, String path, Need need, Consumer<Exchange> endpoint) {
+        Consumer<Exchange> admitted = exchange -> {
+            if (exchange.request().headers().contains(Headers.NODES) && !exchange.isFromStranger()) {
+                exchange.request()
+                        .response()
+                        .putHeader(Headers.NODES, services.roster().listings());
+            }
+            endpoint.accept(exchange);
+        };
         router.route(HttpMethod.valueOf(method), path.replaceAll("\\{(\\w+)}", ":$1"))
-                .handler(routing -> Exchange.of(routing).handleWith(endpoint));
+                .handler(routing -> entrance.admit(Exchange.of(routing), need, admitted));
     }
 }

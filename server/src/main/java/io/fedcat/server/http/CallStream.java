@@ -11,6 +11,7 @@ import io.fedcat.model.stream.StreamReply;
 import io.fedcat.model.stream.StreamReply.Hints;
 import io.fedcat.model.stream.StreamRequest;
 import io.fedcat.model.stream.Wanted;
+import io.fedcat.server.security.Visitor;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
@@ -36,6 +37,7 @@ final class CallStream extends ChannelInboundHandlerAdapter {
             new WriteBufferWaterMark(MOST_UNSENT_BYTES / 2, MOST_UNSENT_BYTES);
 
     private final Channel channel;
+    private final Visitor visitor;
     private final Endpoints endpoints;
     private final Outbox outbox;
     private final Frames frames = new Frames(StreamRequest.MOST_BYTES);
@@ -44,7 +46,8 @@ final class CallStream extends ChannelInboundHandlerAdapter {
     /** What the streams of one event loop are served by. */
     record Endpoints(Executor loop, Reads reads, Cuts cuts, Writes writes, Supplier<String> nodeUrls) {}
 
-    private CallStream(ChannelHandlerContext end, Endpoints endpoints) {
+    private CallStream(ChannelHandlerContext end, Visitor visitor, Endpoints endpoints) {
+        this.visitor = visitor;
         this.channel = end.channel();
         this.endpoints = endpoints;
         this.outbox = new Outbox(endpoints.loop, bytes -> {
@@ -64,13 +67,13 @@ final class CallStream extends ChannelInboundHandlerAdapter {
                 .putHeader(HttpHeaders.CONNECTION, HttpHeaders.UPGRADE)
                 .putHeader(HttpHeaders.UPGRADE, Frames.PROTOCOL);
         request.toNetSocket()
-                .onSuccess(socket -> takeOver((NetSocketInternal) socket, endpoints))
+                .onSuccess(socket -> takeOver((NetSocketInternal) socket, exchange.visitor(), endpoints))
                 .onFailure(exchange::fail);
     }
 
-    private static void takeOver(NetSocketInternal socket, Endpoints endpoints) {
+    private static void takeOver(NetSocketInternal socket, Visitor visitor, Endpoints endpoints) {
         ChannelHandlerContext end = socket.channelHandlerContext();
-        CallStream stream = new CallStream(end, endpoints);
+        CallStream stream = new CallStream(end, visitor, endpoints);
         end.channel().config().setWriteBufferWaterMark(MOST_UNSENT);
         end.pipeline().addBefore(end.name(), null, stream);
         // Vert.x holds what came in the same packet as the upgrade.
@@ -119,7 +122,7 @@ final class CallStream extends ChannelInboundHandlerAdapter {
                 case WRITE ->
                     endpoints
                             .writes
-                            .submit(request.body().length, () -> Submission.decode(request.body()))
+                            .submit(visitor, request.body().length, () -> Submission.decode(request.body()))
                             .onComplete(
                                     verdict -> reply(
                                             request,
@@ -143,13 +146,18 @@ final class CallStream extends ChannelInboundHandlerAdapter {
                     if (!channel.isWritable() || outbox.size() > MOST_UNSENT_BYTES) {
                         throw ErrorCode.OVERLOADED.exception("this connection has not read its earlier cuts");
                     }
-                    reply(request, 200, 0, "", endpoints.cuts.binary(fresh, tables));
+                    reply(request, 200, 0, "", endpoints.cuts.binary(fresh, tables, visitor.rightsIn(fresh)));
                 },
                 failure -> refuse(request, failure));
     }
 
     private void refuse(StreamRequest request, Throwable failure) {
         Problem problem = Exchange.problemOf(failure);
+        if (problem.code() == ErrorCode.UNAUTHENTICATED) {
+            // Its credential has expired or was revoked. The client shows a new one on a new stream, or hears why not.
+            channel.close();
+            return;
+        }
         reply(request, problem.code().httpStatus(), 0, "", Json.write(problem));
     }
 

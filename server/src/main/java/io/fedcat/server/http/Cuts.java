@@ -1,7 +1,9 @@
 package io.fedcat.server.http;
 
 import io.fedcat.catalog.Catalog;
+import io.fedcat.catalog.access.Rights;
 import io.fedcat.model.Limits;
+import io.fedcat.model.access.Privilege;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.codec.CutPart;
 import io.fedcat.model.codec.Json;
@@ -49,20 +51,26 @@ final class Cuts {
         }
         String pin = exchange.parameters().get("pin");
         if (pin == null && CutPart.MEDIA_TYPE.equals(exchange.request().getHeader(HttpHeaders.ACCEPT))) {
-            reads.whenFresh(exchange, catalog -> exchange.send(200, BINARY, Buffer.buffer(binary(catalog, wanted))));
+            reads.whenFresh(
+                    exchange,
+                    catalog -> exchange.send(200, BINARY, Buffer.buffer(binary(catalog, wanted, exchange.rights()))));
         } else {
             requireDistinct(wanted);
             List<TableName> names = wanted.stream().map(Wanted::table).toList();
-            reads.answer(exchange, catalog -> pin == null ? catalog.cut(names) : catalog.cutAtPin(pin, names));
+            reads.answer(exchange, catalog -> {
+                names.forEach(name -> exchange.rights().require(Privilege.READ, name));
+                return pin == null ? catalog.cut(names) : catalog.cutAtPin(pin, names);
+            });
         }
     }
 
-    byte[] binary(Catalog catalog, List<Wanted> wanted) {
+    byte[] binary(Catalog catalog, List<Wanted> wanted, Rights rights) {
         requireDistinct(wanted);
         ByteWriter out = new ByteWriter(32)
                 .number(catalog.version())
                 .number(catalog.clock().retentionMs());
         for (Wanted each : wanted) {
+            rights.require(Privilege.READ, each.table());
             out.raw(encoded.binary(catalog.find(each.table()), each.held()));
         }
         metrics.cutServed(out.size());

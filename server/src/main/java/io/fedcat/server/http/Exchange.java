@@ -2,11 +2,15 @@ package io.fedcat.server.http;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fedcat.catalog.Catalog;
+import io.fedcat.catalog.access.Rights;
 import io.fedcat.model.Limits;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
 import io.fedcat.model.table.TableName;
+import io.fedcat.server.security.Need;
+import io.fedcat.server.security.Visitor;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.MultiMap;
@@ -18,6 +22,7 @@ import io.vertx.ext.web.RoutingContext;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +36,9 @@ final class Exchange {
 
     private final HttpServerRequest request;
     private final Map<String, String> pathParts;
+    private Visitor visitor = Visitor.STRANGER;
+    private Need need = Need.NOTHING;
+    private Rights rights = Rights.OF_STRANGER;
 
     Exchange(HttpServerRequest request, Map<String, String> pathParts) {
         this.request = request;
@@ -57,6 +65,30 @@ final class Exchange {
         } catch (RuntimeException e) {
             fail(e);
         }
+    }
+
+    void comesFrom(Visitor sender, Need routeNeeds) {
+        visitor = sender;
+        need = routeNeeds;
+    }
+
+    boolean isFromStranger() {
+        return visitor.equals(Visitor.STRANGER);
+    }
+
+    Visitor visitor() {
+        return visitor;
+    }
+
+    /** Checks the sender against what the route needs, by this catalog's keys and grants. */
+    void authorize(Catalog catalog) {
+        rights = visitor.rightsIn(catalog);
+        need.require(rights, this::table);
+    }
+
+    /** As {@link #authorize} last found them. */
+    Rights rights() {
+        return rights;
     }
 
     HttpServerRequest request() {
@@ -101,6 +133,11 @@ final class Exchange {
         send(200, JSON, Buffer.buffer(Json.write(value)));
     }
 
+    /** For a route that is open to all. On a node with security the status says it all. */
+    void jsonUnlessStranger(Supplier<Object> value) {
+        json(isFromStranger() ? Map.of() : value.get());
+    }
+
     void jsonLater(CompletableFuture<?> value, Context loop) {
         Future.fromCompletionStage(value, loop).onSuccess(this::json).onFailure(this::fail);
     }
@@ -129,6 +166,9 @@ final class Exchange {
         Problem problem = problemOf(failure);
         if (problem.code().httpStatus() == 503 && !request.response().headWritten()) {
             request.response().putHeader("retry-after", "1");
+        }
+        if (problem.code() == ErrorCode.UNAUTHENTICATED && !request.response().headWritten()) {
+            request.response().putHeader("www-authenticate", "Bearer realm=\"fedcat\"");
         }
         send(problem.code().httpStatus(), JSON, Buffer.buffer(Json.write(problem)));
     }

@@ -1,6 +1,7 @@
 package io.fedcat.server.http;
 
 import io.fedcat.model.cluster.NodeConfig;
+import io.fedcat.server.security.Security;
 import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
@@ -21,10 +22,12 @@ public final class HttpApi {
                 .setWorkerPoolSize(Math.max(2, loops / 2))
                 .setPreferNativeTransport(true)
                 .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+        Security security = Security.of(config);
         Metrics metrics = new Metrics(services);
         try {
             vertx.deployVerticle(
-                            () -> new ApiLoop(config, services, metrics), new DeploymentOptions().setInstances(loops))
+                            () -> new ApiLoop(config, security, services, metrics),
+                            new DeploymentOptions().setInstances(loops))
                     .toCompletionStage()
                     .toCompletableFuture()
                     .join();

@@ -4,9 +4,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.fedcat.catalog.Catalog;
+import io.fedcat.catalog.access.Rights;
 import io.fedcat.model.Limits;
+import io.fedcat.model.access.Privilege;
+import io.fedcat.model.access.Scope;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.report.PinList;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.server.Operator;
@@ -46,7 +50,12 @@ final class Reads {
 
     /** Runs {@code reader} on the event loop, with a catalog that includes every commit saved before now. */
     void whenFresh(Exchange exchange, Consumer<Catalog> reader) {
-        whenFresh(reader, exchange::fail);
+        whenFresh(
+                fresh -> {
+                    exchange.authorize(fresh);
+                    reader.accept(fresh);
+                },
+                exchange::fail);
     }
 
     void whenFresh(Consumer<Catalog> reader, Consumer<Throwable> fail) {
@@ -75,7 +84,22 @@ final class Reads {
         String afterText = exchange.parameters().get("after");
         TableName after = afterText == null ? null : TableName.parse(afterText);
         int limit = limit(exchange);
-        answer(exchange, catalog -> catalog.tables(namespace, after, limit));
+        answer(exchange, catalog -> catalog.tables(namespace, after, limit, exchange.rights()));
+    }
+
+    void pins(Exchange exchange) {
+        answer(exchange, catalog -> {
+            PinList all = catalog.pins();
+            Rights rights = exchange.rights();
+            return rights.has(Privilege.MONITOR, Scope.ALL)
+                    ? all
+                    : new PinList(
+                            all.clockMs(),
+                            all.horizon(),
+                            all.pins().stream()
+                                    .filter(pin -> rights.owns(pin.principal()))
+                                    .toList());
+        });
     }
 
     void claims(Exchange exchange) {

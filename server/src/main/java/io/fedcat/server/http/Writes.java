@@ -4,12 +4,14 @@ import io.fedcat.model.Headers;
 import io.fedcat.model.Limits;
 import io.fedcat.model.access.Identity;
 import io.fedcat.model.cluster.Member;
+import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.RequestId;
 import io.fedcat.model.request.RequestKind;
 import io.fedcat.model.request.Submission;
+import io.fedcat.server.security.Visitor;
 import io.fedcat.server.write.Forwarder;
 import io.fedcat.server.write.Verdict;
 import io.fedcat.server.write.VoterChange;
@@ -33,11 +35,15 @@ final class Writes {
 
     private final Context loop;
     private final Executor onLoop;
+    private final NodeConfig config;
+    private final Entrance entrance;
     private final Services services;
     private final Metrics metrics;
     private final Deadlines deadlines;
 
-    Writes(Context loop, Services services, Metrics metrics) {
+    Writes(Context loop, NodeConfig config, Entrance entrance, Services services, Metrics metrics) {
+        this.config = config;
+        this.entrance = entrance;
         this.loop = loop;
         this.onLoop = task -> loop.runOnContext(unused -> task.run());
         this.services = services;
@@ -52,21 +58,23 @@ final class Writes {
                 : RequestId.random(services.machine().catalog().clock().clockMs());
         exchange.request().response().putHeader(Headers.REQUEST_ID, id.toString());
         body(exchange.request())
-                .compose(body -> submit(body.length, () -> Submission.of(id, Json.read(body, kind.type()))))
+                .compose(body ->
+                        submit(exchange.visitor(), body.length, () -> Submission.of(id, Json.read(body, kind.type()))))
                 .onSuccess(verdict -> reply(exchange, verdict))
                 .onFailure(exchange::fail);
     }
 
-    Future<Verdict> submit(int bytes, Supplier<Submission> parse) {
+    Future<Verdict> submit(Visitor visitor, int bytes, Supplier<Submission> parse) {
+        Identity sender = entrance.senderOfWrite(visitor);
         return bytes <= LARGEST_ON_LOOP
-                ? submit(parse.get())
-                : loop.executeBlocking(parse::get, false).compose(this::submit);
+                ? submit(sender, parse.get())
+                : loop.executeBlocking(parse::get, false).compose(parsed -> submit(sender, parsed));
     }
 
     /** Empty if this node knows of no leader. */
     String leaderUrl() {
         Member leader = services.machine().leader();
-        return leader == null ? "" : "http://" + leader.host() + ":" + leader.httpPort();
+        return leader == null ? "" : config.scheme() + "://" + leader.host() + ":" + leader.httpPort();
     }
 
     void listVoters(Exchange exchange) {
@@ -77,9 +85,9 @@ final class Writes {
         exchange.jsonLater(forwarder().change(change), loop);
     }
 
-    private Future<Verdict> submit(Submission submission) {
+    private Future<Verdict> submit(Identity sender, Submission submission) {
         long takenAtNanos = System.nanoTime();
-        return promptly(forwarder().submit(Identity.ANYONE, submission, onLoop))
+        return promptly(forwarder().submit(sender, submission, onLoop))
                 .onSuccess(verdict ->
                         metrics.decided(RequestKind.of(submission.request()), verdict.httpStatus(), takenAtNanos));
     }

@@ -42,6 +42,7 @@ final class Link {
 
     private final EventLoop loop;
     private final Bootstrap dialler;
+    private final Guard guard;
     private final InetSocketAddress address;
     private final Hello hello;
     private final LongAdder sentBytes;
@@ -54,9 +55,10 @@ final class Link {
     private long quietSinceNanos;
     private String lastFailure = "";
 
-    Link(EventLoop loop, Bootstrap dialler, InetSocketAddress address, Hello hello, LongAdder sentBytes) {
+    Link(EventLoop loop, Bootstrap dialler, Guard guard, InetSocketAddress address, Hello hello, LongAdder sentBytes) {
         this.loop = loop;
         this.dialler = dialler;
+        this.guard = guard;
         this.address = address;
         this.hello = hello;
         this.sentBytes = sentBytes;
@@ -171,7 +173,13 @@ final class Link {
                     .connect(resolved);
             attempt.addListener(unused -> {
                 if (attempt.isSuccess()) {
-                    begin(attempt.channel());
+                    guard.dial(attempt.channel(), hello.to()).whenComplete((proved, doubt) -> {
+                        if (doubt == null) {
+                            begin(attempt.channel());
+                        } else {
+                            fail(String.valueOf(doubt.getMessage()));
+                        }
+                    });
                 } else {
                     fail(String.valueOf(attempt.cause().getMessage()));
                 }

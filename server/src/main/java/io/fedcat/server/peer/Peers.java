@@ -45,14 +45,16 @@ public final class Peers implements Network {
     private record Key(String name, String host, int port, Verb verb) {}
 
     private final NodeConfig config;
+    private final Guard guard;
     private final boolean epoll = Epoll.isAvailable();
     private final EventLoop loop;
     private final Map<String, InetSocketAddress> routes = new HashMap<>();
     private final LongAdder sentBytes = new LongAdder();
     private final Map<Key, Link> links = new ConcurrentHashMap<>();
 
-    public Peers(NodeConfig config) {
+    public Peers(NodeConfig config) throws IOException {
         this.config = config;
+        this.guard = Guard.of(config);
         this.loop = new MultiThreadIoEventLoopGroup(
                         1,
                         new DefaultThreadFactory("fedcat-peers", true),
@@ -82,7 +84,8 @@ public final class Peers implements Network {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        Frame.addCodec(channel, sentBytes).addLast(new Responder(config, handlers));
+                        guard.accept(channel);
+                        Frame.addCodec(channel, sentBytes).addLast(new Responder(config, guard, handlers));
                     }
                 })
                 .bind(address)
@@ -128,7 +131,12 @@ public final class Peers implements Network {
         InetSocketAddress address =
                 routes.getOrDefault(key.name, InetSocketAddress.createUnresolved(key.host, key.port));
         return new Link(
-                loop, dialler, address, new Hello(config.cluster(), config.member(), key.name, key.verb), sentBytes);
+                loop,
+                dialler,
+                guard,
+                address,
+                new Hello(config.cluster(), config.member(), key.name, key.verb),
+                sentBytes);
     }
 
     private static InetSocketAddress parseRoute(String route) {

@@ -9,6 +9,7 @@ import io.fedcat.model.error.Problem;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
+import java.security.GeneralSecurityException;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -26,21 +27,26 @@ final class Responder extends SimpleChannelInboundHandler<Frame> {
     private static final AtomicLong WARN_AT_NANOS = new AtomicLong(System.nanoTime());
 
     private final NodeConfig config;
+    private final Guard guard;
     private final Map<Verb, Peers.Handler> handlers;
     private @Nullable Hello hello;
 
-    Responder(NodeConfig config, Map<Verb, Peers.Handler> handlers) {
+    Responder(NodeConfig config, Guard guard, Map<Verb, Peers.Handler> handlers) {
         this.config = config;
+        this.guard = guard;
         this.handlers = handlers;
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, Frame request) {
+    protected void channelRead0(ChannelHandlerContext context, Frame request)
+            throws IOException, GeneralSecurityException {
         if (!context.channel().isActive()) {
             return;
         }
         if (hello == null) {
-            hello = admit(Hello.decode(request.payload()));
+            Hello offered = admit(Hello.decode(request.payload()));
+            guard.requirePeer(context.channel(), offered.from().name());
+            hello = offered;
             return;
         }
         requireNonNull(handlers.get(hello.verb()))

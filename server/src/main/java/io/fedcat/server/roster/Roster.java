@@ -168,8 +168,8 @@ public final class Roster {
         int room = Math.max(1, voters.size()) * REPLICAS_THAT_FILL_A_VOTER;
         int voterShare = Listing.FULL_SHARE * Math.max(0, room - replicas().size()) / room;
         listings = Listing.format(Stream.concat(
-                        voters.stream().map(voter -> new Listing(voter.url(), zoneOf(voter), voterShare)),
-                        serving().map(each -> new Listing(each.member().url(), each.zone(), each.share())))
+                        voters.stream().map(voter -> new Listing(config.urlOf(voter), zoneOf(voter), voterShare)),
+                        serving().map(each -> new Listing(config.urlOf(each.member()), each.zone(), each.share())))
                 .toList());
     }
 

@@ -48,7 +48,7 @@ class PeersTest {
     }
 
     @Test
-    void aVoteForAnEarlierProcessDoesNotReachTheNext() throws InterruptedException {
+    void aVoteForAnEarlierProcessDoesNotReachTheNext() throws IOException, InterruptedException {
         ask(start(CANDIDATE, "ours"));
         CompletableFuture<byte[]> toEarlier = unanswered.take();
         CompletableFuture<byte[]> heard = ask(start(CANDIDATE, "ours"));
@@ -61,7 +61,7 @@ class PeersTest {
     }
 
     @Test
-    void repliesInAnotherOrderFindTheirOwnRequests() throws InterruptedException {
+    void repliesInAnotherOrderFindTheirOwnRequests() throws IOException, InterruptedException {
         Peers candidate = start(CANDIDATE, "ours");
         CompletableFuture<byte[]> first = ask(candidate);
         CompletableFuture<byte[]> second = ask(candidate);
@@ -75,7 +75,7 @@ class PeersTest {
     }
 
     @Test
-    void aNodeOfAnotherClusterIsNotHeard() {
+    void aNodeOfAnotherClusterIsNotHeard() throws IOException {
         assertThat(ask(start(CANDIDATE, "theirs")))
                 .failsWithin(30, SECONDS)
                 .withThrowableThat()
@@ -87,9 +87,9 @@ class PeersTest {
         return candidate.call(voter, Verb.RAFT, new byte[0], PATIENCE_MS);
     }
 
-    private Peers start(Member member, String cluster) {
-        Peers peers = new Peers(
-                new NodeConfig(cluster, member, "", List.of(), null, null, Map.of(), 0, 0, 0, 0, false, null));
+    private Peers start(Member member, String cluster) throws IOException {
+        Peers peers = new Peers(new NodeConfig(
+                cluster, member, "", List.of(), null, null, Map.of(), 0, 0, 0, 0, false, null, null, false));
         started.add(peers);
         return peers;
     }

@@ -37,7 +37,21 @@ final class Cluster {
         List<Member> founders = members.subList(0, voters);
         for (Member member : members) {
             NodeConfig config = new NodeConfig(
-                    "test", member, "", members, witnesses.toString(), null, Map.of(), 0, 0, 0, 0, false, null);
+                    "test",
+                    member,
+                    "",
+                    members,
+                    witnesses.toString(),
+                    null,
+                    Map.of(),
+                    0,
+                    0,
+                    0,
+                    0,
+                    false,
+                    null,
+                    null,
+                    false);
             nodes.add(new Node(config, founders.contains(member) ? Disk.founded(founders) : Disk.EMPTY, wire, ledger));
         }
         nodes.subList(0, voters).forEach(Node::start);

@@ -97,6 +97,12 @@ public final class BenchCommand implements Callable<Integer> {
     int replicas;
 
     @Option(
+            names = "--secured",
+            description =
+                    "Start fedcat's nodes with TLS, and give the clients an access key. With --catalog, set FEDCAT_CREDENTIAL_FILE and FEDCAT_CA_FILE instead.")
+    boolean secured;
+
+    @Option(
             names = "--node-cores",
             paramLabel = "N",
             description = "Each node's own cores, or 0 to share all. Default: 4, if there are enough.")
@@ -150,6 +156,9 @@ public final class BenchCommand implements Callable<Integer> {
                 listen == null || (generators != null && !running.isEmpty()),
                 "--listen needs --generators and --catalog");
         require(replicas == 0 || (replicas > 0 && system.equals("fedcat")), "only fedcat has read replicas");
+        require(
+                !secured || (system.equals("fedcat") && running.isEmpty()),
+                "--secured is for nodes of fedcat that the run starts");
         require(nodes > 0 && (generators == null || generators > 0), "expected at least one node and one generator");
         Report report = running.isEmpty() ? onOwnNodes(workload) : run(workload, running, null, Cores.divide(0, 0));
         Path page = ReportFiles.write(report, reportFile);
@@ -174,7 +183,8 @@ public final class BenchCommand implements Callable<Integer> {
                 cores.nodes().stream().map(cores::prefix).toList(),
                 replicas,
                 Stream.concat(Stream.of("-Xmx5g"), nodeJvmOptions.stream()).toList(),
-                workload.faults().stream().anyMatch(fault -> fault.action() == Fault.Action.ISOLATE));
+                workload.faults().stream().anyMatch(fault -> fault.action() == Fault.Action.ISOLATE),
+                secured);
         Report report;
         try (Cluster cluster = subject.start(plan)) {
             report = run(workload, cluster.urls(), cluster, cores);

@@ -5,6 +5,7 @@ import io.fedcat.model.error.ErrorCode;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -31,7 +32,7 @@ public final class GeneratorCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         long heap = heapGib == null ? GeneratorProcess.mostBytes() : (long) heapGib << 30;
-        return GeneratorProcess.launch(List.of(), cores, heap, heap, addressOf(coordinator))
+        return GeneratorProcess.launch(List.of(), cores, heap, heap, addressOf(coordinator), Map.of())
                 .waitFor();
     }
 

@@ -67,7 +67,9 @@ final class LiveNode {
                 0,
                 1,
                 false,
-                null);
+                null,
+                null,
+                false);
         DataDirectory.found(config);
         Path file = Files.write(home.resolve("config.json"), Json.write(config));
         Executors.newSingleThreadExecutor(task -> {

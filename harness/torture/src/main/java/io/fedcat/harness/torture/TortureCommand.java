@@ -63,6 +63,12 @@ public final class TortureCommand implements Callable<Integer> {
     int voters;
 
     @Option(
+            names = "--secured",
+            description =
+                    "Start the cluster with TLS, and use an access key. With --catalog, set FEDCAT_CREDENTIAL_FILE and FEDCAT_CA_FILE instead.")
+    boolean secured;
+
+    @Option(
             names = "--faults",
             paramLabel = "KIND",
             split = ",",
@@ -125,6 +131,7 @@ public final class TortureCommand implements Callable<Integer> {
                 Duration.ofSeconds(retentionSeconds),
                 faults,
                 namedCatalog(),
+                secured,
                 home.toAbsolutePath());
         if (Files.exists(plan.history())) {
             throw new ParameterException(spec.commandLine(), home + " holds a run already; choose another --dir");

@@ -4,6 +4,9 @@ import io.fedcat.harness.bench.subject.Cluster;
 import io.fedcat.harness.bench.subject.ClusterPlan;
 import io.fedcat.local.ClusterBuilder;
 import io.fedcat.local.LocalCluster;
+import io.fedcat.model.access.Grant;
+import io.fedcat.model.access.Privilege;
+import io.fedcat.model.access.Scope;
 import io.fedcat.model.cluster.NodeStatus;
 import java.net.URI;
 import java.nio.file.Path;
@@ -18,7 +21,12 @@ import java.util.stream.IntStream;
 final class FedcatCluster implements Cluster {
     private final LocalCluster cluster;
 
+    private final Map<String, String> clientEnvironment;
+
     private FedcatCluster(LocalCluster cluster) {
+        // Not the operator's key, which would be spared the checks of grants and limits.
+        this.clientEnvironment =
+                cluster.keyring().isEmpty() ? Map.of() : cluster.addKey(new Grant("bench", Privilege.ADMIN, Scope.ALL));
         this.cluster = cluster;
     }
 
@@ -27,6 +35,10 @@ final class FedcatCluster implements Cluster {
                 .nodes(plan.nodes() - plan.replicas())
                 .replicas(plan.replicas())
                 .jvmFlags(plan.jvmOptions().toArray(String[]::new));
+        if (plan.secured()) {
+            // One principal stands for all the clients of a fleet.
+            builder.secured(settings -> settings.withLimits(1 << 20, 1 << 20, 1 << 20));
+        }
         LocalCluster cluster = (plan.cuttableLinks() ? builder.proxied().spareNodes(0) : builder).found();
         try {
             IntStream.range(0, plan.nodes())
@@ -69,6 +81,11 @@ final class FedcatCluster implements Cluster {
     @Override
     public boolean reportsUsage() {
         return true;
+    }
+
+    @Override
+    public Map<String, String> clientEnvironment() {
+        return clientEnvironment;
     }
 
     @Override

@@ -7,11 +7,8 @@ import io.fedcat.harness.bench.subject.Cluster;
 import io.fedcat.harness.bench.subject.ClusterPlan;
 import io.fedcat.harness.bench.subject.Subject;
 import io.fedcat.harness.bench.subject.Target;
-import java.io.IOException;
-import java.io.InputStream;
-import java.net.Proxy;
+import io.fedcat.local.Probe;
 import java.net.URI;
-import java.net.URLConnection;
 import java.util.List;
 import java.util.Optional;
 
@@ -35,22 +32,14 @@ public final class FedcatSubject implements Subject {
     }
 
     @Override
-    public Optional<Usage> usage(URI node) {
-        try {
-            URLConnection connection = node.resolve("/metrics").toURL().openConnection(Proxy.NO_PROXY);
-            connection.setConnectTimeout(SCRAPE_TIMEOUT_MS);
-            connection.setReadTimeout(SCRAPE_TIMEOUT_MS);
-            try (InputStream body = connection.getInputStream()) {
-                String metrics = new String(body.readAllBytes(), UTF_8);
-                return Optional.of(new Usage(
+    public Optional<Usage> usage(URI node, Probe probe) {
+        return probe.get(node.resolve("/metrics"), SCRAPE_TIMEOUT_MS)
+                .map(body -> new String(body, UTF_8))
+                .map(metrics -> new Usage(
                         sum(metrics, "fedcat_process_cpu_seconds_total"),
                         (long) sum(metrics, "fedcat_process_resident_bytes"),
                         (long) sum(metrics, "fedcat_disk_bytes"),
                         (long) sum(metrics, "fedcat_sent_bytes_total")));
-            }
-        } catch (IOException downOrFrozen) {
-            return Optional.empty();
-        }
     }
 
     private static double sum(String metrics, String name) {

@@ -34,6 +34,6 @@ public final class FedcatTarget implements Target {
 
     @Override
     public SlowSession openSlow() {
-        return new PipeliningClient(slowLoop.next(), options.nodes());
+        return new PipeliningClient(slowLoop.next(), options);
     }
 }

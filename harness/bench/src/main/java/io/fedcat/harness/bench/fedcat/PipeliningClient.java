@@ -3,8 +3,10 @@ package io.fedcat.harness.bench.fedcat;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
+import io.fedcat.client.ClientOptions;
 import io.fedcat.harness.bench.subject.Answer;
 import io.fedcat.harness.bench.subject.SlowSession;
+import io.fedcat.local.Probe;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.codec.CutPart;
@@ -29,6 +31,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.HashMap;
@@ -37,6 +40,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,19 +49,18 @@ import org.jspecify.annotations.Nullable;
  * that nobody reads. This one sends them all down one call stream.
  */
 final class PipeliningClient implements SlowSession {
-    private static final String UPGRADE =
-            "GET %s HTTP/1.1\r\nHost: fedcat\r\nConnection: upgrade\r\nUpgrade: %s\r\n\r\n"
-                    .formatted(Frames.PATH, Frames.PROTOCOL);
+    private static final String UPGRADE = "GET %s HTTP/1.1\r\nHost: fedcat\r\nConnection: upgrade\r\nUpgrade: %s\r\n"
+            .formatted(Frames.PATH, Frames.PROTOCOL);
 
     private final EventLoop loop;
-    private final List<URI> nodes;
+    private final ClientOptions options;
     private final Map<Long, CompletableFuture<StreamReply>> asked = new HashMap<>();
     private @Nullable CompletableFuture<Channel> stream;
     private long lastId;
 
-    PipeliningClient(EventLoop loop, List<URI> nodes) {
+    PipeliningClient(EventLoop loop, ClientOptions options) {
         this.loop = loop;
-        this.nodes = nodes;
+        this.options = options;
     }
 
     @Override
@@ -101,11 +105,13 @@ final class PipeliningClient implements SlowSession {
     }
 
     private CompletableFuture<Channel> connect() {
-        URI node = nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
+        URI node = options.nodes()
+                .get(ThreadLocalRandom.current().nextInt(options.nodes().size()));
         CompletableFuture<Channel> upgraded = new CompletableFuture<>();
         stream = upgraded;
         Channel channel = new NioSocketChannel();
         channel.pipeline().addLast(new HttpResponseDecoder(), new Replies(upgraded));
+        String upgrade = UPGRADE + (node.getScheme().equals("https") ? secure(channel, node) : "") + "\r\n";
         loop.register(channel);
         channel.closeFuture().addListener(unused -> {
             stream = null;
@@ -115,8 +121,21 @@ final class PipeliningClient implements SlowSession {
         });
         channel.connect(new InetSocketAddress(node.getHost(), node.getPort()))
                 .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
-                .addListener(unused -> channel.writeAndFlush(Unpooled.copiedBuffer(UPGRADE, US_ASCII)));
+                .addListener(unused -> channel.writeAndFlush(Unpooled.copiedBuffer(upgrade, US_ASCII)));
         return upgraded;
+    }
+
+    /** Puts TLS on the channel, and gives the header to send on it. */
+    private String secure(Channel channel, URI node) {
+        SSLEngine engine =
+                Probe.trusting(options.credentials().authority()).createSSLEngine(node.getHost(), node.getPort());
+        SSLParameters checkingHost = engine.getSSLParameters();
+        checkingHost.setEndpointIdentificationAlgorithm("HTTPS");
+        engine.setSSLParameters(checkingHost);
+        engine.setUseClientMode(true);
+        channel.pipeline().addFirst(new SslHandler(engine));
+        return "Authorization: Bearer "
+                + options.credentials().credential().get().orElse("") + "\r\n";
     }
 
     /** The HTTP decoder takes the reply to the upgrade, and passes on whatever follows. */

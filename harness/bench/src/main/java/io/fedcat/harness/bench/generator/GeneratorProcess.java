@@ -10,6 +10,7 @@ import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** Launches a generator in a JVM of its own, with a collector whose pauses are too short to show in the figures. */
 public final class GeneratorProcess {
@@ -22,7 +23,12 @@ public final class GeneratorProcess {
      * @param heapBytes the heap that it should need, which is touched before the run. It may grow to {@code mostBytes}.
      */
     public static Process launch(
-            List<String> prefix, int cores, long heapBytes, long mostBytes, InetSocketAddress coordinator)
+            List<String> prefix,
+            int cores,
+            long heapBytes,
+            long mostBytes,
+            InetSocketAddress coordinator,
+            Map<String, String> environment)
             throws IOException {
         List<String> command = new ArrayList<>(prefix);
         command.addAll(Jvm.command(
@@ -43,7 +49,9 @@ public final class GeneratorProcess {
                 coordinator.getHostString(),
                 Integer.toString(coordinator.getPort()),
                 Integer.toString(cores)));
-        return new ProcessBuilder(command).inheritIO().start();
+        ProcessBuilder generator = new ProcessBuilder(command).inheritIO();
+        generator.environment().putAll(environment);
+        return generator.start();
     }
 
     /** What generators may take of this machine's memory, together. */

@@ -1,5 +1,6 @@
 package io.fedcat.harness.bench.run;
 
+import io.fedcat.client.Credentials;
 import io.fedcat.harness.bench.generator.GeneratorProcess;
 import io.fedcat.harness.bench.generator.Message;
 import io.fedcat.harness.bench.measure.Usage;
@@ -10,6 +11,7 @@ import io.fedcat.harness.bench.schedule.Timeline;
 import io.fedcat.harness.bench.subject.Cluster;
 import io.fedcat.harness.bench.workload.Group;
 import io.fedcat.harness.bench.workload.Workload;
+import io.fedcat.local.Probe;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -61,7 +63,7 @@ public final class Coordinator {
         InetSocketAddress listen = stage.listen();
         if (listen == null) {
             long heap = GeneratorProcess.heapFor(workload) + (mode == Mode.LOAD ? 0 : CAPACITY_HEAP_BYTES);
-            generators.launch(stage.generators(), stage.cores(), heap);
+            generators.launch(stage.generators(), stage.cores(), heap, stage.environment());
         } else {
             progress.accept("waiting for %d generators: run 'fedcat bench-generator THIS_HOST:%d' on each machine"
                     .formatted(stage.generators(), listen.getPort()));
@@ -83,11 +85,12 @@ public final class Coordinator {
         Cluster cluster = stage.cluster();
         Optional<FaultDealer> faults =
                 Optional.ofNullable(cluster).map(nodes -> new FaultDealer(nodes, timeline, results, progress));
+        Probe probe = new Probe(Credentials.from(stage.environment()));
         try (Monitor monitor = new Monitor(timeline)) {
             for (int i = 0; i < stage.urls().size(); i++) {
                 int node = i;
                 Supplier<Optional<Usage>> ownAccount =
-                        () -> stage.subject().usage(stage.urls().get(node));
+                        () -> stage.subject().usage(stage.urls().get(node), probe);
                 results.nodes()
                         .add(monitor.follow(
                                 cluster == null ? ownAccount : () -> Monitor.usageOf(cluster, node, ownAccount.get())));

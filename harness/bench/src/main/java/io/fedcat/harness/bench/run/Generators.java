@@ -14,6 +14,7 @@ import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -33,7 +34,7 @@ final class Generators implements AutoCloseable {
     }
 
     /** Launches generators on this machine, and waits for them. */
-    void launch(int count, Cores cores, long heapBytes) throws IOException {
+    void launch(int count, Cores cores, long heapBytes, Map<String, String> environment) throws IOException {
         try (ServerSocket listener = new ServerSocket(0, count, InetAddress.getLoopbackAddress())) {
             for (int i = 0; i < count; i++) {
                 processes.add(GeneratorProcess.launch(
@@ -41,7 +42,8 @@ final class Generators implements AutoCloseable {
                         Math.max(1, cores.generators().size() / count),
                         heapBytes / count,
                         GeneratorProcess.mostBytes() / count,
-                        (InetSocketAddress) listener.getLocalSocketAddress()));
+                        (InetSocketAddress) listener.getLocalSocketAddress(),
+                        environment));
             }
             listener.setSoTimeout(500);
             while (links.size() < count) {

@@ -5,6 +5,7 @@ import io.fedcat.harness.bench.subject.Subject;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,4 +20,9 @@ public record Stage(
         @Nullable Cluster cluster,
         Cores cores,
         int generators,
-        @Nullable InetSocketAddress listen) {}
+        @Nullable InetSocketAddress listen) {
+    /** Of the processes that the run launches. */
+    Map<String, String> environment() {
+        return cluster == null || cluster.clientEnvironment().isEmpty() ? System.getenv() : cluster.clientEnvironment();
+    }
+}

@@ -3,6 +3,7 @@ package io.fedcat.harness.bench.subject;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -22,6 +23,11 @@ public interface Cluster extends AutoCloseable {
     /** Whether its nodes answer {@link Subject#usage}. */
     default boolean reportsUsage() {
         return false;
+    }
+
+    /** What a process must have in its environment to be their client. */
+    default Map<String, String> clientEnvironment() {
+        return Map.of();
     }
 
     void kill(int node);

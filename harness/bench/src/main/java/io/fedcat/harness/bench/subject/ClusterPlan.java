@@ -10,9 +10,15 @@ import java.util.List;
  * @param replicas how many of the nodes, counted from the last, are read replicas
  * @param jvmOptions for the nodes that are JVMs
  * @param cuttableLinks whether nodes will be isolated. That takes proxies between them, which cost time.
+ * @param secured whether clients and nodes use TLS and credentials
  */
 public record ClusterPlan(
-        Path dir, List<List<String>> prefixes, int replicas, List<String> jvmOptions, boolean cuttableLinks) {
+        Path dir,
+        List<List<String>> prefixes,
+        int replicas,
+        List<String> jvmOptions,
+        boolean cuttableLinks,
+        boolean secured) {
     public int nodes() {
         return prefixes.size();
     }

@@ -1,6 +1,7 @@
 package io.fedcat.harness.bench.subject;
 
 import io.fedcat.harness.bench.measure.Usage;
+import io.fedcat.local.Probe;
 import io.fedcat.model.error.ErrorCode;
 import java.io.IOException;
 import java.net.URI;
@@ -19,7 +20,7 @@ public interface Subject {
     Target connect(List<URI> nodes, int threads);
 
     /** What a node says that it has used, if it says. */
-    default Optional<Usage> usage(URI node) {
+    default Optional<Usage> usage(URI node, Probe probe) {
         return Optional.empty();
     }
 

@@ -10,6 +10,7 @@ import java.util.Set;
  * What the user has asked of a run.
  *
  * @param catalog the URLs of a running cluster; none to start one
+ * @param secured whether the cluster that is started has TLS and credentials
  * @param retention of the cluster that is started; zero for the scenario's own
  * @param faults the kinds to deal; none for all
  */
@@ -21,6 +22,7 @@ public record Plan(
         Duration retention,
         Set<String> faults,
         List<URI> catalog,
+        boolean secured,
         Path dir) {
     public Path history() {
         return dir.resolve("history.jsonl.gz");

@@ -2,6 +2,7 @@ package io.fedcat.harness.torture.scenario;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fedcat.client.Credentials;
 import io.fedcat.harness.torture.faults.Progress;
 import io.fedcat.harness.torture.faults.WallClocks;
 import io.fedcat.harness.torture.history.Event.Write;
@@ -14,6 +15,9 @@ import io.fedcat.harness.torture.workload.Settler;
 import io.fedcat.harness.torture.workload.Tables;
 import io.fedcat.local.ClusterBuilder;
 import io.fedcat.local.LocalCluster;
+import io.fedcat.model.access.Grant;
+import io.fedcat.model.access.Privilege;
+import io.fedcat.model.access.Scope;
 import io.fedcat.model.change.Change;
 import io.fedcat.model.report.Clock;
 import io.fedcat.model.request.Commit;
@@ -52,7 +56,11 @@ record Stage(Plan plan, Optional<LocalCluster> cluster, Wire wire, Tables tables
                         : "torture_" + UUID.randomUUID().toString().substring(0, 8),
                 plan.scratch().resolve("stores"),
                 plan.scenario() == Scenario.SCHEMA_STORM ? TIDEWATER_LOG_LANES : LOG_LANES);
-        return new Stage(plan, cluster, new Wire(recorder, nodes), tables);
+        // Not the operator's key, which no node has to look up in what it has applied.
+        Credentials credentials = cluster.filter(own -> plan.secured())
+                .map(own -> Credentials.from(own.addKey(new Grant("torture", Privilege.ADMIN, Scope.ALL))))
+                .orElseGet(Credentials::fromEnvironment);
+        return new Stage(plan, cluster, new Wire(recorder, nodes, credentials), tables);
     }
 
     Recorder recorder() {
@@ -132,6 +140,9 @@ record Stage(Plan plan, Optional<LocalCluster> cluster, Wire wire, Tables tables
                 .nodes(plan.voters())
                 .retention(plan.retention())
                 .jvmFlags("-Djava.io.tmpdir=" + plan.scratch());
+        if (plan.secured()) {
+            builder.secured();
+        }
         if (plan.scenario() != Scenario.FAULTS) {
             return builder.start();
         }

@@ -1,5 +1,6 @@
 package io.fedcat.harness.torture.wire;
 
+import io.fedcat.client.Credentials;
 import io.fedcat.harness.torture.history.Call;
 import io.fedcat.harness.torture.history.Recorder;
 import io.fedcat.model.codec.Json;
@@ -13,11 +14,13 @@ import io.vertx.core.VertxOptions;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.HttpClientAgent;
+import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpConnectOptions;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
 import io.vertx.core.net.NetSocket;
+import io.vertx.core.net.PemTrustOptions;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -50,14 +53,23 @@ public final class Http implements AutoCloseable {
             .setUseDaemonThread(true)
             .setMaxEventLoopExecuteTime(TimeUnit.HOURS.toNanos(1))
             .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
-    private final HttpClientAgent client = vertx.httpClientBuilder()
-            .with(new PoolOptions().setHttp1MaxSize(CONNECTIONS_PER_NODE))
-            // The history says which requests a broken connection took with it.
-            .withConnectHandler(connection -> connection.exceptionHandler(broken -> {}))
-            .build();
+    private final HttpClientAgent client;
+    private final Credentials credentials;
     private final Recorder recorder;
 
-    public Http(Recorder recorder) {
+    public Http(Recorder recorder, Credentials credentials) {
+        this.credentials = credentials;
+        HttpClientOptions options = new HttpClientOptions();
+        if (credentials.authority() != null) {
+            options.setTrustOptions(
+                    new PemTrustOptions().addCertPath(credentials.authority().toString()));
+        }
+        this.client = vertx.httpClientBuilder()
+                .with(options)
+                .with(new PoolOptions().setHttp1MaxSize(CONNECTIONS_PER_NODE))
+                // The history says which requests a broken connection took with it.
+                .withConnectHandler(connection -> connection.exceptionHandler(broken -> {}))
+                .build();
         this.recorder = recorder;
     }
 
@@ -77,10 +89,11 @@ public final class Http implements AutoCloseable {
                 .putHeader("upgrade", Frames.PROTOCOL);
         return client.connect(new HttpConnectOptions()
                         .setHost(node.url().getHost())
-                        .setPort(node.url().getPort()))
+                        .setPort(node.url().getPort())
+                        .setSsl(node.isSecured()))
                 .compose(connection -> {
                     connection.exceptionHandler(broken -> {});
-                    return connection.request(upgrade);
+                    return connection.request(signed(upgrade, node));
                 })
                 .compose(request -> request.exceptionHandler(broken -> {}).connect())
                 .map(HttpClientResponse::netSocket);
@@ -92,7 +105,11 @@ public final class Http implements AutoCloseable {
 
     /** It never fails: a request that got no reply says so in its status. */
     CompletableFuture<Reply> send(String caller, Node node, RequestOptions request, Buffer body) {
-        request.setHost(node.url().getHost()).setPort(node.url().getPort()).setTimeout(TIMEOUT_MS);
+        signed(request, node)
+                .setSsl(node.isSecured())
+                .setHost(node.url().getHost())
+                .setPort(node.url().getPort())
+                .setTimeout(TIMEOUT_MS);
         long sent = recorder.now();
         Function<Integer, Call> ended = status -> new Call(caller, node.name(), sent, recorder.now(), status);
         CompletableFuture<Reply> reply = new CompletableFuture<>();
@@ -104,6 +121,13 @@ public final class Http implements AutoCloseable {
                 .otherwise(failure -> Reply.none(ended.apply(Call.NO_REPLY)))
                 .onSuccess(reply::complete));
         return reply;
+    }
+
+    private RequestOptions signed(RequestOptions request, Node node) {
+        if (node.isSecured()) {
+            credentials.credential().get().ifPresent(shown -> request.putHeader("authorization", "Bearer " + shown));
+        }
+        return request;
     }
 
     @Override

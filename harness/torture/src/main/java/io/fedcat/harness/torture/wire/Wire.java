@@ -1,6 +1,7 @@
 package io.fedcat.harness.torture.wire;
 
 import io.fedcat.client.ClientOptions;
+import io.fedcat.client.Credentials;
 import io.fedcat.harness.torture.history.Recorder;
 import io.fedcat.model.table.Cut;
 import io.fedcat.model.table.TableName;
@@ -13,15 +14,17 @@ import java.util.Random;
 public final class Wire implements AutoCloseable {
     private final Recorder recorder;
     private final List<Node> nodes;
+    private final Credentials credentials;
     private final Http http;
     private final Reads reads;
     private final Writes writes;
     private final List<URI> taps;
 
-    public Wire(Recorder recorder, List<Node> nodes) {
+    public Wire(Recorder recorder, List<Node> nodes, Credentials credentials) {
+        this.credentials = credentials;
         this.recorder = recorder;
         this.nodes = List.copyOf(nodes);
-        this.http = new Http(recorder);
+        this.http = new Http(recorder, credentials);
         this.reads = new Reads(http, recorder);
         this.writes = new Writes(http, recorder, this.nodes);
         this.taps = nodes.stream().map(node -> Tap.before(node, http, writes)).toList();
@@ -45,7 +48,7 @@ public final class Wire implements AutoCloseable {
 
     /** For a Java client that only reads. */
     public ClientOptions direct() {
-        return ClientOptions.of(nodes.stream().map(Node::url).toList());
+        return ClientOptions.of(nodes.stream().map(Node::url).toList()).withCredentials(credentials);
     }
 
     /** For a Java client that writes. */

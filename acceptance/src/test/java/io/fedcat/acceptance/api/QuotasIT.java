@@ -1,0 +1,81 @@
+package io.fedcat.acceptance.api;
+
+import static io.fedcat.acceptance.support.Checks.eventually;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fedcat.acceptance.support.Testbed;
+import io.fedcat.client.Credentials;
+import io.fedcat.local.LocalCluster;
+import io.fedcat.local.LocalNode;
+import io.fedcat.model.access.Grant;
+import io.fedcat.model.access.Privilege;
+import io.fedcat.model.access.Scope;
+import io.fedcat.model.request.ReleasePin;
+import io.fedcat.model.request.RequestId;
+import io.fedcat.model.request.Submission;
+import io.fedcat.model.stream.StreamRequest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class QuotasIT {
+    @RegisterExtension
+    final Testbed testbed = new Testbed();
+
+    @Test
+    void onePrincipalCannotTakeAllOfANode() throws IOException {
+        LocalCluster cluster =
+                testbed.cluster(builder -> builder.nodes(1).secured(settings -> settings.withLimits(30, 3, 5)));
+        LocalNode node = cluster.node(0);
+        String greedy = keyOf(cluster, "greedy");
+        String modest = keyOf(cluster, "modest");
+
+        RawStream first = RawStream.open(node, greedy);
+        RawStream second = testbed.closing(RawStream.open(node, greedy));
+        testbed.closing(RawStream.open(node, greedy));
+        assertThatThrownBy(() -> RawStream.open(node, greedy)).hasMessageStartingWith("HTTP/1.1 503");
+        RawStream other = testbed.closing(RawStream.open(node, modest));
+        first.close();
+        eventually("its place is free again")
+                .ignoreExceptions()
+                .until(() -> testbed.closing(RawStream.open(node, greedy)) != null);
+
+        assertThat(statusesOfWrites(second, 100)).contains(409, 503);
+        assertThat(statusesOfWrites(other, 5)).containsOnly(409);
+
+        assertThatThrownBy(() -> {
+                    for (int i = 0; i < 30; i++) {
+                        testbed.closing(RawStream.open(
+                                node,
+                                Files.readString(cluster.keyring().orElseThrow().operatorSecret())
+                                        .strip()));
+                    }
+                })
+                .isInstanceOf(IOException.class)
+                .hasMessageNotContaining("HTTP/1.1");
+    }
+
+    private static String keyOf(LocalCluster cluster, String principal) {
+        return requireNonNull(
+                cluster.addKey(new Grant(principal, Privilege.READ, Scope.ALL)).get(Credentials.CREDENTIAL));
+    }
+
+    private static List<Integer> statusesOfWrites(RawStream stream, int count) throws IOException {
+        for (int i = 0; i < count; i++) {
+            stream.send(
+                    i,
+                    StreamRequest.Kind.WRITE,
+                    Submission.of(RequestId.random(0), new ReleasePin("none")).bytes());
+        }
+        List<Integer> statuses = new ArrayList<>();
+        while (statuses.size() < count) {
+            statuses.add(stream.receive().status());
+        }
+        return statuses;
+    }
+}

@@ -1,0 +1,79 @@
+package io.fedcat.client.transport;
+
+import io.fedcat.model.error.ErrorCode;
+import io.vertx.core.Future;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpClientAgent;
+import io.vertx.core.http.HttpClientConnection;
+import io.vertx.core.http.HttpClientRequest;
+import io.vertx.core.http.HttpConnectOptions;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.RequestOptions;
+import io.vertx.core.net.ClientSSLOptions;
+import io.vertx.core.net.PemTrustOptions;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Opens one client's connections, and says on them who the client is.
+ *
+ * @param secure asked for only when needed, because loading a TLS library takes longer than most commands do
+ */
+public record Dialler(
+        HttpClientAgent plain,
+        Supplier<HttpClientAgent> secure,
+        Supplier<Optional<String>> credential,
+        @Nullable Path authority) {
+    Future<HttpClientConnection> connect(URI url) {
+        int usualPort = isSecure(url) ? 443 : 80;
+        HttpConnectOptions options =
+                new HttpConnectOptions().setHost(url.getHost()).setPort(url.getPort() < 0 ? usualPort : url.getPort());
+        if (!isSecure(url)) {
+            return plain.connect(options);
+        }
+        ClientSSLOptions tls = new ClientSSLOptions().setHostnameVerificationAlgorithm("HTTPS");
+        if (authority != null) {
+            try {
+                // Read each time, so that a client that runs for months follows a change of authority.
+                tls.setTrustOptions(new PemTrustOptions().addCertValue(Buffer.buffer(Files.readAllBytes(authority))));
+            } catch (IOException e) {
+                return Future.failedFuture(
+                        ErrorCode.UNAUTHENTICATED.exception("expected certificates in %s; found %s", authority, e));
+            }
+        }
+        return secure.get().connect(options.setSsl(true).setSslOptions(tls));
+    }
+
+    /** Starts a request, with the credential if the connection keeps it secret. */
+    Future<HttpClientRequest> request(HttpClientConnection connection, RequestOptions request) {
+        try {
+            if (connection.isSsl()) {
+                credential
+                        .get()
+                        .ifPresent(shown ->
+                                request.putHeader(HttpHeaders.AUTHORIZATION, "Bearer " + requireOneWord(shown)));
+            }
+        } catch (RuntimeException e) {
+            return Future.failedFuture(e);
+        }
+        return connection.request(request);
+    }
+
+    /** The HTTP library's own complaint would quote the credential. */
+    private static String requireOneWord(String credential) {
+        if (!credential.chars().allMatch(c -> c > ' ' && c <= '~')) {
+            throw ErrorCode.UNAUTHENTICATED.exception(
+                    "expected a credential of one word; found spaces or several lines");
+        }
+        return credential;
+    }
+
+    private static boolean isSecure(URI url) {
+        return "https".equals(url.getScheme());
+    }
+}

@@ -1,0 +1,45 @@
+package io.fedcat.server.http;
+
+import io.fedcat.model.access.Identity;
+import io.fedcat.server.security.Need;
+import io.fedcat.server.security.Visitor;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpConnection;
+import io.vertx.core.http.HttpServer;
+import io.vertx.core.http.HttpServerOptions;
+import java.util.function.Consumer;
+
+/** The way from the network to the endpoints of one event loop. Every request takes it. */
+interface Entrance {
+    /** Of a node without security. */
+    Entrance OPEN = new Entrance() {
+        @Override
+        public HttpServer server(Vertx vertx, HttpServerOptions options) {
+            return vertx.createHttpServer(options);
+        }
+
+        @Override
+        public void connected(HttpConnection connection) {}
+
+        @Override
+        public void admit(Exchange exchange, Need need, Consumer<Exchange> endpoint) {
+            exchange.comesFrom(Visitor.ANYONE, need);
+            exchange.handleWith(endpoint);
+        }
+
+        @Override
+        public Identity senderOfWrite(Visitor visitor) {
+            return Identity.ANYONE;
+        }
+    };
+
+    HttpServer server(Vertx vertx, HttpServerOptions options);
+
+    void connected(HttpConnection connection);
+
+    /** Passes the request on if its sender has what the route needs, and answers it otherwise. */
+    void admit(Exchange exchange, Need need, Consumer<Exchange> endpoint);
+
+    /** Whether the write is allowed is for the state machine to say. */
+    Identity senderOfWrite(Visitor visitor);
+}

@@ -1,0 +1,184 @@
+package io.fedcat.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.fedcat.model.access.Identity;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.server.security.Need;
+import io.fedcat.server.security.Security;
+import io.fedcat.server.security.Visitor;
+import io.fedcat.server.state.Machine;
+import io.netty.channel.Channel;
+import io.netty.util.AttributeKey;
+import io.vertx.core.Context;
+import io.vertx.core.Future;
+import io.vertx.core.Promise;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpConnection;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServer;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.net.KeyCertOptions;
+import io.vertx.core.net.OpenSSLEngineOptions;
+import io.vertx.core.net.ServerSSLOptions;
+import io.vertx.core.net.impl.ConnectionBase;
+import java.security.MessageDigest;
+import java.util.concurrent.ScheduledFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The entrance of a node with security. It lets a request in by what this node has applied, which costs no round: a read
+ * is checked again behind its barrier, and a write in the log. But it turns none away on that alone, since the key or
+ * grant may have been saved a moment ago.
+ */
+final class GuardedEntrance implements Entrance {
+    /** How long a connection may stay without showing a good credential. */
+    private static final long STRANGERS_STAY_S = 10;
+
+    private static final AttributeKey<Guest> GUEST = AttributeKey.valueOf(Guest.class, "guest");
+
+    private final Context loop;
+    private final Security security;
+    private final Machine machine;
+    private final Reads reads;
+
+    /** What is known of one connection. Behind a proxy, its requests may be from many. */
+    private static final class Guest {
+        private @Nullable String authorization;
+        private Visitor visitor = Visitor.STRANGER;
+        private @Nullable Identity counted;
+    }
+
+    GuardedEntrance(Context loop, Security security, Machine machine, Reads reads) {
+        this.loop = loop;
+        this.security = security;
+        this.machine = machine;
+        this.reads = reads;
+    }
+
+    @Override
+    public HttpServer server(Vertx vertx, HttpServerOptions options) {
+        if (OpenSSLEngineOptions.isAvailable()) {
+            options.setSslEngineOptions(new OpenSSLEngineOptions());
+        }
+        HttpServer server = vertx.createHttpServer(options.setSsl(true)
+                .setKeyCertOptions(KeyCertOptions.wrap(security.material().get().own())));
+        security.material()
+                .onChange(renewed -> server.updateSSLOptions(
+                        new ServerSSLOptions(options.getSslOptions())
+                                .setKeyCertOptions(KeyCertOptions.wrap(renewed.own())),
+                        true));
+        return server;
+    }
+
+    /** By its channel, which outlives the HTTP connection when that becomes a call stream. */
+    @Override
+    public void connected(HttpConnection connection) {
+        Channel channel = channelOf(connection);
+        Guest guest = new Guest();
+        channel.attr(GUEST).set(guest);
+        Runnable closeIfStranger = () -> {
+            if (guest.counted == null) {
+                channel.close();
+            }
+        };
+        ScheduledFuture<?> deadline = channel.eventLoop().schedule(closeIfStranger, STRANGERS_STAY_S, SECONDS);
+        boolean hasRoom = security.quotas().opened();
+        channel.closeFuture().addListener(closed -> {
+            deadline.cancel(false);
+            security.quotas().closed();
+            if (guest.counted != null) {
+                security.quotas().left(guest.counted);
+            }
+        });
+        if (!hasRoom) {
+            channel.close();
+        }
+    }
+
+    @Override
+    public void admit(Exchange exchange, Need need, Consumer<Exchange> endpoint) {
+        if (need == Need.NOTHING) {
+            exchange.handleWith(endpoint);
+            return;
+        }
+        // A body that arrived while its sender is being checked would be dropped.
+        HttpServerRequest request = exchange.request().pause();
+        Channel channel = channelOf(request.connection());
+        visitorOf(channel.attr(GUEST).get(), request.getHeader(HttpHeaders.AUTHORIZATION))
+                .compose(visitor -> {
+                    exchange.comesFrom(visitor, need);
+                    return authorize(exchange, need);
+                })
+                .onFailure(exchange::fail)
+                .onSuccess(unused -> exchange.handleWith(same -> {
+                    count(channel, exchange.rights().identity());
+                    endpoint.accept(same);
+                }))
+                .onComplete(unused -> request.resume());
+    }
+
+    @Override
+    public Identity senderOfWrite(Visitor visitor) {
+        Identity sender = visitor.rightsIn(machine.catalog()).identity();
+        security.quotas().writes(sender);
+        return sender;
+    }
+
+    private Future<Visitor> visitorOf(Guest guest, @Nullable String authorization) {
+        // In constant time: behind a proxy, the last request's secret may be another's.
+        if (authorization != null
+                && guest.authorization != null
+                && MessageDigest.isEqual(authorization.getBytes(UTF_8), guest.authorization.getBytes(UTF_8))) {
+            return Future.succeededFuture(guest.visitor);
+        }
+        return Future.fromCompletionStage(security.authenticator().check(authorization), loop)
+                .onSuccess(visitor -> {
+                    guest.authorization = authorization;
+                    guest.visitor = visitor;
+                });
+    }
+
+    private Future<Void> authorize(Exchange exchange, Need need) {
+        if (passesUnconfirmed(exchange, need)) {
+            return Future.succeededFuture();
+        }
+        Promise<Void> confirmed = Promise.promise();
+        reads.whenFresh(
+                fresh -> {
+                    exchange.authorize(fresh);
+                    confirmed.complete();
+                },
+                confirmed::tryFail);
+        return confirmed.future();
+    }
+
+    /** What an admin does passes no barrier or log of its own, so only the operator's key will do without a round. */
+    private boolean passesUnconfirmed(Exchange exchange, Need need) {
+        try {
+            exchange.authorize(machine.catalog());
+            return need != Need.ADMIN || exchange.rights().identity().equals(Identity.OPERATOR);
+        } catch (CatalogException perhapsStale) {
+            return false;
+        }
+    }
+
+    private void count(Channel channel, Identity who) {
+        Guest guest = channel.attr(GUEST).get();
+        Identity before = guest.counted;
+        if (channel.isActive() && (before == null || !before.principal().equals(who.principal()))) {
+            security.quotas().entered(who);
+            guest.counted = who;
+            if (before != null) {
+                security.quotas().left(before);
+            }
+        }
+    }
+
+    private static Channel channelOf(HttpConnection connection) {
+        return ((ConnectionBase) connection).channel();
+    }
+}
