@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import signal
 import socket
 import subprocess
@@ -31,8 +32,9 @@ class Cluster:
     def __init__(self, *options):
         self._scratch = tempfile.TemporaryDirectory(prefix="fedcat-python-")
         self.dir = Path(self._scratch.name)
-        fedcat("cluster", "up", "--dir", self.dir, *options)
-        self.urls = ",".join(node["url"] for node in self.nodes())
+        printed = fedcat("cluster", "up", "--dir", self.dir, *options)
+        self.exports = dict(re.findall(r"^export (\w+)='?(.*?)'?$", printed, re.MULTILINE))
+        self.urls = self.exports["FEDCAT_URL"]
 
     def nodes(self) -> list[dict]:
         return json.loads(fedcat("cluster", "status", "--dir", self.dir, "--json"))["nodes"]

@@ -125,6 +125,30 @@ test('the widest source fits a phone', async t => {
   assert.ok(await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth));
 });
 
+test('a secured cluster shows what a credential may read, and nothing without one', async t => {
+  const secured = new Cluster('--nodes', '1', '--secured');
+  t.after(() => secured.close());
+  secured.fedcat('table', 'create', '-f', 'examples/shipment_events.yaml', '--store-dir', secured.dir);
+  const secret = secured.fedcat('key', 'create', 'ana');
+  secured.fedcat('grant', 'add', 'ana', 'read', 'tidewater');
+  const page = await visit(t, browser, secured.url, {ignoreHTTPSErrors: true});
+  const signIn = async credential => {
+    await page.getByLabel('Credential').fill(credential);
+    await page.getByRole('button', {name: 'Sign in'}).click();
+  };
+
+  await signIn('wrong');
+  await shows(page, 'Sign in', 'The catalog says');
+  await signIn(secret);
+  await page.getByRole('link', {name: 'tidewater.shipment_events'}).click();
+  await shows(page, 'Source log', '256lanes');
+  await shows(page, 'Last commits', 'as operator');
+
+  await page.getByRole('button', {name: 'Sign out'}).click();
+  await shows(page, 'Sign in', 'only to a credential');
+  assert.equal(await page.getByRole('region').count(), 1);
+});
+
 test('it tells a lost node, and then a lost majority', async t => {
   const page = await visit(t, browser, cluster.url);
   await page.getByText('4 of 4 nodes serving').waitFor();

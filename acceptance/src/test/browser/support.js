@@ -10,17 +10,23 @@ import {chromium} from 'playwright-core';
 const ROOT = fileURLToPath(new URL('../../../..', import.meta.url));
 const PATIENCE_MS = 90_000;
 
-const run = (command, ...words) => execFileSync(command, words, {encoding: 'utf8'}).trim();
-const fedcat = (...words) => run(join(ROOT, 'bin/fedcat'), ...words);
+const run = (command, words, env) => execFileSync(command, words, {encoding: 'utf8', cwd: ROOT, env}).trim();
 
 export class Cluster {
   dir = mkdtempSync(join(tmpdir(), 'fedcat-browser-'));
   #requests = 0;
+  #environment;
 
   constructor(...options) {
-    fedcat('cluster', 'up', '--dir', this.dir, ...options);
-    this.nodes = JSON.parse(fedcat('cluster', 'status', '--dir', this.dir, '--json')).nodes;
+    const exports = this.fedcat('cluster', 'up', '--dir', this.dir, ...options).matchAll(/^export (\w+)='?(.*?)'?$/gm);
+    this.#environment = {...process.env, ...Object.fromEntries([...exports].map(([, name, value]) => [name, value]))};
+    this.nodes = JSON.parse(this.fedcat('cluster', 'status', '--dir', this.dir, '--json')).nodes;
     this.url = this.nodes[0].url;
+  }
+
+  /** Runs the command as this cluster's operator. */
+  fedcat(...words) {
+    return run(join(ROOT, 'bin/fedcat'), words, this.#environment);
   }
 
   /** The outcome, once there is one. A string that begins with # is sent as a number, for those too large for JavaScript. */
@@ -41,14 +47,14 @@ export class Cluster {
   }
 
   close() {
-    fedcat('cluster', 'down', '--dir', this.dir);
+    this.fedcat('cluster', 'down', '--dir', this.dir);
     rmSync(this.dir, {recursive: true});
   }
 }
 
 /** CHROMIUM names the browser, if it is not `chromium` on the path. */
 export const launchBrowser = () =>
-  chromium.launch({executablePath: process.env.CHROMIUM ?? run('which', 'chromium'), args: ['--disable-quic']});
+  chromium.launch({executablePath: process.env.CHROMIUM ?? run('which', ['chromium']), args: ['--disable-quic']});
 
 /** A page that fails the test if a script throws, the policy is broken, or anything is asked of another origin. */
 export async function visit(test, browser, url, options = {}) {

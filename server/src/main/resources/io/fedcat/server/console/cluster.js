@@ -1,7 +1,7 @@
 // The first page: the nodes, the tables, and the pins.
 import {get, getIfAllowed} from './api.js';
 import {html} from './dom.js';
-import {badge, code, count, duration, figure, grid, note, number, panel} from './parts.js';
+import {badge, code, count, duration, figure, grid, note, number, panel, who} from './parts.js';
 
 const TABLES_PER_PAGE = 50;
 const SERVING_ROLES = ['leader', 'follower', 'replica'];
@@ -48,10 +48,10 @@ function nodesPanel(nodes) {
   const row = node => {
     const [name, host, port] = node.member.split(/[@:]/);
     const {role, term, version, waiting_for: waitingFor} = node.status ?? {};
-    const who = [html('b', {}, name), code(`${host}:${port}`)];
-    if (!node.status) return [...who, badge('bad', 'silent'), '', '', '', ''];
+    const identity = [html('b', {}, name), code(`${host}:${port}`)];
+    if (!node.status) return [...identity, badge('bad', 'silent'), '', '', '', ''];
     const tone = role === 'leader' ? 'good' : isServing(node) ? 'plain' : 'warning';
-    return [...who, badge(tone, role), number(term), number(version), count(newest - version, 'version'), waitingFor];
+    return [...identity, badge(tone, role), number(term), number(version), count(newest - version, 'version'), waitingFor];
   };
   return panel('Nodes', 'Each by its own account',
     grid(['Node', 'Address', 'Role', 'Term#', 'Version#', 'Behind by#', 'Waits for'], nodes.map(row)));
@@ -74,7 +74,7 @@ function tablesPanel(list, query) {
 export function pinsPanel({pins, horizon, clock_ms: nowMs}, newest) {
   const row = pin => [
     [pin.name, pin.version === horizon && horizon < newest && [' ', badge('warning', 'holds the horizon')]],
-    pin.holder, number(pin.version), duration(pin.expires_at_ms - nowMs)];
+    who(pin.holder, pin.principal), number(pin.version), duration(pin.expires_at_ms - nowMs)];
   return panel('Pins', `The horizon is at version ${number(horizon)}, ${number(newest - horizon)} behind the newest`,
     grid(['Name', 'Holder', 'Version#', 'Ends in#'], pins.toSorted((a, b) => a.version - b.version).map(row),
       'No named pins. Each cut is pinned by being served.'));

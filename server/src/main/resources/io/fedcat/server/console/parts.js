@@ -13,6 +13,10 @@ export function duration(ms) {
 export const code = text => html('code', {}, text);
 export const note = (...text) => html('p.note', {}, text);
 export const badge = (tone, text) => html(`span.badge.${tone}`, {}, text);
+
+/** A holder or author names itself. The principal is who its credential says it is. */
+export const who = (name, principal) => [name, principal && html('span.note', {}, ` as ${principal}`)];
+
 export const figure = (label, value) => html('div.figure', {}, html('b', {}, value), html('span', {}, label));
 
 export const panel = (title, aside, ...content) =>

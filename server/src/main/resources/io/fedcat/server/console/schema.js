@@ -1,6 +1,6 @@
 // A table's columns, and how they came to be.
 import {html} from './dom.js';
-import {badge, code, count, duration, grid, number, panel} from './parts.js';
+import {badge, code, count, duration, grid, number, panel, who} from './parts.js';
 
 const MOST_DIFFERENCES = 50;
 
@@ -19,7 +19,7 @@ export function schemaHistoryPanel(entries, nowMs) {
     // A remap or a new source makes a schema too, and changes no column.
     const summary = commit?.changes.map(change => change.summary).join('; ') ?? count(schema.columns.length, 'column');
     return [
-      number(schema.id), commit && duration(nowMs - commit.clock_ms), commit?.author ?? html('span.note', {}, 'before the horizon'),
+      number(schema.id), commit && duration(nowMs - commit.clock_ms), commit ? who(commit.author, commit.principal) : html('span.note', {}, 'before the horizon'),
       lines.length === 0 ? summary : [
         lines.slice(0, MOST_DIFFERENCES), lines.length > MOST_DIFFERENCES && `and ${lines.length - MOST_DIFFERENCES} more`]];
   };

@@ -2,7 +2,7 @@
 import {get, getIfAllowed} from './api.js';
 import {pinsPanel} from './cluster.js';
 import {html} from './dom.js';
-import {badge, code, count, duration, figure, grid, number, panel} from './parts.js';
+import {badge, code, count, duration, figure, grid, number, panel, who} from './parts.js';
 import {columnsPanel, schemaHistoryPanel} from './schema.js';
 import {sourcePanel} from './sources.js';
 
@@ -53,7 +53,7 @@ function panels({cut, claims, activity, history, pins, schemas}, pointer) {
 
 function claimsPanel(claims, nowMs) {
   const row = claim => [
-    number(claim.token), claim.holder, badge('plain', claim.kind), claim.source, code(claim.lanes || 'all'),
+    number(claim.token), who(claim.holder, claim.principal), badge('plain', claim.kind), claim.source, code(claim.lanes || 'all'),
     duration(claim.expires_at_ms - nowMs)];
   return panel('Claims', count(claims.length, 'live claim'),
     grid(['Token#', 'Holder', 'Kind', 'Source', 'Lanes', 'Ends in#'], claims.map(row), 'Nobody holds a claim.'));
@@ -70,7 +70,7 @@ function commitsPanel(entries, nowMs) {
   const change = ({type, token, summary}) =>
     html('div', {}, html('b', {}, type.replace('_', ' ')), ` ${summary}`, token && html('span.note', {}, ` · token\u00a0${token}`));
   const row = entry => [
-    number(entry.version), duration(nowMs - entry.clock_ms), entry.author,
+    number(entry.version), duration(nowMs - entry.clock_ms), who(entry.author, entry.principal),
     [change(entry.changes[0]), entry.changes.length > 1 && `and ${count(entry.changes.length - 1, 'more change')}`]];
   return panel('Last commits', null,
     grid(['Version#', 'Ago#', 'Author', 'Changes'], entries.toReversed().map(row), 'None since the horizon.'));
