@@ -29,6 +29,7 @@
     <module>stores/s3</module>
     <module>engines/splits</module>
     <module>engines/duckdb</module>
+    <module>engines/spark</module>
     <module>server</module>
     <module>local</module>
     <module>workers</module>
@@ -209,6 +210,10 @@
         <it.included>**/*LongIT.java</it.included>
         <it.excluded>none</it.excluded>
       </properties>
+      <modules>
+        <module>harness/spark</module>
+        <module>harness/engines</module>
+      </modules>
       <build>
         <plugins>
           <plugin>

@@ -125,7 +125,7 @@ final class PinKeeper {
         return first ? Optional.ofNullable(lastRequest) : Optional.empty();
     }
 
-    private static <T> T join(CompletableFuture<T> future) {
+    static <T> T join(CompletableFuture<T> future) {
         try {
             return future.join();
         } catch (CompletionException e) {

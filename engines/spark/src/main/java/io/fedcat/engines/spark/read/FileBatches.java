@@ -1,0 +1,148 @@
+package io.fedcat.engines.spark.read;
+
+import io.fedcat.engines.splits.Split;
+import io.fedcat.engines.splits.TableScan;
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.stores.FileBytes;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.LocalTime;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.mapred.FileSplit;
+import org.apache.hadoop.mapred.JobConf;
+import org.apache.hadoop.mapreduce.TaskAttemptID;
+import org.apache.hadoop.mapreduce.task.TaskAttemptContextImpl;
+import org.apache.parquet.hadoop.ParquetInputFormat;
+import org.apache.parquet.hadoop.metadata.ParquetMetadata;
+import org.apache.parquet.hadoop.util.HadoopInputFile;
+import org.apache.spark.sql.execution.datasources.parquet.ParquetReadSupport;
+import org.apache.spark.sql.execution.datasources.parquet.VectorizedParquetRecordReader;
+import org.apache.spark.sql.execution.vectorized.OnHeapColumnVector;
+import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.types.MetadataBuilder;
+import org.apache.spark.sql.types.StructType;
+import org.apache.spark.sql.vectorized.ColumnVector;
+import org.apache.spark.sql.vectorized.ColumnarBatch;
+import org.jspecify.annotations.Nullable;
+import scala.Option;
+
+/**
+ * Reads a file with Spark's own decoder of Parquet, but from the file store's checked bytes. So Spark needs no access of
+ * its own to the store, and none of its settings can change what a value reads as.
+ */
+final class FileBatches implements Batches {
+    /** Spark wants a path, but opens nothing once it is given a stream. */
+    private static final Path NOWHERE = new Path("file:/fedcat");
+    /** Dates are read as they were written, with no shift to the Julian calendar. */
+    private static final String AS_WRITTEN = "CORRECTED";
+
+    private final List<Column> columns;
+    private final FileBytes bytes;
+    private final VectorizedParquetRecordReader decoder =
+            new VectorizedParquetRecordReader(null, AS_WRITTEN, "UTC", AS_WRITTEN, "UTC", false, ROWS);
+
+    private FileBatches(List<Column> columns, FileBytes bytes) {
+        this.columns = columns;
+        this.bytes = bytes;
+    }
+
+    static FileBatches open(TableScan scan, Split.OfFile split, Task.Slice slice) throws IOException {
+        FileBatches batches = new FileBatches(scan.columns(), scan.open(TaskReaders.STORES, split));
+        try {
+            batches.start(scan, split, slice);
+            return batches;
+        } catch (IOException | RuntimeException e) {
+            batches.close();
+            throw e;
+        }
+    }
+
+    @Override
+    public @Nullable ColumnarBatch next() throws IOException {
+        ColumnarBatch decoded = decoder.resultBatch();
+        if (!decoder.nextBatch()) {
+            return null;
+        }
+        ColumnVector[] vectors = new ColumnVector[columns.size()];
+        for (int i = 0; i < vectors.length; i++) {
+            ColumnType type = columns.get(i).type();
+            vectors[i] = storedAs(type).equals(SparkTypes.of(type))
+                    ? decoded.column(i)
+                    : asText(decoded.column(i), decoded.numRows(), type);
+        }
+        return new ColumnarBatch(vectors, decoded.numRows());
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (FileBytes closed = bytes) {
+            decoder.close();
+        }
+    }
+
+    private void start(TableScan scan, Split.OfFile split, Task.Slice slice) throws IOException {
+        ParquetBytes file = new ParquetBytes(bytes, split.file().path());
+        ParquetMetadata footer = Footer.read(file, scan, split).of(slice);
+        JobConf settings = settings(scan, split);
+        try {
+            decoder.initialize(
+                    new FileSplit(NOWHERE, 0, bytes.length(), new String[0]),
+                    new TaskAttemptContextImpl(settings, new TaskAttemptID()),
+                    Option.apply(HadoopInputFile.fromStatus(
+                            new FileStatus(bytes.length(), false, 0, 0, 0, NOWHERE), settings)),
+                    Option.apply(file.newStream()),
+                    Option.apply(footer));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IOException("interrupted while opening " + split, e);
+        }
+    }
+
+    private static JobConf settings(TableScan scan, Split.OfFile split) {
+        StructType wanted = new StructType();
+        for (Column column : scan.columns()) {
+            MetadataBuilder id = new MetadataBuilder().putLong("parquet.field.id", scan.fieldId(split, column));
+            wanted = wanted.add(column.name(), storedAs(column.type()), true, id.build());
+        }
+        JobConf settings = new JobConf(false);
+        settings.set(ParquetInputFormat.READ_SUPPORT_CLASS, ParquetReadSupport.class.getName());
+        settings.set(ParquetReadSupport.SPARK_ROW_REQUESTED_SCHEMA(), wanted.json());
+        settings.setBoolean("spark.sql.parquet.fieldId.read.enabled", true);
+        settings.setBoolean("spark.sql.caseSensitive", true);
+        settings.setBoolean("spark.sql.parquet.binaryAsString", false);
+        settings.setBoolean("spark.sql.parquet.int96AsTimestamp", true);
+        settings.setBoolean("spark.sql.parquet.inferTimestampNTZ.enabled", true);
+        settings.setBoolean("spark.sql.legacy.parquet.nanosAsLong", false);
+        return settings;
+    }
+
+    private static DataType storedAs(ColumnType type) {
+        return switch (type.kind()) {
+            case TIME -> DataTypes.LongType;
+            case UUID -> DataTypes.BinaryType;
+            default -> SparkTypes.of(type);
+        };
+    }
+
+    private static ColumnVector asText(ColumnVector stored, int rows, ColumnType type) {
+        OnHeapColumnVector text = new OnHeapColumnVector(rows, DataTypes.StringType);
+        for (int row = 0; row < rows; row++) {
+            SparkTypes.put(text, row, type, stored.isNullAt(row) ? null : timeOrUuid(stored, row, type));
+        }
+        return text;
+    }
+
+    private static Object timeOrUuid(ColumnVector stored, int row, ColumnType type) {
+        if (type.kind() == ColumnType.Kind.TIME) {
+            return LocalTime.ofNanoOfDay(TimeUnit.MICROSECONDS.toNanos(stored.getLong(row)));
+        }
+        ByteBuffer halves = ByteBuffer.wrap(stored.getBinary(row));
+        return new UUID(halves.getLong(), halves.getLong());
+    }
+}

@@ -1,0 +1,113 @@
+package io.fedcat.harness.engines;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.fedcat.engines.splits.TableScan;
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.table.Cut;
+import io.fedcat.stores.row.Row;
+import io.fedcat.stores.row.Values;
+import io.fedcat.workers.Running;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** Every engine gives the same answers for one version, while rows move, are corrected and change their schema. */
+@ExtendWith(Engines.Shared.class)
+@Timeout(600)
+class AgreementLongIT {
+    private static final int ROUNDS = 5;
+
+    /** Each could be used to skip files, and a mistake in that would lose rows. */
+    private static final String FILTERED = """
+            SELECT 1, count(*), sum(id) FROM [t.churn] WHERE up > 30 AND down < 0
+            UNION ALL SELECT 2, count(*), sum(id) FROM [t.churn] WHERE id IN (3, 47) OR id BETWEEN 60 AND 85
+            UNION ALL SELECT 3, count(*), sum(id) FROM [t.churn] WHERE column8 < DATE '1582-10-15'
+            UNION ALL SELECT 4, count(*), sum(id) FROM [t.churn] WHERE column12 >= '\u00e9' OR column5 = -99.99
+            UNION ALL SELECT 5, count(*), sum(id) FROM [t.churn] WHERE note = 'corrected'
+            ORDER BY 1""";
+
+    @Test
+    void forOneVersionEveryEngineGivesEveryValueAlike(Engines engines) {
+        try (Churn churn = new Churn(engines, "t.churn");
+                Running folder = churn.table().folder().start()) {
+            Set<Long> shapes = new HashSet<>();
+            while (shapes.size() < Churn.SHAPES) {
+                Cut cut = await().atMost(Duration.ofMinutes(2))
+                        .pollInterval(Duration.ofMillis(20))
+                        .until(
+                                churn.table()::cut,
+                                next -> churn.corrected() > 0
+                                        && churn.table().isSpread(next.table())
+                                        && shapes.add(next.table().schema().id() % Churn.SHAPES));
+                compare(engines.all(), churn.table(), cut);
+            }
+        }
+    }
+
+    /** Rows arrive faster than a query is planned, so two cuts would differ. */
+    @Test
+    void aQueryReadsOneCutHoweverManyTablesItNames(Engines engines) {
+        LiveTable first = engines.create("t.leads", List.of("id long"));
+        LiveTable second = engines.create("t.follows", List.of("id long"));
+        try (Meanwhile writer = new Meanwhile(Duration.ZERO, id -> {
+            first.ingest(List.of(Map.of("id", id)));
+            second.ingest(List.of(Map.of("id", id)));
+        })) {
+            for (Engine engine : engines.all()) {
+                for (int round = 0; round < ROUNDS; round++) {
+                    List<@Nullable String> answer = engine.query("""
+                            SELECT count(a.id) - count(b.id), count(a.id) - (SELECT count(*) FROM [t.follows])
+                            FROM [t.leads] a FULL JOIN (SELECT id FROM [t.leads] WHERE id >= 0) b ON a.id = b.id""").get(0);
+                    assertThat(answer).as("%s", engine).isIn(List.of("0", "0"), List.of("0", "1"));
+                }
+            }
+        }
+    }
+
+    private static void compare(List<Engine> engines, LiveTable table, Cut cut) {
+        List<Column> columns = cut.table().schema().columns();
+        List<List<@Nullable Object>> stored = TableScan.of(cut.table())
+                .rows(table.context().stores())
+                .toList()
+                .stream()
+                .sorted(Comparator.comparing(row -> (Long) requireNonNull(row.get(0))))
+                .map(Row::values)
+                .toList();
+        assertThat(stored.stream().map(row -> row.subList(0, Churn.STEADY.size())))
+                .as("every row once, as it was written")
+                .isEqualTo(LongStream.range(0, stored.size())
+                        .mapToObj(Churn::valuesOf)
+                        .toList());
+
+        List<List<@Nullable String>> filtered = engines.get(0).queryAt(cut.version(), FILTERED);
+        assertThat(filtered.get(4).get(1)).as("corrected rows").isNotEqualTo("0");
+        for (Engine engine : engines) {
+            assertThat(engine.queryAt(cut.version(), "SELECT * FROM [t.churn] ORDER BY id"))
+                    .as("%s at version %d", engine, cut.version())
+                    .map(row -> typed(row, columns))
+                    .isEqualTo(stored);
+            assertThat(engine.queryAt(cut.version(), FILTERED)).as("%s", engine).isEqualTo(filtered);
+        }
+    }
+
+    private static List<@Nullable Object> typed(List<@Nullable String> row, List<Column> columns) {
+        assertThat(row).hasSameSizeAs(columns);
+        return IntStream.range(0, row.size())
+                .mapToObj(i -> row.get(i) == null
+                        ? null
+                        : Values.fit(requireNonNull(row.get(i)), columns.get(i).type()))
+                .toList();
+    }
+}

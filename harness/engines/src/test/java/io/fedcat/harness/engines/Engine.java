@@ -1,0 +1,26 @@
+package io.fedcat.harness.engines;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A query engine that is connected to the tests' catalog. To have another compared, add it to {@link Engines}.
+ *
+ * <p>Queries are in the SQL that all engines share. They name a table as {@code [namespace.name]}. Values come back as
+ * text that {@link io.fedcat.stores.row.Values#fit} can read.
+ */
+interface Engine extends AutoCloseable {
+    Pattern TABLE = Pattern.compile("\\[(\\w+\\.\\w+)]");
+
+    List<List<@Nullable String>> query(String sql);
+
+    List<List<@Nullable String>> queryAt(long version, String sql);
+
+    /** Runs a query with no catalog, as the engine's own users would: its table is the Parquet files of a directory. */
+    List<List<@Nullable String>> queryFiles(Path directory, String sql);
+
+    @Override
+    void close();
+}

@@ -1,0 +1,161 @@
+package io.fedcat.harness.engines;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.fedcat.local.LocalCluster;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A standalone Spark: a master, two workers with an executor each, and a job submitted with the packaged jar. That jar is
+ * all that any of them has of fedcat.
+ */
+final class SparkEngine implements Engine {
+    private static final Path ROOT = Path.of("../..").toAbsolutePath().normalize();
+    private static final Pattern MASTER = Pattern.compile("spark://127.0.0.1:\\d+");
+    private static final ObjectMapper JSON = new ObjectMapper();
+
+    private final LocalCluster catalog;
+    private final Path home;
+    private final List<Process> processes = new ArrayList<>();
+    private final PrintWriter queries;
+    private final BufferedReader answers;
+    private @Nullable Path viewed;
+
+    record Answer(
+            @Nullable List<List<@Nullable String>> rows,
+            @Nullable String error) {}
+
+    SparkEngine(LocalCluster catalog, Path home) throws IOException {
+        this.catalog = catalog;
+        this.home = Files.createDirectories(home);
+        Files.createSymbolicLink(home.resolve("jars"), ROOT.resolve("harness/spark/target/home/jars"));
+        Files.createFile(home.resolve("RELEASE"));
+
+        Process started = start("master", "master.Master --host 127.0.0.1 --port 0 --webui-port 0");
+        String master = await().atMost(Duration.ofMinutes(2))
+                .failFast(() -> assertThat(started.isAlive()).as(log("master")).isTrue())
+                .until(this::masterUrl, Optional::isPresent)
+                .orElseThrow();
+        for (String worker : List.of("worker1", "worker2")) {
+            start(
+                    worker,
+                    "worker.Worker --cores 2 --memory 1g --webui-port 0 --work-dir %s %s".formatted(worker, master));
+        }
+        Process job = start("driver", """
+                SparkSubmit --master %s --jars %s
+                --conf spark.sql.catalog.fedcat=io.fedcat.engines.spark.FedcatCatalog
+                --conf spark.sql.catalog.fedcat.url=%s
+                --conf spark.cores.max=4 --conf spark.scheduler.minRegisteredResourcesRatio=1
+                --conf spark.scheduler.maxRegisteredResourcesWaitingTime=3min
+                --conf spark.sql.shuffle.partitions=4 --conf spark.ui.enabled=false
+                --class io.fedcat.harness.spark.SqlLines %s""".formatted(
+                        master,
+                        ROOT.resolve("engines/spark/target/fedcat-spark.jar"),
+                        catalog.catalogUrl(),
+                        ROOT.resolve("harness/spark/target/sql-lines.jar")));
+        this.queries = new PrintWriter(job.outputWriter(UTF_8), true);
+        this.answers = job.inputReader(UTF_8);
+    }
+
+    @Override
+    public List<List<@Nullable String>> query(String sql) {
+        return run(TABLE.matcher(sql).replaceAll("fedcat.$1"));
+    }
+
+    @Override
+    public List<List<@Nullable String>> queryAt(long version, String sql) {
+        return run(TABLE.matcher(sql).replaceAll("fedcat.$1 VERSION AS OF " + version));
+    }
+
+    @Override
+    public List<List<@Nullable String>> queryFiles(Path directory, String sql) {
+        // Spark runs a job to learn the files' schema, which its users would not repeat for each query.
+        if (!directory.equals(viewed)) {
+            run("CREATE OR REPLACE TEMPORARY VIEW files USING parquet OPTIONS (path '%s')".formatted(directory));
+            viewed = directory;
+        }
+        return run(TABLE.matcher(sql).replaceAll("files"));
+    }
+
+    /** What Spark has logged as {@code master}, {@code worker1}, {@code worker2} or {@code driver}. */
+    String log(String process) {
+        try {
+            return Files.readString(home.resolve(process + ".log"));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        List<ProcessHandle> all = processes.stream()
+                .flatMap(process -> Stream.concat(Stream.of(process.toHandle()), process.descendants()))
+                .toList();
+        all.forEach(ProcessHandle::destroyForcibly);
+        processes.forEach(process -> process.onExit().join());
+    }
+
+    @Override
+    public String toString() {
+        return "Spark";
+    }
+
+    private List<List<@Nullable String>> run(String sql) {
+        queries.println(sql.replace('\n', ' '));
+        try {
+            String line = requireNonNull(answers.readLine(), () -> "Spark has ended:\n" + log("driver"));
+            Answer answer = JSON.readValue(line, Answer.class);
+            if (answer.rows() == null) {
+                throw new IllegalStateException(answer.error());
+            }
+            return answer.rows();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private Optional<String> masterUrl() {
+        return MASTER.matcher(log("master")).results().map(MatchResult::group).findFirst();
+    }
+
+    /** As Spark's own scripts would, which Maven does not serve. */
+    private Process start(String name, String line) throws IOException {
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx1g",
+                "-XX:+UseSerialGC",
+                "--add-opens=java.base/sun.nio.ch=ALL-UNNAMED",
+                "-Dspark.master.rest.enabled=false",
+                "-cp",
+                "jars/*"));
+        command.addAll(List.of(("org.apache.spark.deploy." + line).split("\\s+")));
+        ProcessBuilder builder = new ProcessBuilder(command)
+                .directory(home.toFile())
+                .redirectError(home.resolve(name + ".log").toFile());
+        builder.environment().put("SPARK_HOME", home.toString());
+        builder.environment().put("SPARK_SCALA_VERSION", "2.13");
+        builder.environment().put("SPARK_LOCAL_IP", "127.0.0.1");
+        builder.environment().put("JAVA_TOOL_OPTIONS", "-Djava.io.tmpdir=" + home);
+        Process process = builder.start();
+        processes.add(process);
+        catalog.own(process.toHandle());
+        return process;
+    }
+}

@@ -1,0 +1,59 @@
+package io.fedcat.harness.spark;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.PrintStream;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+
+/**
+ * A Spark job that knows nothing of fedcat. It runs each line of its input as SQL, and answers with a line of JSON: the
+ * rows with their values as text, or an error.
+ */
+public final class SqlLines {
+    private SqlLines() {}
+
+    public static void main(String[] args) throws IOException {
+        ObjectMapper json = new ObjectMapper();
+        BufferedReader in = new BufferedReader(new InputStreamReader(System.in, UTF_8));
+        PrintStream out = new PrintStream(System.out, true, UTF_8);
+        System.setOut(System.err);
+        SparkSession spark = SparkSession.builder()
+                .config("spark.sql.datetime.java8API.enabled", true)
+                .config("spark.sql.session.timeZone", "UTC")
+                .getOrCreate();
+        for (String sql = in.readLine(); sql != null; sql = in.readLine()) {
+            out.println(json.writeValueAsString(answer(spark, sql)));
+        }
+        spark.stop();
+    }
+
+    private static Map<String, Object> answer(SparkSession spark, String sql) {
+        try {
+            return Map.of(
+                    "rows",
+                    spark.sql(sql).collectAsList().stream().map(SqlLines::texts).toList());
+        } catch (Exception e) {
+            e.printStackTrace();
+            return Map.of("error", e + (e.getCause() == null ? "" : "; " + e.getCause()));
+        }
+    }
+
+    private static List<String> texts(Row row) {
+        return IntStream.range(0, row.size())
+                .mapToObj(i -> row.isNullAt(i) ? null : text(row.get(i)))
+                .toList();
+    }
+
+    private static String text(Object value) {
+        return value instanceof byte[] bytes ? Base64.getEncoder().encodeToString(bytes) : value.toString();
+    }
+}
