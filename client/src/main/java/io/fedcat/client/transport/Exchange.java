@@ -78,6 +78,9 @@ final class Exchange {
     private void answered(NodeConnections node, Reply reply, @Nullable Throwable failure) {
         asked.remove(node);
         if (result.isDone()) {
+            if (failure == null && call.isWrite() && !reply.asksForRetry()) {
+                nodes.answeredLate(node);
+            }
             return;
         }
         if (failure == null && !reply.asksForRetry()) {

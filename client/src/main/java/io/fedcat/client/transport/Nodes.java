@@ -117,6 +117,13 @@ final class Nodes {
         }
     }
 
+    /** A leader that was only slow gets the writes back at once. Forwarded, they would cost it more. */
+    void answeredLate(NodeConnections node) {
+        if (node.url().toString().equals(leaderHint)) {
+            writer = node.url();
+        }
+    }
+
     void close() {
         connections.values().forEach(NodeConnections::close);
     }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * nothing. A replica that falls off the end holds nothing back: it starts again from a copy.
  */
 public final class Tail {
-    private static final int PAGE_BYTES = 64 << 10;
+    private static final int PAGE_BYTES = 256 << 10;
     private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
 
     /** Holds entries above {@code after}, up to its buffer's position. What has been written never changes. */

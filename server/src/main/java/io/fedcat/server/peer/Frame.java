@@ -29,6 +29,18 @@ record Frame(long id, boolean failed, byte[] payload) {
         return channel.pipeline().addLast(new FlushConsolidationHandler(), new Codec(sentBytes));
     }
 
+    /** Forwarded writes come by the thousand, so those of one turn of the loop share a system call. Others never wait. */
+    static void suit(Channel channel, Verb verb) {
+        if (verb == Verb.SUBMIT) {
+            channel.pipeline()
+                    .replace(
+                            FlushConsolidationHandler.class,
+                            "gathering",
+                            new FlushConsolidationHandler(
+                                    FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES, true));
+        }
+    }
+
     private static final class Codec extends ByteToMessageCodec<Frame> {
         private final LongAdder sentBytes;
 

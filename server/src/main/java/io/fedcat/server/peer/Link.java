@@ -192,6 +192,7 @@ final class Link {
                 return;
             }
             channel = opened;
+            Frame.suit(opened, hello.verb());
             List<Frame> waiting = List.copyOf(unsent);
             unsent.clear();
             opened.write(new Frame(0, false, hello.encode()));

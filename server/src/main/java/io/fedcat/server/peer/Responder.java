@@ -47,6 +47,7 @@ final class Responder extends SimpleChannelInboundHandler<Frame> {
             Hello offered = admit(Hello.decode(request.payload()));
             guard.requirePeer(context.channel(), offered.from().name());
             hello = offered;
+            Frame.suit(context.channel(), hello.verb());
             return;
         }
         requireNonNull(handlers.get(hello.verb()))

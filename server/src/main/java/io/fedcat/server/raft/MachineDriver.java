@@ -20,6 +20,7 @@ import io.fedcat.server.Halt;
 import io.fedcat.server.disk.DataDirectory;
 import io.fedcat.server.disk.DiskState;
 import io.fedcat.server.disk.Lineup;
+import io.fedcat.server.disk.PacedOutput;
 import io.fedcat.server.disk.Position;
 import io.fedcat.server.feed.Tail;
 import io.fedcat.server.state.Entries;
@@ -45,6 +46,9 @@ final class MachineDriver extends StateMachineAdapter {
     private static final long BYTES_PER_COMMAND = 1024;
 
     private static final long SMALL_SNAPSHOT_BYTES = 16 << 20;
+
+    /** A byte of log takes many times longer to apply than a byte of snapshot to load, and a new node needs both. */
+    private static final int SNAPSHOT_TO_LOG = 4;
 
     private static final int MOST_SNAPSHOTS_PUT_OFF = 20;
 
@@ -86,10 +90,10 @@ final class MachineDriver extends StateMachineAdapter {
         }
     }
 
-    /** A large snapshot waits until the log has grown by as much, so that its cost for each entry stays the same. */
+    /** A large snapshot waits until the log has grown in proportion, so that its cost for each entry stays the same. */
     private boolean isSnapshotDue() {
         return (commandsSinceSnapshot >= snapshotEvery || bytesSinceSnapshot >= snapshotEvery * BYTES_PER_COMMAND)
-                && (snapshotBytes <= SMALL_SNAPSHOT_BYTES || bytesSinceSnapshot >= snapshotBytes);
+                && (snapshotBytes <= SMALL_SNAPSHOT_BYTES || bytesSinceSnapshot >= snapshotBytes / SNAPSHOT_TO_LOG);
     }
 
     /**
@@ -119,7 +123,7 @@ final class MachineDriver extends StateMachineAdapter {
         snapshotThread.execute(() -> {
             Path file = Path.of(writer.getPath(), SNAPSHOT_FILE);
             try {
-                try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(file), 1 << 16)) {
+                try (OutputStream out = new BufferedOutputStream(new PacedOutput(file), 1 << 16)) {
                     CatalogSnapshot.write(catalog, out);
                 }
                 DataDirectory.sync(file);
