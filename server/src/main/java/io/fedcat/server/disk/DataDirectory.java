@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 
 /** A node's directory, locked for one process, and marked with whose it is. */
 public final class DataDirectory implements AutoCloseable {
-    private static final int FORMAT = 1;
+    private static final int FORMAT = 2;
     private static final String IDENTITY = "identity.json";
     private static final String IDENTITY_DRAFT = "identity.tmp";
     private static final String LOCK = "lock";

@@ -8,6 +8,7 @@ import io.fedcat.model.cluster.Member;
 import io.fedcat.server.Halt;
 import io.fedcat.server.disk.DiskState;
 import io.fedcat.server.disk.SegmentLog;
+import io.fedcat.server.disk.TermFile;
 import io.fedcat.server.gate.Gate;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -37,6 +38,10 @@ final class Stores extends DefaultJRaftServiceFactory {
 
     @Override
     public RaftMetaStorage createRaftMetaStorage(String path, RaftOptions options) {
-        return new TermStore(path, options, PeerIds.of(self), disk, gate);
+        try {
+            return new TermStore(new TermFile(Path.of(path)), PeerIds.of(self), disk, gate);
+        } catch (IOException e) {
+            throw Halt.because("the term and vote cannot be read", e);
+        }
     }
 }

@@ -2,24 +2,26 @@ package io.fedcat.server.raft;
 
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.option.RaftMetaStorageOptions;
-import com.alipay.sofa.jraft.option.RaftOptions;
-import com.alipay.sofa.jraft.storage.impl.LocalRaftMetaStorage;
+import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import io.fedcat.server.Halt;
 import io.fedcat.server.disk.DiskState;
+import io.fedcat.server.disk.TermFile;
 import io.fedcat.server.gate.Gate;
+import java.io.IOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The library's store for the term and the vote, reporting to {@link DiskState}. */
-final class TermStore extends LocalRaftMetaStorage {
+final class TermStore implements RaftMetaStorage {
     private static final Logger LOG = LoggerFactory.getLogger(TermStore.class);
 
+    private final TermFile file;
     private final PeerId self;
     private final DiskState disk;
     private final Gate gate;
 
-    TermStore(String path, RaftOptions options, PeerId self, DiskState disk, Gate gate) {
-        super(path, options);
+    TermStore(TermFile file, PeerId self, DiskState disk, Gate gate) {
+        this.file = file;
         this.self = self;
         this.disk = disk;
         this.gate = gate;
@@ -27,17 +29,30 @@ final class TermStore extends LocalRaftMetaStorage {
 
     @Override
     public boolean init(RaftMetaStorageOptions options) {
-        return stored(super.init(options));
+        disk.termStored(getTerm());
+        return true;
+    }
+
+    @Override
+    public long getTerm() {
+        return file.term();
+    }
+
+    @Override
+    public PeerId getVotedFor() {
+        return file.vote().isEmpty() ? PeerId.emptyPeer() : PeerId.parsePeer(file.vote());
     }
 
     @Override
     public boolean setTerm(long term) {
-        return stored(super.setTerm(term));
+        store(term, getVotedFor());
+        return true;
     }
 
     @Override
     public boolean setVotedFor(PeerId candidate) {
-        return stored(super.setVotedFor(candidate));
+        store(getTerm(), candidate);
+        return true;
     }
 
     /**
@@ -46,7 +61,7 @@ final class TermStore extends LocalRaftMetaStorage {
      */
     @Override
     public boolean setTermAndVotedFor(long term, PeerId candidate) {
-        stored(super.setTermAndVotedFor(term, candidate));
+        store(term, candidate);
         boolean allowed = !candidate.equals(self) || gate.passesVote(term, disk.position());
         if (!allowed) {
             LOG.info(
@@ -56,12 +71,16 @@ final class TermStore extends LocalRaftMetaStorage {
         return allowed;
     }
 
-    /** The library logs some of these failures and carries on in a term that it has not stored. */
-    private boolean stored(boolean succeeded) {
-        if (!succeeded) {
-            throw Halt.because("the term and vote cannot be read or written", null);
+    @Override
+    public void shutdown() {}
+
+    /** The library would log some of these failures and carry on in a term that it has not stored. */
+    private void store(long term, PeerId vote) {
+        try {
+            file.write(term, vote.isEmpty() ? "" : vote.toString());
+        } catch (IOException e) {
+            throw Halt.because("the term and vote cannot be written", e);
         }
-        disk.termStored(getTerm());
-        return true;
+        disk.termStored(term);
     }
 }

@@ -12,11 +12,13 @@ import org.junit.jupiter.api.io.TempDir;
 /** Promise 1.1. Killing a process would not show a missing sync, but the kernel can. */
 class SyncsTest {
     @Test
-    void entriesAndSnapshotsAreOnTheDiskOnceTheyCount(@TempDir Path directory) throws IOException {
+    void votesEntriesAndSnapshotsAreOnTheDiskOnceTheyCount(@TempDir Path directory) throws IOException {
         assumeTrue(PageCache.showsSyncsIn(directory), "The kernel does not show unsynced pages here.");
         try (Group group = new Group(directory, 3, 1000)) {
             // The third voter is down, so each commit needs both of these.
             Voter leader = group.elect(2);
+            assertThat(unsynced(group.voters.get(0), "term")).isEmpty();
+            assertThat(unsynced(group.voters.get(1), "term")).isEmpty();
             for (int i = 0; i < 5; i++) {
                 leader.write(1);
                 assertThat(unsynced(group.voters.get(0), "log")).isEmpty();
