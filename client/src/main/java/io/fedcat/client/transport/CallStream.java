@@ -53,7 +53,7 @@ final class CallStream extends ChannelInboundHandlerAdapter {
         this.connection = connection;
 
         this.socket = connection.compose(open -> upgrade(dialler, open).map(unused -> takeOver(open)));
-        this.outbox = new Outbox(loop::later, bytes -> socket.onComplete(open -> write(open, bytes), this::end));
+        this.outbox = new Outbox(loop::later, out -> write(out.toArray()));
     }
 
     boolean hasEnded() {
@@ -115,8 +115,10 @@ final class CallStream extends ChannelInboundHandlerAdapter {
         return end;
     }
 
-    private static void write(ChannelHandlerContext end, byte[] bytes) {
-        end.writeAndFlush(end.alloc().ioBuffer(bytes.length).writeBytes(bytes), end.voidPromise());
+    private void write(byte[] bytes) {
+        socket.onComplete(
+                end -> end.writeAndFlush(end.alloc().ioBuffer(bytes.length).writeBytes(bytes), end.voidPromise()),
+                this::end);
     }
 
     @Override

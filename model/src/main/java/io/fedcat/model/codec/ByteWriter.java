@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Collection;
@@ -77,20 +78,43 @@ public final class ByteWriter {
         return this;
     }
 
+    /** What {@code content} writes, after its length in four bytes, highest first. If it throws, nothing is written. */
+    public ByteWriter frame(Consumer<ByteWriter> content) {
+        int start = size;
+        reserve(Integer.BYTES);
+        size += Integer.BYTES;
+        try {
+            content.accept(this);
+        } catch (RuntimeException e) {
+            size = start;
+            throw e;
+        }
+        ByteBuffer.wrap(bytes).putInt(start, size - start - Integer.BYTES);
+        return this;
+    }
+
+    public ByteWriter clear() {
+        size = 0;
+        return this;
+    }
+
+    /** The writer's own array, to be copied from at once. Only its first {@link #size} bytes count. */
+    public byte[] array() {
+        return bytes;
+    }
+
     public int size() {
         return size;
     }
 
-    /** A full array is handed out as it is, since the next write would have to replace it anyway. */
     public byte[] toArray() {
-        return size == bytes.length ? bytes : Arrays.copyOf(bytes, size);
+        return Arrays.copyOf(bytes, size);
     }
 
     /** Empties this writer, lets {@code content} fill it, and returns a copy. Using one again spares growing it. */
     public byte[] refill(Consumer<ByteWriter> content) {
-        size = 0;
-        content.accept(this);
-        return Arrays.copyOf(bytes, size);
+        content.accept(clear());
+        return toArray();
     }
 
     private void reserve(int more) {

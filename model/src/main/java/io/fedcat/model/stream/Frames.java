@@ -2,7 +2,6 @@ package io.fedcat.model.stream;
 
 import io.fedcat.model.Limits;
 import io.fedcat.model.codec.ByteReader;
-import io.fedcat.model.codec.ByteWriter;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.Consumer;
@@ -23,15 +22,6 @@ public final class Frames {
 
     public Frames(int mostBytes) {
         this.mostBytes = mostBytes;
-    }
-
-    /** Appends one frame, made of a head and a body. */
-    static void write(ByteWriter out, ByteWriter head, byte[] body) {
-        out.raw(ByteBuffer.allocate(Integer.BYTES)
-                        .putInt(head.size() + body.length)
-                        .array())
-                .raw(head.toArray())
-                .raw(body);
     }
 
     /**

@@ -7,11 +7,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Gathers the frames that one turn of an event loop writes to a connection, so that they share a system call. */
 public final class Outbox {
+    /** A buffer that has grown beyond this is not kept for the next frame. */
+    private static final int MOST_KEPT_BYTES = 1 << 20;
+
+    private static final ThreadLocal<ByteWriter> SCRATCH = ThreadLocal.withInitial(ByteWriter::new);
+
     private final Executor loop;
-    private final Consumer<byte[]> connection;
+    private final Consumer<ByteWriter> connection;
     private @Nullable ByteWriter gathered;
 
-    public Outbox(Executor loop, Consumer<byte[]> connection) {
+    /** @param connection must copy what it is given before it does anything else */
+    public Outbox(Executor loop, Consumer<ByteWriter> connection) {
         this.loop = loop;
         this.connection = connection;
     }
@@ -24,22 +30,29 @@ public final class Outbox {
     public void send(Consumer<ByteWriter> frame, boolean alone) {
         if (gathered != null) {
             frame.accept(gathered);
-            return;
-        }
-        ByteWriter out = new ByteWriter(64);
-        frame.accept(out);
-        if (alone) {
-            connection.accept(out.toArray());
+        } else if (alone) {
+            sendAtOnce(frame);
         } else {
+            ByteWriter out = new ByteWriter();
+            frame.accept(out);
             gathered = out;
             loop.execute(() -> {
                 gathered = null;
-                connection.accept(out.toArray());
+                connection.accept(out);
             });
         }
     }
 
     public int size() {
         return gathered == null ? 0 : gathered.size();
+    }
+
+    private void sendAtOnce(Consumer<ByteWriter> frame) {
+        ByteWriter out = SCRATCH.get().clear();
+        frame.accept(out);
+        if (out.size() > MOST_KEPT_BYTES) {
+            SCRATCH.remove();
+        }
+        connection.accept(out);
     }
 }

@@ -27,9 +27,13 @@ public record StreamReply(long id, int status, Hints hints, byte[] body) {
     }
 
     public void write(ByteWriter out) {
+        out.frame(frame -> head(frame, id, status, hints).raw(body));
+    }
+
+    /** Writes what precedes the body, for a node that then writes the body in place. */
+    public static ByteWriter head(ByteWriter frame, long id, int status, Hints hints) {
         boolean hinted = !hints.equals(Hints.NONE);
-        ByteWriter head =
-                new ByteWriter(hinted ? 96 : 32).number(id).number(status).flag(hinted);
-        Frames.write(out, hinted ? head.number(hints.clockMs).text(hints.leader).text(hints.nodes) : head, body);
+        frame.number(id).number(status).flag(hinted);
+        return hinted ? frame.number(hints.clockMs).text(hints.leader).text(hints.nodes) : frame;
     }
 }

@@ -28,7 +28,7 @@ public record StreamRequest(long id, Kind kind, boolean wantsNodes, byte[] body)
     }
 
     public void write(ByteWriter out) {
-        Frames.write(
-                out, new ByteWriter(32).number(id).number(KINDS.indexOf(kind)).flag(wantsNodes), body);
+        out.frame(frame ->
+                frame.number(id).number(KINDS.indexOf(kind)).flag(wantsNodes).raw(body));
     }
 }

@@ -1,5 +1,7 @@
 package io.fedcat.server.http;
 
+import io.fedcat.catalog.access.Rights;
+import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
@@ -23,6 +25,7 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.internal.net.NetSocketInternal;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -50,8 +53,9 @@ final class CallStream extends ChannelInboundHandlerAdapter {
         this.visitor = visitor;
         this.channel = end.channel();
         this.endpoints = endpoints;
-        this.outbox = new Outbox(endpoints.loop, bytes -> {
-            end.writeAndFlush(end.alloc().ioBuffer(bytes.length).writeBytes(bytes), end.voidPromise());
+        this.outbox = new Outbox(endpoints.loop, out -> {
+            end.writeAndFlush(
+                    end.alloc().ioBuffer(out.size()).writeBytes(out.array(), 0, out.size()), end.voidPromise());
             regulate();
         });
     }
@@ -129,7 +133,7 @@ final class CallStream extends ChannelInboundHandlerAdapter {
                                             verdict.httpStatus(),
                                             verdict.clockMs(),
                                             endpoints.writes.leaderUrl(),
-                                            verdict.json()),
+                                            body -> body.raw(verdict.json())),
                                     failure -> refuse(request, failure));
             }
         } catch (RuntimeException e) {
@@ -141,12 +145,14 @@ final class CallStream extends ChannelInboundHandlerAdapter {
     }
 
     private void cut(StreamRequest request, List<Wanted> tables) {
+        Cuts.requireDistinct(tables);
         endpoints.reads.whenFresh(
                 fresh -> {
                     if (!channel.isWritable() || outbox.size() > MOST_UNSENT_BYTES) {
                         throw ErrorCode.OVERLOADED.exception("this connection has not read its earlier cuts");
                     }
-                    reply(request, 200, 0, "", endpoints.cuts.binary(fresh, tables, visitor.rightsIn(fresh)));
+                    Rights rights = visitor.rightsIn(fresh);
+                    reply(request, 200, 0, "", body -> endpoints.cuts.writeBinary(fresh, tables, rights, body));
                 },
                 failure -> refuse(request, failure));
     }
@@ -158,13 +164,17 @@ final class CallStream extends ChannelInboundHandlerAdapter {
             channel.close();
             return;
         }
-        reply(request, problem.code().httpStatus(), 0, "", Json.write(problem));
+        reply(request, problem.code().httpStatus(), 0, "", body -> body.raw(Json.write(problem)));
     }
 
-    private void reply(StreamRequest request, int status, long clockMs, String leader, byte[] body) {
-        unanswered--;
+    private void reply(StreamRequest request, int status, long clockMs, String leader, Consumer<ByteWriter> body) {
         Hints hints = new Hints(clockMs, leader, request.wantsNodes() ? endpoints.nodeUrls.get() : "");
-        outbox.send(new StreamReply(request.id(), status, hints, body)::write, unanswered == 0);
+        outbox.send(
+                out -> out.frame(frame -> body.accept(StreamReply.head(frame, request.id(), status, hints))),
+                unanswered == 1);
+        // Only now, since a body that throws leaves the request to be refused.
+        unanswered--;
+        regulate();
     }
 
     private void regulate() {

@@ -49,13 +49,16 @@ final class Cuts {
                 Limits.some("table parameters", exchange.parameters().getAll("table"), Limits.TABLES_PER_CUT)) {
             wanted.add(parseWanted(table));
         }
+        requireDistinct(wanted);
         String pin = exchange.parameters().get("pin");
         if (pin == null && CutPart.MEDIA_TYPE.equals(exchange.request().getHeader(HttpHeaders.ACCEPT))) {
-            reads.whenFresh(
-                    exchange,
-                    catalog -> exchange.send(200, BINARY, Buffer.buffer(binary(catalog, wanted, exchange.rights()))));
+            reads.whenFresh(exchange, catalog -> {
+                ByteWriter out = new ByteWriter();
+                writeBinary(catalog, wanted, exchange.rights(), out);
+                exchange.send(200, BINARY, Buffer.buffer(out.toArray()));
+            });
         } else {
-            requireDistinct(wanted);
+
             List<TableName> names = wanted.stream().map(Wanted::table).toList();
             reads.answer(exchange, catalog -> {
                 names.forEach(name -> exchange.rights().require(Privilege.READ, name));
@@ -64,17 +67,14 @@ final class Cuts {
         }
     }
 
-    byte[] binary(Catalog catalog, List<Wanted> wanted, Rights rights) {
-        requireDistinct(wanted);
-        ByteWriter out = new ByteWriter(32)
-                .number(catalog.version())
-                .number(catalog.clock().retentionMs());
+    void writeBinary(Catalog catalog, List<Wanted> wanted, Rights rights, ByteWriter out) {
+        int start = out.size();
+        out.number(catalog.version()).number(catalog.clock().retentionMs());
         for (Wanted each : wanted) {
             rights.require(Privilege.READ, each.table());
             out.raw(encoded.binary(catalog.find(each.table()), each.held()));
         }
-        metrics.cutServed(out.size());
-        return out.toArray();
+        metrics.cutServed(out.size() - start);
     }
 
     private static Wanted parseWanted(String text) {
@@ -87,7 +87,7 @@ final class Cuts {
     }
 
     /** Otherwise a short request could ask for the largest table 128 times, and exhaust the node's memory. */
-    private static void requireDistinct(List<Wanted> wanted) {
+    static void requireDistinct(List<Wanted> wanted) {
         if (wanted.size() == 1) {
             return;
         }

@@ -80,7 +80,8 @@ public final class CeilingServer extends VerticleBase {
         Frames frames = new Frames(StreamRequest.MOST_BYTES);
         Outbox outbox = new Outbox(
                 end.executor(),
-                bytes -> end.writeAndFlush(end.alloc().ioBuffer(bytes.length).writeBytes(bytes), end.voidPromise()));
+                out -> end.writeAndFlush(
+                        end.alloc().ioBuffer(out.size()).writeBytes(out.array(), 0, out.size()), end.voidPromise()));
         socket.exceptionHandler(unused -> socket.close());
         end.pipeline().addBefore(end.name(), null, new SimpleChannelInboundHandler<ByteBuf>() {
             @Override
