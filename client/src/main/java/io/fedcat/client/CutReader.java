@@ -7,7 +7,6 @@ import io.fedcat.client.transport.Reply;
 import io.fedcat.model.Limits;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.CutPart;
-import io.fedcat.model.codec.TableDelta;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.stream.Wanted;
@@ -35,11 +34,8 @@ final class CutReader {
 
     private final Loop loop;
     private final Caller caller;
-    private final int mostHeld;
 
-    /** The last cut of each table, least recently used first. */
-    private final Map<TableName, Table> held = new LinkedHashMap<>(4, 0.75f, true);
-
+    private final HeldTables held;
     private final Set<TableName> toForget = new HashSet<>();
     private final Deque<Ask> waiting = new ArrayDeque<>(2);
     private boolean underWay;
@@ -52,7 +48,7 @@ final class CutReader {
     CutReader(Loop loop, Caller caller, int mostHeld) {
         this.loop = loop;
         this.caller = caller;
-        this.mostHeld = mostHeld;
+        this.held = new HeldTables(mostHeld);
     }
 
     CompletableFuture<PinnedCut> read(List<TableName> tables) {
@@ -86,7 +82,7 @@ final class CutReader {
         while (!waiting.isEmpty() && tables.size() + waiting.element().tables.size() <= Limits.TABLES_PER_CUT) {
             Ask ask = waiting.remove();
             batch.add(ask);
-            ask.tables.forEach(name -> tables.computeIfAbsent(name, this::heldOrBlank));
+            ask.tables.forEach(name -> tables.computeIfAbsent(name, held::get));
             if (suspects > 0) {
                 suspects--;
                 break;
@@ -115,11 +111,6 @@ final class CutReader {
         });
     }
 
-    private Table heldOrBlank(TableName name) {
-        Table table = held.get(name);
-        return table != null ? table : TableDelta.blank(name);
-    }
-
     private void deliver(List<Ask> batch, Map<TableName, Table> bases, Reply reply) {
         ByteReader in = new ByteReader(reply.bodyIfOk());
         long version = in.number();
@@ -135,18 +126,11 @@ final class CutReader {
             Table table = CutPart.decode(in, base);
             if (table != null) {
                 found.put(name, table);
-                hold(table);
+                held.put(table);
             }
         });
         for (Ask ask : batch) {
             complete(ask, version, pinnedForMs, found);
-        }
-    }
-
-    private void hold(Table table) {
-        held.put(table.name(), table);
-        if (held.size() > mostHeld) {
-            held.remove(held.keySet().iterator().next());
         }
     }
 

@@ -45,11 +45,13 @@ public final class ByteWriter {
         return number((value << 1) ^ (value >> 63));
     }
 
-    /** The lowest {@code width} bytes of a number, lowest first. */
-    void fixed(long value, int width) {
-        reserve(Long.BYTES);
-        EIGHT_BYTES.set(bytes, size, value);
-        size += width;
+    /** How much each of the first numbers exceeds {@code least}, in {@code width} bytes, lowest first. */
+    void fixed(long[] numbers, int count, long least, int width) {
+        reserve(count * width + Long.BYTES);
+        for (int i = 0; i < count; i++) {
+            EIGHT_BYTES.set(bytes, size + i * width, numbers[i] - least);
+        }
+        size += count * width;
     }
 
     public ByteWriter flag(boolean value) {

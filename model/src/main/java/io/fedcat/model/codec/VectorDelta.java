@@ -14,10 +14,10 @@ final class VectorDelta {
 
     static void write(ByteWriter out, LaneVector base, LaneVector target) {
         out.number(target.size());
-        for (int done = 0, lane = target.nextDifference(base, 0);
-                lane < target.size();
-                lane = target.nextDifference(base, done)) {
-            done = writeRun(out, base, target, lane, lane - done);
+        int lane = target.nextDifference(base, 0);
+        long[] differences = new long[lane < target.size() ? Math.min(LaneVector.CHUNK, target.size()) : 0];
+        for (int done = 0; lane < target.size(); lane = target.nextDifference(base, done)) {
+            done = lane + writeRun(out, lane - done, differences, target.subtract(base, lane, differences));
         }
         out.number(0);
     }
@@ -39,25 +39,18 @@ final class VectorDelta {
         readRuns(in, size, in.upTo(size), null);
     }
 
-    /** Writes the run that starts at {@code first}, and says where it ends. */
-    private static int writeRun(ByteWriter out, LaneVector base, LaneVector target, int first, int skipped) {
+    /** Writes the differences up to the first that is 0, and says how many those are. */
+    private static int writeRun(ByteWriter out, int skipped, long[] differences, int available) {
         long least = Long.MAX_VALUE;
         long most = Long.MIN_VALUE;
-        int end = first;
-        for (; end < target.size(); end++) {
-            long difference = difference(base, target, end);
-            if (difference == 0) {
-                break;
-            }
-            least = Math.min(least, difference);
-            most = Math.max(most, difference);
+        int count = 0;
+        for (; count < available && differences[count] != 0; count++) {
+            least = Math.min(least, differences[count]);
+            most = Math.max(most, differences[count]);
         }
         int width = Long.BYTES - Long.numberOfLeadingZeros(most - least) / Byte.SIZE;
-        out.number(end - first).number(skipped).signed(least).number(width);
-        for (int lane = first; lane < end; lane++) {
-            out.fixed(difference(base, target, lane) - least, width);
-        }
-        return end;
+        out.number(count).number(skipped).signed(least).number(width).fixed(differences, count, least, width);
+        return count;
     }
 
     private static void readRuns(ByteReader in, int size, int firstRun, LaneVector.@Nullable Editor target) {
@@ -69,9 +62,5 @@ final class VectorDelta {
                 target.raise(lane, run, least, more);
             }
         }
-    }
-
-    private static long difference(LaneVector base, LaneVector target, int lane) {
-        return target.get(lane) - (lane < base.size() ? base.get(lane) : 0);
     }
 }

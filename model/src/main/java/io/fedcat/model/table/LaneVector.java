@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class LaneVector {
     public static final LaneVector EMPTY = new LaneVector(new long[0][], 0);
 
-    private static final int CHUNK = 64;
+    public static final int CHUNK = 64;
 
     /** Every chunk but the last is full. */
     private final long[][] chunks;
@@ -72,6 +72,25 @@ public final class LaneVector {
             }
         }
         return size;
+    }
+
+    /**
+     * Takes {@code other}'s values from this one's, from a lane to the end of its chunk, and says how many lanes those are.
+     * Lanes that {@code other} lacks count as 0 there.
+     *
+     * @param differences where they go. It has room for a {@link #CHUNK}.
+     */
+    public int subtract(LaneVector other, int from, long[] differences) {
+        long[] own = chunks[from / CHUNK];
+        int first = from % CHUNK;
+        System.arraycopy(own, first, differences, 0, own.length - first);
+        if (from < other.size) {
+            long[] others = other.chunks[from / CHUNK];
+            for (int i = first; i < Math.min(own.length, others.length); i++) {
+                differences[i - first] -= others[i];
+            }
+        }
+        return own.length - first;
     }
 
     /** Roughly the memory that it takes beyond what it shares with {@code other}. */

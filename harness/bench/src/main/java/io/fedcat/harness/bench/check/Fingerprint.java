@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ReferenceEquality") // Being the same object is the cheap proof of being unchanged.
 public final class Fingerprint {
-    private static final int LANES_AT_ONCE = 64;
     private static final long[] LANE_FACTORS = factors(Limits.LANES_PER_SOURCE);
     private static final long[] VECTOR_FACTORS = factors(3 * Limits.SOURCES_PER_TABLE);
 
@@ -118,11 +117,13 @@ public final class Fingerprint {
 
     private static long change(LaneVector from, LaneVector to) {
         long sum = 0;
+        long[] differences = new long[from == to ? 0 : Math.min(LaneVector.CHUNK, to.size())];
         for (int lane = to.nextDifference(from, 0); lane < to.size(); lane = to.nextDifference(from, lane)) {
-            // Lanes mostly change together, and adding one that did not is cheaper than asking.
-            for (int end = Math.min(to.size(), lane + LANES_AT_ONCE); lane < end; lane++) {
-                sum += LANE_FACTORS[lane] * (to.get(lane) - (lane < from.size() ? from.get(lane) : 0));
+            int count = to.subtract(from, lane, differences);
+            for (int i = 0; i < count; i++) {
+                sum += LANE_FACTORS[lane + i] * differences[i];
             }
+            lane += count;
         }
         for (int lane = to.size(); lane < from.size(); lane++) {
             sum -= LANE_FACTORS[lane] * from.get(lane);

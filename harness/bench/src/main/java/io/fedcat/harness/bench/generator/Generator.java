@@ -72,7 +72,7 @@ final class Generator {
         // Some cores are left over for the collector and the compiler, which would otherwise make cuts late.
         pacers = Math.max(1, cores / 6);
         int writerThreads = Math.max(1, plan.tireless() ? cores / 2 : cores / 6);
-        int readerThreads = Math.max(1, plan.tireless() ? cores / 6 : cores / 2);
+        int readerThreads = Math.max(1, plan.tireless() ? cores / 6 : (cores + 1) / 2);
         Subject subject = Subject.named(plan.system());
         Target forWriters = subject.connect(plan.nodes(), writerThreads);
         Target forReaders = subject.connect(plan.nodes(), readerThreads);

@@ -3,6 +3,7 @@ package io.fedcat.harness.bench.generator;
 import com.sun.management.OperatingSystemMXBean;
 import io.fedcat.harness.bench.subject.Session;
 import io.fedcat.harness.bench.workload.Group;
+import io.fedcat.harness.bench.workload.Readers;
 import io.fedcat.harness.bench.workload.Workload;
 import io.fedcat.local.Jvm;
 import java.io.IOException;
@@ -15,6 +16,11 @@ import java.util.Map;
 /** Launches a generator in a JVM of its own, with a collector whose pauses are too short to show in the figures. */
 public final class GeneratorProcess {
     private static final long GIB = 1L << 30;
+
+    /** In a larger heap, references take twice the room. */
+    private static final long SHORT_REFERENCES_BYTES = 31 * GIB;
+
+    private static final int SECONDS_OF_GARBAGE = 5;
 
     private GeneratorProcess() {}
 
@@ -37,9 +43,10 @@ public final class GeneratorProcess {
                         "-XX:+PerfDisableSharedMem",
                         "--enable-native-access=ALL-UNNAMED",
                         "-Dsun.misc.unsafe.memory.access=allow",
-                        "-XX:+UseZGC",
+                        collector(),
+                        "-XX:+UseTransparentHugePages",
                         "-Xms" + Math.min(heapBytes, mostBytes),
-                        "-Xmx" + mostBytes,
+                        "-Xmx" + Math.min(mostBytes, Math.max(heapBytes, SHORT_REFERENCES_BYTES)),
                         "-XX:SoftMaxHeapSize=" + Math.min(heapBytes, mostBytes),
                         "-XX:+AlwaysPreTouch",
                         "-XX:ActiveProcessorCount=" + cores,
@@ -54,24 +61,37 @@ public final class GeneratorProcess {
         return generator.start();
     }
 
+    /** Shenandoah keeps references short and can use huge pages, which ZGC seldom may. Not every JDK has it. */
+    private static String collector() throws IOException {
+        String shenandoah = "-XX:+UseShenandoahGC";
+        Process trial = new ProcessBuilder(Jvm.command(List.of(shenandoah, "-version"), GeneratorMain.class))
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        return trial.onExit().join().exitValue() == 0 ? shenandoah : "-XX:+UseZGC";
+    }
+
     /** What generators may take of this machine's memory, together. */
     public static long mostBytes() {
         return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() / 5 * 3;
     }
 
-    /** A guess at what a workload's generators need together: twice what lives, and some seconds of garbage. */
+    /** A guess at what a workload's generators need together: three times what lives, and some seconds of garbage. */
     public static long heapFor(Workload workload) {
+        Readers readers = workload.readers();
         double weights = workload.tables().stream().mapToDouble(Group::weight).sum();
-        double held = 0;
-        double records = 0;
+        double live = 30_000.0 * readers.clients();
+        double garbagePerCut = 4000;
         for (Group group : workload.tables()) {
-            double tableBytes = 2500 + 70.0 * group.columns() + 16.0 * group.partitions();
-            held += tableBytes * Math.min(group.count(), Session.HELD_TABLES * group.weight() / weights + 1);
-            records += 2 * tableBytes * group.count();
+            double share = group.weight() / weights;
+            double boundsBytes = 16.0 * group.partitions();
+            double layoutBytes = 1000 + 70.0 * group.columns();
+            double held = Math.min(group.count(), Math.ceil(Session.HELD_TABLES * share));
+            live += (boundsBytes + layoutBytes) * (readers.clients() * held + 3.0 * group.count());
+            double cold = held < group.count() ? 1 : Math.min(1, readers.coldFraction() + readers.oneShotFraction());
+            garbagePerCut += 4 * share * (boundsBytes + cold * layoutBytes);
         }
-        double live = records + workload.readers().clients() * (held + 30_000);
-        return GIB / 2
-                + (long) (2 * live
-                        + Math.min(8 * GIB, 100_000 * workload.readers().cutsPerS()));
+        double garbage = SECONDS_OF_GARBAGE * garbagePerCut * readers.cutsPerS();
+        return GIB / 2 + (long) (3 * live + Math.min(24 * GIB, garbage));
     }
 }

@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -21,6 +22,13 @@ import java.util.stream.IntStream;
 /** One generator's reading clients. Cuts go out at their intended times, whatever has become of earlier ones. */
 public final class Crowd {
     private static final int CONNECT_AT_ONCE = 128;
+
+    /**
+     * The most cuts that may wait for the clients' threads. Any more wait in the schedule, where they are as late. On a
+     * thread they would hold up the replies too, and clients would take the generator's slowness for their node's.
+     */
+    private static final int MOST_QUEUED = 1024;
+
     private static final long PATIENCE = Session.PATIENCE.toNanos();
 
     private record Reader(Session session, CheckedClient client) {}
@@ -39,6 +47,7 @@ public final class Crowd {
     private final Reader[] readers;
     private final List<Waits> waits;
     private final Holds holds;
+    private final Semaphore queuePlaces = new Semaphore(MOST_QUEUED);
     private final LongAdder underWay = new LongAdder();
 
     public Crowd(ReadingRoom room, Target target, Share share) {
@@ -109,12 +118,14 @@ public final class Crowd {
             timeline.sleepUntil(ask.intendedAt());
             Reader reader = ask.oneShot() ? newReader() : readers[ask.client()];
             underWay.increment();
+            queuePlaces.acquireUninterruptibly();
             reader.session.thread().execute(() -> send(ask, reader, timeline));
         }
     }
 
     /** Lateness is taken here, on the client's own thread, so that it includes the time spent waiting for that. */
     private void send(Ask ask, Reader reader, Timeline timeline) {
+        queuePlaces.release();
         TablePlan table = ask.table();
         Waits ofGroup = waits.get(table.groupNumber());
         Series series = ask.oneShot()

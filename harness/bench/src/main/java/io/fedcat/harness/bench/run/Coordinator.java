@@ -30,6 +30,18 @@ public final class Coordinator {
     /** The search for capacity goes far above the workload's own rate, and its garbage must fit too. */
     private static final long CAPACITY_HEAP_BYTES = 4L << 30;
 
+    /**
+     * A generator has thousands of clients to one compiler, and cannot meet a higher rate than this with code that is not
+     * compiled yet. It is led up to one before the warm-up, in steps that double.
+     */
+    private static final double MOST_CUTS_PER_S_AT_ONCE = 60_000;
+
+    private static final int RAMP_STEPS = 3;
+    private static final long RAMP_STEP = Timeline.seconds(3);
+
+    /** Lets a step's last cuts end before the next step is due. */
+    private static final long RAMP_PAUSE = Timeline.millis(200);
+
     private final Workload workload;
     private final Mode mode;
     private final Stage stage;
@@ -47,10 +59,11 @@ public final class Coordinator {
     public Report run() throws IOException, InterruptedException {
         try (Generators generators = new Generators(results)) {
             prepare(generators);
-            long lead = LEAD + LEAD_PER_TABLE * tableCount();
+            long lead = LEAD + LEAD_PER_TABLE * tableCount() + rampSteps() * RAMP_STEP;
             long end = mode == Mode.CAPACITY ? Timeline.NEVER : Timeline.seconds(workload.durationS());
             Timeline timeline = new Timeline(lead, -Timeline.seconds(workload.warmupS()), end);
             generators.order(new Message.Start(lead, timeline.start(), end));
+            ramp(generators, timeline);
             List<Capacity.Step> steps = play(generators, timeline);
             progress.accept("checking the last answers");
             generators.order(new Message.Stop());
@@ -78,6 +91,18 @@ public final class Coordinator {
                 share, stage.subject().name(), stage.urls(), workload, runId, mode == Mode.COMMITS));
         progress.accept("connecting " + workload.readers().clients() + " clients");
         generators.order(new Message.Connect());
+    }
+
+    private int rampSteps() {
+        return mode == Mode.LOAD && workload.readers().cutsPerS() > MOST_CUTS_PER_S_AT_ONCE ? RAMP_STEPS : 0;
+    }
+
+    private void ramp(Generators generators, Timeline timeline) throws IOException, InterruptedException {
+        for (int stepsLeft = rampSteps(); stepsLeft > 0; stepsLeft--) {
+            long start = timeline.start() - stepsLeft * RAMP_STEP;
+            double rate = workload.readers().cutsPerS() / (1 << stepsLeft);
+            generators.order(new Message.Send(new Offer(rate, start, start + RAMP_STEP - RAMP_PAUSE)));
+        }
     }
 
     private List<Capacity.Step> play(Generators generators, Timeline timeline)
