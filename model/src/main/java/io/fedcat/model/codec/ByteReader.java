@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.IntToLongFunction;
 
 /** Reads what a {@link ByteWriter} wrote. Input that ends early or overstates a length is {@code malformed}. */
 public final class ByteReader {
@@ -67,16 +66,24 @@ public final class ByteReader {
     }
 
     void skipText() {
-        int length = length();
-        position += length;
+        skip(number());
     }
 
-    /** Passes over {@code count} numbers of {@code width} bytes each, and returns a way to read them in place. */
-    IntToLongFunction fixed(int count, int width) {
-        int first = position;
-        position += (int) Limits.between("an encoded length", (long) count * width, 0, remaining());
+    void skip(long count) {
+        position += (int) Limits.between("an encoded length", count, 0, remaining());
+    }
+
+    /** Reads numbers of {@code width} bytes, and raises each of {@code values} in a range by one of them and {@code least}. */
+    void raise(long[] values, int from, int to, long least, int width) {
+        int at = position;
+        skip((long) (to - from) * width);
+        // Each number is read as eight bytes, of which the last may lie beyond the input.
+        boolean roomy = position + Long.BYTES <= bytes.length;
+        byte[] source = roomy ? bytes : Arrays.copyOfRange(bytes, at, position + Long.BYTES);
         long mask = width == Long.BYTES ? -1 : (1L << (Byte.SIZE * width)) - 1;
-        return index -> eightBytesAt(first + index * width) & mask;
+        for (int i = from, next = roomy ? at : 0; i < to; i++, next += width) {
+            values[i] += least + ((long) ByteWriter.EIGHT_BYTES.get(source, next) & mask);
+        }
     }
 
     /** The last {@code count} bytes that were read. */
@@ -113,12 +120,6 @@ public final class ByteReader {
 
     public int remaining() {
         return end - position;
-    }
-
-    private long eightBytesAt(int at) {
-        return at + Long.BYTES <= bytes.length
-                ? (long) ByteWriter.EIGHT_BYTES.get(bytes, at)
-                : (long) ByteWriter.EIGHT_BYTES.get(Arrays.copyOfRange(bytes, at, at + Long.BYTES), 0);
     }
 
     private int length() {

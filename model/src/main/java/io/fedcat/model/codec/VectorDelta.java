@@ -2,7 +2,6 @@ package io.fedcat.model.codec;
 
 import io.fedcat.model.Limits;
 import io.fedcat.model.table.LaneVector;
-import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,9 +56,11 @@ final class VectorDelta {
         for (int lane = 0, run = firstRun; run > 0; lane += run, run = in.upTo(size - lane)) {
             lane += in.upTo(size - lane - run);
             long least = in.signed();
-            IntToLongFunction more = in.fixed(run, in.upTo(Long.BYTES));
-            if (target != null) {
-                target.raise(lane, run, least, more);
+            int width = in.upTo(Long.BYTES);
+            if (target == null) {
+                in.skip((long) run * width);
+            } else {
+                target.change(lane, run, (chunk, from, to) -> in.raise(chunk, from, to, least, width));
             }
         }
     }

@@ -3,7 +3,6 @@ package io.fedcat.model.table;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Arrays;
-import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -127,6 +126,11 @@ public final class LaneVector {
         return Arrays.toString(toArray());
     }
 
+    /** Writes to some places of a chunk, and must not keep it. */
+    public interface ChunkChange {
+        void apply(long[] chunk, int from, int to);
+    }
+
     /** Copies each chunk the first time that it is written to. It must not be used after {@link #build}. */
     public static final class Editor {
         private static final long[] NO_LANES = {};
@@ -155,15 +159,11 @@ public final class LaneVector {
             return this;
         }
 
-        /** Raises each of {@code count} lanes from {@code first} on by {@code least} and its own amount, counted from 0. */
-        public void raise(int first, int count, long least, IntToLongFunction more) {
-            for (int done = 0; done < count; ) {
-                long[] chunk = writable((first + done) / CHUNK);
-                int from = (first + done) % CHUNK;
-                int to = Math.min(CHUNK, from + count - done);
-                for (int i = from; i < to; i++) {
-                    chunk[i] += least + more.applyAsLong(done++);
-                }
+        /** Lets {@code change} write to {@code count} lanes from {@code first} on, a chunk at a time. */
+        public void change(int first, int count, ChunkChange change) {
+            for (int lane = first; lane < first + count; lane += CHUNK - lane % CHUNK) {
+                int from = lane % CHUNK;
+                change.apply(writable(lane / CHUNK), from, Math.min(CHUNK, from + first + count - lane));
             }
         }
 
