@@ -26,15 +26,17 @@ import io.vertx.core.net.NetSocket;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** A node of the ceiling: {@code PORT URLS}. Its call stream is set up as fedcat's is. */
+/** A node of the ceiling: {@code PORT URLS [BIND]}. Its call stream is set up as fedcat's is. */
 public final class CeilingServer extends VerticleBase {
     static final String PUSH_PATH = "/tables/";
 
+private final String bind;
     private final int port;
     private final String urls;
     private final Map<String, Buffers> tables;
 
-    private CeilingServer(int port, String urls, Map<String, Buffers> tables) {
+    private CeilingServer(String bind, int port, String urls, Map<String, Buffers> tables) {
+this.bind = bind;
         this.port = port;
         this.urls = urls;
         this.tables = tables;
@@ -43,9 +45,10 @@ public final class CeilingServer extends VerticleBase {
     public static void main(String[] arguments) {
         int loops = Math.min(8, Runtime.getRuntime().availableProcessors());
         Map<String, Buffers> tables = new ConcurrentHashMap<>();
+String bind = arguments.length > 2 ? arguments[2] : Port.HOST;
         Loop.threads(loops)
                 .deployVerticle(
-                        () -> new CeilingServer(Integer.parseInt(arguments[0]), arguments[1], tables),
+                        () -> new CeilingServer(bind, Integer.parseInt(arguments[0]), arguments[1], tables),
                         new DeploymentOptions().setInstances(loops))
                 .await();
     }
@@ -58,7 +61,7 @@ public final class CeilingServer extends VerticleBase {
                         .setHttp2ClearTextEnabled(false))
                 .connectionHandler(connection -> connection.exceptionHandler(unused -> {}))
                 .requestHandler(this::handle)
-                .listen(port, Port.HOST);
+                .listen(port, bind);
     }
 
     private void handle(HttpServerRequest request) {
