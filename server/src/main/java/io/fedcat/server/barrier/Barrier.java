@@ -22,12 +22,15 @@ public final class Barrier {
     public static final long PATIENCE_NANOS = MILLISECONDS.toNanos(1200);
 
     /** A round that takes longer may be waiting for a frozen node, so another is started beside it. */
-    private static final long STALL_MS = 10;
+    private static final long STALL_NANOS = MILLISECONDS.toNanos(10);
 
-    private static final long RETRY_MS = 3;
+    private static final long RETRY_NANOS = MILLISECONDS.toNanos(3);
 
     /** On a fast network, rounds run back to back would take a quarter of a busy node, to release a request or two each. */
     private static final long SPACING_NANOS = 250_000;
+
+    /** On a slower one, this many rounds are spread over the time of one, so that no request waits out the round before. */
+    private static final int OVERLAP = 4;
 
     private record Confirmed(long round, long index) {}
 
@@ -46,9 +49,12 @@ public final class Barrier {
     private volatile long awaitedIndex = Long.MAX_VALUE;
 
     // These belong to the peer loop.
-    private @Nullable ScheduledFuture<?> followUp;
-    private boolean troubled = true;
-    private long lastWantedNanos = System.nanoTime();
+private @Nullable ScheduledFuture<?> nextStart;
+private long newestConfirmed;
+private long newestFailed = -1;
+private long usualNanos;
+private long lastStartNanos = System.nanoTime();
+private long lastWantedNanos = System.nanoTime();
 
     public Barrier(EventLoop loop, Rounds rounds, Machine machine) {
         this.loop = loop;
@@ -61,7 +67,7 @@ public final class Barrier {
     long ticket() {
         long ticket = started + 1;
         if (!wanted.get() && wanted.compareAndSet(false, true)) {
-            loop.execute(this::startIfWanted);
+            loop.execute(this::plan);
         }
         return ticket;
     }
@@ -75,56 +81,61 @@ public final class Barrier {
         listeners.add(listener);
     }
 
-    private void startIfWanted() {
-        if (followUp != null || !wanted.get()) {
-            return;
-        }
-        long earlyNanos = lastWantedNanos + SPACING_NANOS - System.nanoTime();
-        if (earlyNanos > 0) {
-            followUp = loop.schedule(this::start, earlyNanos, NANOSECONDS);
-        } else {
-            start();
-        }
-    }
+/** Decides when the next round starts, if one is needed. */
+private void plan() {
+if (nextStart != null) {
+nextStart.cancel(false);
+}
+long unconfirmed = started - newestConfirmed;
+if (newestFailed == started) {
+retryAfter(RETRY_NANOS);
+} else if (wanted.get() && unconfirmed == 0) {
+startAfter(SPACING_NANOS, false);
+} else if (wanted.get() && unconfirmed <= OVERLAP) {
+startAfter(Math.max(2 * SPACING_NANOS, usualNanos / OVERLAP), false);
+} else if (unconfirmed > 0) {
+retryAfter(STALL_NANOS);
+}
+}
 
-    private void start() {
-        // In this order: whoever sees the old number is served by this round, and whoever sees the new asks for
-        // another.
-        if (wanted.getAndSet(false)) {
-            lastWantedNanos = System.nanoTime();
-        }
-        long round = started + 1;
-        started = round;
-        followUp = loop.schedule(this::retry, STALL_MS, MILLISECONDS);
-        rounds.begin(troubled).whenComplete((index, failure) -> {
-            if (failure == null) {
-                confirmed(round, index);
-            }
-            if (round == started) {
-                ended(failure != null);
-            }
-        });
-    }
+private void retryAfter(long gapNanos) {
+if (wanted.get() || System.nanoTime() - lastWantedNanos < PATIENCE_NANOS) {
+startAfter(gapNanos, true);
+}
+}
 
-    private void ended(boolean failed) {
-        if (followUp != null) {
-            followUp.cancel(false);
-        }
-        troubled = failed;
-        followUp = failed ? loop.schedule(this::retry, RETRY_MS, MILLISECONDS) : null;
-        if (!failed && wanted.get()) {
-            // Through the queue, because a lone voter's rounds end at once and would recurse.
-            loop.execute(this::startIfWanted);
-        }
-    }
+private void startAfter(long gapNanos, boolean troubled) {
+long earlyNanos = lastStartNanos + gapNanos - System.nanoTime();
+if (earlyNanos > 0) {
+nextStart = loop.schedule(() -> start(troubled), earlyNanos, NANOSECONDS);
+} else {
+start(troubled);
+}
+}
 
-    private void retry() {
-        followUp = null;
-        troubled = true;
-        if (wanted.get() || System.nanoTime() - lastWantedNanos < PATIENCE_NANOS) {
-            start();
-        }
-    }
+private void start(boolean troubled) {
+long startNanos = System.nanoTime();
+nextStart = null;
+lastStartNanos = startNanos;
+// In this order: whoever sees the old number is served by this round, and whoever sees the new asks for
+// another.
+if (wanted.getAndSet(false)) {
+lastWantedNanos = startNanos;
+}
+long round = started + 1;
+started = round;
+rounds.begin(troubled).whenComplete((index, failure) -> {
+if (failure == null) {
+newestConfirmed = Math.max(newestConfirmed, round);
+usualNanos += (Math.min(System.nanoTime() - startNanos, STALL_NANOS) - usualNanos) / 16;
+confirmed(round, index);
+} else {
+newestFailed = Math.max(newestFailed, round);
+}
+plan();
+});
+plan();
+}
 
     private void confirmed(long round, long index) {
         synchronized (this) {
