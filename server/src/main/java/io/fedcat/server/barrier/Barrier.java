@@ -49,12 +49,12 @@ public final class Barrier {
     private volatile long awaitedIndex = Long.MAX_VALUE;
 
     // These belong to the peer loop.
-private @Nullable ScheduledFuture<?> nextStart;
-private long newestConfirmed;
-private long newestFailed = -1;
-private long usualNanos;
-private long lastStartNanos = System.nanoTime();
-private long lastWantedNanos = System.nanoTime();
+    private @Nullable ScheduledFuture<?> nextStart;
+    private long newestConfirmed;
+    private long newestFailed = -1;
+    private long usualNanos;
+    private long lastStartNanos = System.nanoTime();
+    private long lastWantedNanos = System.nanoTime();
 
     public Barrier(EventLoop loop, Rounds rounds, Machine machine) {
         this.loop = loop;
@@ -81,61 +81,61 @@ private long lastWantedNanos = System.nanoTime();
         listeners.add(listener);
     }
 
-/** Decides when the next round starts, if one is needed. */
-private void plan() {
-if (nextStart != null) {
-nextStart.cancel(false);
-}
-long unconfirmed = started - newestConfirmed;
-if (newestFailed == started) {
-retryAfter(RETRY_NANOS);
-} else if (wanted.get() && unconfirmed == 0) {
-startAfter(SPACING_NANOS, false);
-} else if (wanted.get() && unconfirmed <= OVERLAP) {
-startAfter(Math.max(2 * SPACING_NANOS, usualNanos / OVERLAP), false);
-} else if (unconfirmed > 0) {
-retryAfter(STALL_NANOS);
-}
-}
+    /** Decides when the next round starts, if one is needed. */
+    private void plan() {
+        if (nextStart != null) {
+            nextStart.cancel(false);
+        }
+        long unconfirmed = started - newestConfirmed;
+        if (newestFailed == started) {
+            retryAfter(RETRY_NANOS);
+        } else if (wanted.get() && unconfirmed == 0) {
+            startAfter(SPACING_NANOS, false);
+        } else if (wanted.get() && unconfirmed <= OVERLAP) {
+            startAfter(Math.max(2 * SPACING_NANOS, usualNanos / OVERLAP), false);
+        } else if (unconfirmed > 0) {
+            retryAfter(STALL_NANOS);
+        }
+    }
 
-private void retryAfter(long gapNanos) {
-if (wanted.get() || System.nanoTime() - lastWantedNanos < PATIENCE_NANOS) {
-startAfter(gapNanos, true);
-}
-}
+    private void retryAfter(long gapNanos) {
+        if (wanted.get() || System.nanoTime() - lastWantedNanos < PATIENCE_NANOS) {
+            startAfter(gapNanos, true);
+        }
+    }
 
-private void startAfter(long gapNanos, boolean troubled) {
-long earlyNanos = lastStartNanos + gapNanos - System.nanoTime();
-if (earlyNanos > 0) {
-nextStart = loop.schedule(() -> start(troubled), earlyNanos, NANOSECONDS);
-} else {
-start(troubled);
-}
-}
+    private void startAfter(long gapNanos, boolean troubled) {
+        long earlyNanos = lastStartNanos + gapNanos - System.nanoTime();
+        if (earlyNanos > 0) {
+            nextStart = loop.schedule(() -> start(troubled), earlyNanos, NANOSECONDS);
+        } else {
+            start(troubled);
+        }
+    }
 
-private void start(boolean troubled) {
-long startNanos = System.nanoTime();
-nextStart = null;
-lastStartNanos = startNanos;
-// In this order: whoever sees the old number is served by this round, and whoever sees the new asks for
-// another.
-if (wanted.getAndSet(false)) {
-lastWantedNanos = startNanos;
-}
-long round = started + 1;
-started = round;
-rounds.begin(troubled).whenComplete((index, failure) -> {
-if (failure == null) {
-newestConfirmed = Math.max(newestConfirmed, round);
-usualNanos += (Math.min(System.nanoTime() - startNanos, STALL_NANOS) - usualNanos) / 16;
-confirmed(round, index);
-} else {
-newestFailed = Math.max(newestFailed, round);
-}
-plan();
-});
-plan();
-}
+    private void start(boolean troubled) {
+        long startNanos = System.nanoTime();
+        nextStart = null;
+        lastStartNanos = startNanos;
+        // In this order: whoever sees the old number is served by this round, and whoever sees the new asks for
+        // another.
+        if (wanted.getAndSet(false)) {
+            lastWantedNanos = startNanos;
+        }
+        long round = started + 1;
+        started = round;
+        rounds.begin(troubled).whenComplete((index, failure) -> {
+            if (failure == null) {
+                newestConfirmed = Math.max(newestConfirmed, round);
+                usualNanos += (Math.min(System.nanoTime() - startNanos, STALL_NANOS) - usualNanos) / 16;
+                confirmed(round, index);
+            } else {
+                newestFailed = Math.max(newestFailed, round);
+            }
+            plan();
+        });
+        plan();
+    }
 
     private void confirmed(long round, long index) {
         synchronized (this) {

@@ -3,6 +3,7 @@ package io.fedcat.harness.bench;
 import static java.util.Objects.requireNonNull;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import io.fedcat.harness.bench.report.Capacity;
 import io.fedcat.harness.bench.report.Report;
 import io.fedcat.harness.bench.report.ReportFiles;
 import io.fedcat.harness.bench.report.Summary;
@@ -69,6 +70,12 @@ public final class BenchCommand implements Callable<Integer> {
                 "commits: the highest rate of hand-offs; its log movers commit without pause."
             })
     Mode mode = Mode.LOAD;
+
+    @Option(
+            names = "--most-p99-ms",
+            paramLabel = "MS",
+            description = "In place of the 10 ms of a search for capacity, for a network that is too slow for that.")
+    double mostP99Ms = Capacity.MOST_P99_MS;
 
     @Option(
             names = "--system",
@@ -204,7 +211,7 @@ public final class BenchCommand implements Callable<Integer> {
                 cores,
                 generators == null ? generatorsFor(workload, urls.size()) : generators,
                 listen == null ? null : GeneratorCommand.addressOf(listen));
-        return new Coordinator(workload, mode, stage, this::progress).run();
+        return new Coordinator(workload, mode, mostP99Ms, stage, this::progress).run();
     }
 
     private static int generatorsFor(Workload workload, int nodeCount) {

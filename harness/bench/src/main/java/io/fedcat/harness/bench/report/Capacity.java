@@ -1,6 +1,5 @@
 package io.fedcat.harness.bench.report;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
 import io.fedcat.harness.bench.measure.Window;
 import io.fedcat.harness.bench.run.Results;
 import io.fedcat.harness.bench.workload.Group;
@@ -12,17 +11,21 @@ import java.util.function.ToDoubleFunction;
 /**
  * The result of a search for the highest rate of cuts.
  *
+ * @param mostP99Ms the wait that a rate had to stay within
  * @param cutsPerS the highest rate that passed, or 0
  * @param limitedByGenerator whether the next rate up was sent late, so that the system may be able to do more
  */
-public record Capacity(double cutsPerS, boolean limitedByGenerator, List<Verdict> steps) {
-    static final double MOST_P99_MS = 10;
+public record Capacity(double mostP99Ms, double cutsPerS, boolean limitedByGenerator, List<Verdict> steps) {
+    public static final double MOST_P99_MS = 10;
+
+    /** A step is void if it was sent late by more than this part of the wait that is allowed. */
+    private static final double MOST_LATE = 0.1;
 
     /** Writers with a shorter period than this merge their work, and still count as keeping up. */
     private static final double LEAST_LAG_LIMIT_MS = 100;
 
     /** A rate that was offered, and the seconds in which it was timed. */
-    public record Step(double cutsPerS, Window window) {}
+    public record Step(double cutsPerS, double mostP99Ms, Window window) {}
 
     public record Verdict(
             double cutsPerS,
@@ -30,21 +33,21 @@ public record Capacity(double cutsPerS, boolean limitedByGenerator, List<Verdict
             double p99Ms,
             boolean writersKeptUp,
             double generatorLateP99Ms,
-            boolean sentLate) {
+            boolean sentLate,
+            boolean passed) {
         public static Verdict of(Step step, Results results) {
             Figures figures = Figures.of(results, step.window);
+            double p99Ms = figures.cuts().p99Ms();
+            boolean keptUp = keptUp(figures, results.workload());
+            boolean sentLate = figures.generatorLateP99Ms() > MOST_LATE * step.mostP99Ms;
             return new Verdict(
                     step.cutsPerS,
                     step.window,
-                    figures.cuts().p99Ms(),
-                    keptUp(figures, results.workload()),
+                    p99Ms,
+                    keptUp,
                     figures.generatorLateP99Ms(),
-                    figures.sentLate());
-        }
-
-        @JsonProperty
-        public boolean passed() {
-            return p99Ms <= MOST_P99_MS && writersKeptUp && !sentLate;
+                    sentLate,
+                    p99Ms <= step.mostP99Ms && keptUp && !sentLate);
         }
     }
 
@@ -62,7 +65,7 @@ public record Capacity(double cutsPerS, boolean limitedByGenerator, List<Verdict
                 .min(Comparator.comparingDouble(Verdict::cutsPerS))
                 .map(Verdict::sentLate)
                 .orElse(false);
-        return new Capacity(highest, limited, verdicts);
+        return new Capacity(steps.get(0).mostP99Ms, highest, limited, verdicts);
     }
 
     /** The seconds of the highest rate that passed, or of the last that was tried. */

@@ -89,8 +89,10 @@ public final class Summary {
         Capacity capacity = report.capacity();
         if (capacity != null) {
             return format(
-                    "%,.0f cuts/s with p99 at most 10 ms%s",
-                    capacity.cutsPerS(), capacity.limitedByGenerator() ? " (the generator could not offer more)" : "");
+                    "%,.0f cuts/s with p99 at most %.0f ms%s",
+                    capacity.cutsPerS(),
+                    capacity.mostP99Ms(),
+                    capacity.limitedByGenerator() ? " (the generator could not offer more)" : "");
         }
         if (report.mode().equalsIgnoreCase(Mode.COMMITS.name())) {
             return all.commits()

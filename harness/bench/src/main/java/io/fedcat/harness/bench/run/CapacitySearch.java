@@ -24,13 +24,16 @@ final class CapacitySearch {
     /** A new rate runs untimed for this long. */
     private static final int SETTLING_S = 1;
 
+    private final double mostP99Ms;
     private final Generators generators;
     private final Timeline timeline;
     private final Results results;
     private final Consumer<String> progress;
     private final List<Capacity.Step> steps = new ArrayList<>();
 
-    CapacitySearch(Generators generators, Timeline timeline, Results results, Consumer<String> progress) {
+    CapacitySearch(
+            double mostP99Ms, Generators generators, Timeline timeline, Results results, Consumer<String> progress) {
+        this.mostP99Ms = mostP99Ms;
         this.generators = generators;
         this.timeline = timeline;
         this.results = results;
@@ -78,6 +81,6 @@ final class CapacitySearch {
                 firstTimed,
                 firstTimed + Math.max(1, Math.ceil(results.workload().durationS())));
         generators.order(new Message.Send(new Offer(rate, start, Timeline.seconds(window.end()))));
-        return new Capacity.Step(rate, window);
+        return new Capacity.Step(rate, mostP99Ms, window);
     }
 }

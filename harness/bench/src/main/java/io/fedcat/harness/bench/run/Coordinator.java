@@ -44,13 +44,15 @@ public final class Coordinator {
 
     private final Workload workload;
     private final Mode mode;
+    private final double mostP99Ms;
     private final Stage stage;
     private final Consumer<String> progress;
     private final Results results;
 
-    public Coordinator(Workload workload, Mode mode, Stage stage, Consumer<String> progress) {
+    public Coordinator(Workload workload, Mode mode, double mostP99Ms, Stage stage, Consumer<String> progress) {
         this.workload = workload;
         this.mode = mode;
+        this.mostP99Ms = mostP99Ms;
         this.stage = stage;
         this.progress = progress;
         this.results = new Results(workload);
@@ -121,7 +123,7 @@ public final class Coordinator {
                                 cluster == null ? ownAccount : () -> Monitor.usageOf(cluster, node, ownAccount.get())));
             }
             if (mode == Mode.CAPACITY) {
-                return new CapacitySearch(generators, timeline, results, progress).run();
+                return new CapacitySearch(mostP99Ms, generators, timeline, results, progress).run();
             }
             monitor.showProgress(results, progress);
             faults.ifPresent(FaultDealer::start);

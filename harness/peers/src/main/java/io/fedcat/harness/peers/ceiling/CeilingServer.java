@@ -30,13 +30,13 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class CeilingServer extends VerticleBase {
     static final String PUSH_PATH = "/tables/";
 
-private final String bind;
+    private final String bind;
     private final int port;
     private final String urls;
     private final Map<String, Buffers> tables;
 
     private CeilingServer(String bind, int port, String urls, Map<String, Buffers> tables) {
-this.bind = bind;
+        this.bind = bind;
         this.port = port;
         this.urls = urls;
         this.tables = tables;
@@ -45,7 +45,7 @@ this.bind = bind;
     public static void main(String[] arguments) {
         int loops = Math.min(8, Runtime.getRuntime().availableProcessors());
         Map<String, Buffers> tables = new ConcurrentHashMap<>();
-String bind = arguments.length > 2 ? arguments[2] : Port.HOST;
+        String bind = arguments.length > 2 ? arguments[2] : Port.HOST;
         Loop.threads(loops)
                 .deployVerticle(
                         () -> new CeilingServer(bind, Integer.parseInt(arguments[0]), arguments[1], tables),
