@@ -12,11 +12,10 @@ import org.jspecify.annotations.Nullable;
  * @param leader the member that it follows; empty if none
  * @param run the entries above {@code after}; absent if the voter no longer has them
  */
-record Delivery(long confirmed, long term, String leader, long after, Tail.@Nullable Run run) {
+record Delivery(long confirmed, String leader, long after, Tail.@Nullable Run run) {
     static Delivery decode(byte[] bytes) {
         ByteReader in = new ByteReader(bytes);
         return new Delivery(
-                in.number(),
                 in.number(),
                 in.text(),
                 in.number(),
@@ -27,7 +26,6 @@ record Delivery(long confirmed, long term, String leader, long after, Tail.@Null
     byte[] encode() {
         ByteWriter out = new ByteWriter(128 + (run == null ? 0 : run.entries().limit()))
                 .number(confirmed)
-                .number(term)
                 .text(leader)
                 .number(after)
                 .flag(run != null);

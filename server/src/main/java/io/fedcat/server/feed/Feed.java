@@ -4,12 +4,10 @@ import io.fedcat.model.cluster.Member;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.error.CatalogException;
-import io.fedcat.model.error.ErrorCode;
 import io.fedcat.server.Operator;
 import io.fedcat.server.barrier.Barrier;
 import io.fedcat.server.barrier.Lobby;
 import io.fedcat.server.peer.Network;
-import io.fedcat.server.state.Leadership;
 import io.fedcat.server.state.Machine;
 import java.util.HashMap;
 import java.util.Map;
@@ -46,14 +44,7 @@ public final class Feed {
 
     public CompletableFuture<byte[]> answerPull(Member replica, byte[] request) {
         Pull pull = Pull.decode(request);
-        if (!pull.direct()) {
-            return whenFresh(() -> deliver(replica, pull, 0, 0).encode());
-        }
-        Leadership own = machine.leadership();
-        return own != null && own.isEstablished()
-                ? CompletableFuture.completedFuture(
-                        deliver(replica, pull, own.term(), own.visibleIndex()).encode())
-                : CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.exception("this node does not lead"));
+        return whenFresh(() -> deliver(replica, pull).encode());
     }
 
     /** An empty request opens a copy of the catalog. Each further one names that copy, and gets its next bytes. */
@@ -67,7 +58,7 @@ public final class Feed {
                 : copies.next(new ByteReader(request).number());
     }
 
-    private Delivery deliver(Member replica, Pull pull, long term, long visible) {
+    private Delivery deliver(Member replica, Pull pull) {
         Cursor cursor = cursors.get(replica);
         long after =
                 cursor != null && cursor.series == pull.series() ? Math.max(cursor.sent, pull.after()) : pull.after();
@@ -78,7 +69,7 @@ public final class Feed {
             cursors.clear();
         }
         cursors.put(replica, new Cursor(pull.series(), run == null ? after : run.through()));
-        return new Delivery(Math.max(applied, visible), term, Objects.toString(machine.leader(), ""), after, run);
+        return new Delivery(applied, Objects.toString(machine.leader(), ""), after, run);
     }
 
     private CompletableFuture<byte[]> whenFresh(Supplier<byte[]> answer) {

@@ -9,7 +9,6 @@ import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
 import io.fedcat.server.Halt;
 import io.fedcat.server.barrier.Rounds;
-import io.fedcat.server.barrier.Standing;
 import io.fedcat.server.peer.Network;
 import io.fedcat.server.peer.Verb;
 import io.fedcat.server.roster.Roster;
@@ -87,10 +86,7 @@ public final class Subscription implements Rounds {
 
     @Override
     public CompletableFuture<Long> begin(boolean troubled) {
-        Member leading = troubled ? null : machine.leader();
-        Member second = feeders.best();
-        boolean direct = leading != null && second != null && !second.equals(leading);
-        Series current = series(direct ? leading : second);
+        Series current = series();
         if (current == null || current.mirror.isFull()) {
             return CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.exception("this replica is behind"));
         }
@@ -98,23 +94,9 @@ public final class Subscription implements Rounds {
         if (current.unanswered++ == 0) {
             current.silentSinceNanos = pulledAtNanos;
         }
-        Pull pull = new Pull(current.id, current.mirror.received(), direct);
-        CompletableFuture<Long> secondTerm = direct && second != null
-                ? peers.call(second, Verb.CONFIRM, new byte[0], TIMEOUT_MS)
-                        .thenApply(answer -> Standing.decode(answer).term())
-                : CompletableFuture.completedFuture(0L);
+        Pull pull = new Pull(current.id, current.mirror.received());
         return peers.call(current.voter, Verb.FEED, pull.encode(), TIMEOUT_MS)
-                .thenCompose(reply -> {
-                    Delivery delivery = Delivery.decode(reply);
-                    long confirmed = take(current, pull, delivery);
-                    // Right for three voters only.
-                    return secondTerm.thenApply(term -> {
-                        if (term > delivery.term()) {
-                            throw ErrorCode.UNAVAILABLE.exception("the leader has changed");
-                        }
-                        return confirmed;
-                    });
-                })
+                .thenApply(reply -> take(current, pull, Delivery.decode(reply)))
                 .whenComplete((confirmed, failure) -> {
                     current.unanswered--;
                     current.silentSinceNanos = System.nanoTime();
@@ -157,11 +139,12 @@ public final class Subscription implements Rounds {
     }
 
     /** The series that the next pull belongs to; null if there is no copy to add entries to. */
-    private @Nullable Series series(@Nullable Member voter) {
+    private @Nullable Series series() {
         if (series != null && series.unanswered > 0 && System.nanoTime() - series.silentSinceNanos > SILENCE_NANOS) {
             giveUpOn(series.voter, "it is silent");
         }
         Mirror current = mirror;
+        Member voter = feeders.best();
         if (current == null || current.isAbandoned() || voter == null) {
             return null;
         }
@@ -178,9 +161,7 @@ public final class Subscription implements Rounds {
     }
 
     private long take(Series from, Pull pull, Delivery delivery) {
-        if (!pull.direct()) {
-            requireNotAhead(pull.after(), delivery.confirmed());
-        }
+        requireNotAhead(pull.after(), delivery.confirmed());
         Mirror into = from.mirror;
         Tail.Run run = delivery.run();
         if (run == null && delivery.after() == into.received() && !into.isAbandoned()) {
