@@ -1,5 +1,6 @@
 package io.fedcat.server.feed;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.fedcat.model.cluster.Member;
@@ -15,16 +16,28 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses the voter that feeds a replica: one in its zone, a follower if it can, and not one that has just failed it. */
+/**
+ * Chooses the voter that feeds a replica: one in its zone, a follower if it can, and neither one that has just failed it
+ * nor one that is much slower than another in the same zone.
+ */
 final class Feeders {
     private static final long SHUN_NANOS = SECONDS.toNanos(2);
+
+    /** A voter that answers this quickly is not compared with the others. */
+    private static final long GOOD_NANOS = MILLISECONDS.toNanos(10);
+
+    /** What is known of a voter's speed is dropped after this long without a pull, so that it gets another try. */
+    private static final long PACE_LASTS_NANOS = SECONDS.toNanos(30);
+
+    private record Pace(long usualNanos, long atNanos) {}
 
     private final Roster roster;
     private final Comparator<Presence> preference;
     private final Map<Member, Long> shunnedAtNanos = new HashMap<>();
+    private final Map<Member, Pace> paces = new HashMap<>();
 
     private List<Presence> present = List.of();
-    private List<Member> ranked = List.of();
+    private List<Presence> ranked = List.of();
 
     Feeders(NodeConfig config, Roster roster) {
         this.roster = roster;
@@ -41,25 +54,53 @@ final class Feeders {
     Member best() {
         if (!roster.present().equals(present)) {
             present = roster.present();
-            List<Member> able = present.stream()
+            List<Presence> able = present.stream()
                     .filter(Presence::canFeed)
                     .sorted(preference)
-                    .map(Presence::member)
                     .toList();
             // After a partition, the voters of before are worth a try ahead of the next announcement.
             ranked = able.isEmpty() ? ranked : able;
         }
         shunnedAtNanos.values().removeIf(since -> System.nanoTime() - since > SHUN_NANOS);
-        for (Member voter : ranked) {
-            if (!shunnedAtNanos.containsKey(voter)) {
-                return voter;
+        if (ranked.stream().allMatch(this::isShunned)) {
+            shunnedAtNanos.clear();
+        }
+        for (Presence voter : ranked) {
+            if (!isShunned(voter) && !isOutpaced(voter)) {
+                return voter.member();
             }
         }
-        shunnedAtNanos.clear();
-        return ranked.isEmpty() ? null : ranked.get(0);
+        return null;
+    }
+
+    void answered(Member voter, long nanos) {
+        long usual = usualNanos(voter);
+        // Capped, so that one pause does not make a voter look slow.
+        paces.put(
+                voter,
+                new Pace(usual + (Math.min(nanos, 2 * Math.max(usual, GOOD_NANOS)) - usual) / 64, System.nanoTime()));
     }
 
     void shun(Member voter) {
         shunnedAtNanos.put(voter, System.nanoTime());
+    }
+
+    private boolean isShunned(Presence voter) {
+        return shunnedAtNanos.containsKey(voter.member());
+    }
+
+    private boolean isOutpaced(Presence voter) {
+        long usual = usualNanos(voter.member());
+        return usual > GOOD_NANOS
+                && ranked.stream()
+                        .anyMatch(other -> other.zone().equals(voter.zone())
+                                && !isShunned(other)
+                                && 2 * usualNanos(other.member()) < usual);
+    }
+
+    /** 0 for a voter that has not been tried lately. */
+    private long usualNanos(Member voter) {
+        Pace pace = paces.get(voter);
+        return pace == null || System.nanoTime() - pace.atNanos > PACE_LASTS_NANOS ? 0 : pace.usualNanos;
     }
 }

@@ -90,9 +90,10 @@ public final class Subscription implements Rounds {
         if (current == null || current.mirror.isFull()) {
             return CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.exception("this replica is behind"));
         }
-        pulledAtNanos = System.nanoTime();
+        long sentNanos = System.nanoTime();
+        pulledAtNanos = sentNanos;
         if (current.unanswered++ == 0) {
-            current.silentSinceNanos = pulledAtNanos;
+            current.silentSinceNanos = sentNanos;
         }
         Pull pull = new Pull(current.id, current.mirror.received());
         return peers.call(current.voter, Verb.FEED, pull.encode(), TIMEOUT_MS)
@@ -102,6 +103,7 @@ public final class Subscription implements Rounds {
                     current.silentSinceNanos = System.nanoTime();
                     if (failure == null) {
                         trouble = null;
+                        feeders.answered(current.voter, System.nanoTime() - sentNanos);
                     } else if (current.equals(series)) {
                         giveUpOn(current.voter, Problem.of(failure).message());
                     }
