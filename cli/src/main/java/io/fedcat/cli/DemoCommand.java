@@ -4,6 +4,7 @@ import io.fedcat.cli.support.ExitCode;
 import io.fedcat.cli.support.Text;
 import io.fedcat.demo.Demo;
 import io.fedcat.demo.DemoReport;
+import io.fedcat.demo.StoreChoice;
 import io.fedcat.model.Limits;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,11 +24,6 @@ import picocli.CommandLine.Spec;
 final class DemoCommand implements Callable<Integer> {
     private static final int MOST_SECONDS = 1800;
 
-    enum StoreChoice {
-        LOCAL,
-        REAL
-    }
-
     @Spec
     CommandSpec spec;
 
@@ -40,7 +36,7 @@ final class DemoCommand implements Callable<Integer> {
     @Option(
             names = "--stores",
             paramLabel = "local|real",
-            description = "Only local, which is the default, is built yet.")
+            description = "With real, it downloads and starts Kafka and PostgreSQL. Default: local.")
     StoreChoice stores = StoreChoice.LOCAL;
 
     @Option(names = "--report", paramLabel = "FILE", description = "Write the counts and the verdict there, as JSON.")
@@ -52,16 +48,12 @@ final class DemoCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        if (stores == StoreChoice.REAL) {
-            throw ExitCode.FAILED.failure(
-                    "--stores real is not built yet: there are no adapters for Kafka and PostgreSQL. Leave it out to run on local stores");
-        }
         Limits.between("--seconds", seconds, 1, MOST_SECONDS);
         if (reportFile != null) {
             // A bad path fails now instead of after the run, and an old report cannot pass for this run's.
             Files.writeString(reportFile, "");
         }
-        try (Demo demo = new Demo(spec.commandLine().getOut(), Ansi.AUTO.enabled())) {
+        try (Demo demo = new Demo(spec.commandLine().getOut(), Ansi.AUTO.enabled(), stores)) {
             DemoReport report = demo.run(Duration.ofSeconds(seconds));
             if (reportFile != null) {
                 Files.writeString(reportFile, Text.json(report) + "\n");

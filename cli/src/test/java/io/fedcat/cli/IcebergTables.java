@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.File;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -33,17 +34,21 @@ final class IcebergTables {
      * been renamed since its files were written, and its ids are ints. Returns the current metadata file.
      */
     static String partitionedByPort(Path warehouse) throws IOException, SQLException {
-        Files.createDirectories(warehouse);
-        try (JdbcCatalog catalog = new JdbcCatalog(properties -> new Disk(), null, true)) {
+        return partitionedByPort(Files.createDirectories(warehouse), warehouse.toString(), new Disk());
+    }
+
+    /** @param dir for the owner's catalog */
+    static String partitionedByPort(Path dir, String warehouse, FileIO io) throws IOException, SQLException {
+        try (JdbcCatalog catalog = new JdbcCatalog(properties -> io, null, true)) {
             catalog.initialize(
                     "owner",
                     Map.of(
                             "jdbc.schema-version",
                             "V1",
                             "uri",
-                            "jdbc:sqlite:" + warehouse.resolve("catalog.db"),
+                            "jdbc:sqlite:" + dir.resolve("catalog.db"),
                             "warehouse",
-                            warehouse.toString()));
+                            warehouse));
             Schema schema = new Schema(
                     NestedField.optional(1, "port", Types.StringType.get()),
                     NestedField.required(2, "number", Types.IntegerType.get()));
@@ -51,25 +56,28 @@ final class IcebergTables {
                     TableIdentifier.of("old", "calls"),
                     schema,
                     PartitionSpec.builderFor(schema).identity("port").build());
-            append(table, 1, "Santos");
-            append(table, 2, "Durban");
+            append(dir, table, 1, "Santos");
+            append(dir, table, 2, "Durban");
             table.updateSchema().renameColumn("number", "id").commit();
             return ((HasTableOperations) table).operations().current().metadataFileLocation();
         }
     }
 
     /** Iceberg's own Parquet writer would bring in Hadoop. */
-    private static void append(Table table, int number, String port) throws IOException, SQLException {
-        Path file = Files.createDirectories(Path.of(table.location(), "data", "port=" + port))
-                .resolve("0.parquet");
+    private static void append(Path dir, Table table, int number, String port) throws IOException, SQLException {
+        Path file = dir.resolve(port + ".parquet");
         try (Connection duckdb = DriverManager.getConnection("jdbc:duckdb:");
                 Statement statement = duckdb.createStatement()) {
             statement.execute("COPY (SELECT '%s' AS port, %d AS number) TO '%s' (FIELD_IDS {port: 1, number: 2})"
                     .formatted(port, number, file));
         }
+        String location = table.location() + "/data/port=" + port + "/0.parquet";
+        try (OutputStream out = table.io().newOutputFile(location).create()) {
+            Files.copy(file, out);
+        }
         table.newAppend()
                 .appendFile(DataFiles.builder(table.spec())
-                        .withPath("file:" + file)
+                        .withPath(location.replaceFirst("^/", "file:/"))
                         .withPartitionPath("port=" + port)
                         .withRecordCount(1)
                         .withFileSizeInBytes(Files.size(file))

@@ -23,15 +23,22 @@ import io.fedcat.demo.traffic.Shipments;
 import io.fedcat.engines.verify.Verifier;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.local.LocalClusterException;
+import io.fedcat.local.stores.KafkaBroker;
+import io.fedcat.local.stores.PostgresServer;
+import io.fedcat.local.stores.StoreServers;
+import io.fedcat.model.change.CreateTable;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Step;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Supplier;
 
@@ -46,6 +53,7 @@ public final class Demo implements AutoCloseable {
             new Cue(0.70, new ColumnAdded()),
             new Cue(0.84, new LeaderKill()));
 
+    private final StoreChoice choice;
     private final Screen screen;
     private final Narration narration;
     private final Stage stage = new Stage();
@@ -57,7 +65,8 @@ public final class Demo implements AutoCloseable {
     private boolean passed;
 
     /** @param terminal whether {@code out} takes colours and can be redrawn */
-    public Demo(PrintWriter out, boolean terminal) {
+    public Demo(PrintWriter out, boolean terminal, StoreChoice choice) {
+        this.choice = choice;
         screen = new Screen(out, terminal);
         narration = new Narration(screen);
         Runtime.getRuntime().addShutdownHook(onCtrlC);
@@ -84,7 +93,7 @@ public final class Demo implements AutoCloseable {
 
     /** Tells how to reach the table, and waits for Ctrl-C. */
     public void stay() throws InterruptedException {
-        narration.staying(catalogUrl);
+        narration.staying(catalogUrl, stage.storesFile());
         new CountDownLatch(1).await();
     }
 
@@ -105,7 +114,7 @@ public final class Demo implements AutoCloseable {
 
     private void perform(Duration length) {
         World world = setUp();
-        Stores stores = new Stores();
+        Stores stores = new Stores(stage.storesFile().map(StoreSettings::read).orElse(StoreSettings.NONE));
         Table table = world.cut().table();
         Checker checker = new Checker(world.client(), stores, ledger);
         tally = checker::tally;
@@ -132,17 +141,28 @@ public final class Demo implements AutoCloseable {
 
     private World setUp() {
         LocalCluster cluster = stage.startCluster();
+        Path home = stage.dir().resolve("stores");
+        CreateTable creation = choice == StoreChoice.REAL ? onRealStores(home) : Shipments.create(home);
         // One node is enough to find the others, and fits on a line.
         catalogUrl = cluster.node(0).url().toString();
         cluster.awaitServing();
         FedcatClient client = cluster.connect();
         stage.onStop(client::close);
         World world = new World(stage, cluster, client, ledger, screen);
-        world.commit(Shipments.create(stage.dir().resolve("stores")));
+        world.commit(creation);
         stage.startWorker("keeper", Role.KEEPER);
         stage.startWorker("mover-1", Role.LOG_TO_ROWS);
         stage.startWorker("mover-2", Role.ROWS_TO_FILES);
         return world;
+    }
+
+    private CreateTable onRealStores(Path home) {
+        narration.startingServers();
+        KafkaBroker kafka = new KafkaBroker(home.resolve("kafka"));
+        PostgresServer postgres = new PostgresServer(home.resolve("postgres"));
+        stage.startServers(StoreServers.of(kafka, postgres));
+        String topic = kafka.createTopic(Shipments.TABLE.name(), Shipments.PARTITIONS, Map.of("retention.ms", "-1"));
+        return Shipments.create(topic, postgres.location() + "/postgres", home);
     }
 
     private void play(World world, Checker checker, Duration length) {

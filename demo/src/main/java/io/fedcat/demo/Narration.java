@@ -7,13 +7,21 @@ import io.fedcat.demo.screen.Screen;
 import io.fedcat.demo.screen.Screen.Tone;
 import io.fedcat.demo.traffic.Producer;
 import io.fedcat.demo.traffic.Shipments;
+import io.fedcat.stores.StoreSettings;
 import java.nio.file.Path;
+import java.util.Optional;
 
 /** What the demo says before, between and after its scenes. */
 record Narration(Screen screen) {
     void opening() {
         screen.heading(Tone.STRONG, "fedcat demo: one table over three stores, checked while things break");
         screen.tell(Tone.PLAIN, "Starting three catalog nodes. Ctrl-C stops everything.");
+    }
+
+    void startingServers() {
+        screen.tell(
+                Tone.PLAIN,
+                "Starting Kafka for the log and PostgreSQL for the rows. The first run downloads them, about 60 MB.");
     }
 
     void flowing(String catalogUrl) {
@@ -68,12 +76,17 @@ record Narration(Screen screen) {
         }
     }
 
-    void staying(String catalogUrl) {
+    void staying(String catalogUrl, Optional<Path> storesFile) {
         screen.heading(Tone.STRONG, "The catalog and the workers stay up until Ctrl-C. In another terminal:");
         screen.quote("""
-                export FEDCAT_URL=%s
+                export FEDCAT_URL=%s%3$s
                 bin/fedcat sql "SELECT * FROM %2$s LIMIT 5"
                 bin/fedcat verify %2$s
-                """.formatted(catalogUrl, Shipments.TABLE));
+                """.formatted(
+                        catalogUrl,
+                        Shipments.TABLE,
+                        storesFile
+                                .map(file -> " " + StoreSettings.VARIABLE + "=" + file)
+                                .orElse("")));
     }
 }

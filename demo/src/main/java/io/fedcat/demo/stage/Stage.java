@@ -6,6 +6,8 @@ import io.fedcat.local.Directories;
 import io.fedcat.local.Jvm;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.local.LocalNode;
+import io.fedcat.local.stores.StoreServers;
+import io.fedcat.stores.StoreSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,6 +38,7 @@ public final class Stage {
     private final List<WorkerProcess> workers = new CopyOnWriteArrayList<>();
     private final List<Chore> chores = new CopyOnWriteArrayList<>();
     private @Nullable LocalCluster cluster;
+    private @Nullable Path storesFile;
     private volatile boolean stopped;
 
     public Stage() {
@@ -66,6 +69,21 @@ public final class Stage {
         return started;
     }
 
+    /** Returns once they serve, which on first use takes a download. Workers started from then on can reach them. */
+    public void startServers(StoreServers servers) {
+        synchronized (this) {
+            requireRunning();
+            teardown.push(servers::close);
+            storesFile = servers.writeSettings(dir);
+        }
+        servers.start();
+    }
+
+    /** The file with the settings of the servers, if any were started. */
+    public synchronized Optional<Path> storesFile() {
+        return Optional.ofNullable(storesFile);
+    }
+
     public synchronized void start(LocalNode node) {
         requireRunning();
         node.start();
@@ -76,6 +94,7 @@ public final class Stage {
         LocalCluster catalog = requireNonNull(cluster);
         List<String> flags = new ArrayList<>(jvmFlags());
         flags.addAll(List.of("-Xmx512m", "-XX:+UseSerialGC", "-XX:-UsePerfData", "-Dfedcat.log=INFO"));
+        storesFile().ifPresent(file -> flags.add("-D" + StoreSettings.PROPERTY + "=" + file));
         WorkerProcess worker = new WorkerProcess(
                 name,
                 Jvm.command(flags, WorkerMain.class, catalog.catalogUrl(), name, role.name()),

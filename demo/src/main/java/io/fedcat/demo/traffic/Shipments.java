@@ -31,12 +31,17 @@ public final class Shipments {
 
     /** Creates the table, with its stores under a directory. */
     public static CreateTable create(Path stores) {
+        return create(stores.resolve(LOG).toString(), stores.resolve(ROWS).toString(), stores);
+    }
+
+    /** Creates the table, with only its files under a directory. */
+    public static CreateTable create(String log, String rows, Path stores) {
         return new CreateTable(
                 TABLE,
                 COLUMNS,
                 List.of(
-                        SourceSpec.log(LOG, stores.resolve(LOG).toString(), PARTITIONS),
-                        SourceSpec.rows(ROWS, stores.resolve(ROWS).toString(), ROW_LANES),
+                        SourceSpec.log(LOG, log, PARTITIONS),
+                        SourceSpec.rows(ROWS, rows, ROW_LANES),
                         SourceSpec.files(FILES, stores.resolve(FILES).toString())));
     }
 

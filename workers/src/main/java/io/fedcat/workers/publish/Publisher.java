@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Makes what producers have appended to a log visible, all lanes in one commit. It writes to no store, so it can keep
- * its claim from round to round. A second publisher stands by until that claim ends.
+ * its claim from round to round. A second publisher stands by until that claim ends. It gives the table a lane for
+ * each partition that the log gains.
  */
 public final class Publisher extends Worker {
     public static final Duration DEFAULT_EVERY = Duration.ofMillis(100);
@@ -31,6 +32,12 @@ public final class Publisher extends Worker {
     private @Nullable Turn turn;
     private boolean joined;
 
+    private enum Result {
+        PUBLISHED,
+        LANES_ADDED,
+        REFUSED
+    }
+
     public Publisher(WorkerContext context, String source, Duration every) {
         super(context, every);
         this.catalog = new Catalog(context);
@@ -39,18 +46,20 @@ public final class Publisher extends Worker {
 
     @Override
     public boolean round() {
-        boolean keepClaim = false;
+        Result result = Result.REFUSED;
         try {
             if (turn == null && catalog.claims(source, ClaimKind.WRITE).isEmpty()) {
                 turn = Turn.tryTake(context, source, ClaimKind.WRITE, LaneSet.NONE)
                         .orElse(null);
             }
-            keepClaim = turn != null && publish(turn);
-            return false;
+            if (turn != null) {
+                result = publish(turn);
+            }
+            return result == Result.LANES_ADDED;
         } finally {
             // One that cannot reach the log must not keep out a standby that can. Lanes that were added need a new
             // claim too.
-            if (!keepClaim) {
+            if (result != Result.PUBLISHED) {
                 close();
             }
         }
@@ -66,8 +75,7 @@ public final class Publisher extends Worker {
         }
     }
 
-    /** Returns whether the claim is still good for every lane. */
-    private boolean publish(Turn turn) {
+    private Result publish(Turn turn) {
         Table table = turn.table();
         Source log = table.source(source);
         LaneVector published = log.lanes().end();
@@ -83,14 +91,13 @@ public final class Publisher extends Worker {
                 .toList();
         boolean saved = ranges.isEmpty() || commit(turn, table, ranges);
         if (durable.size() == published.size()) {
-            return saved;
+            return saved ? Result.PUBLISHED : Result.REFUSED;
         }
         // In a commit of its own, so that the other lanes go on even if this publisher may not alter the table.
         int added = durable.size() - published.size();
         AddLanes more =
                 new AddLanes(table.name(), table.schema().id(), source, published.size(), LaneVector.zeros(added));
-        turn.commit(List.of(more), 0, added + " new lanes");
-        return false;
+        return turn.commit(List.of(more), 0, added + " new lanes").isEmpty() ? Result.LANES_ADDED : Result.REFUSED;
     }
 
     private boolean commit(Turn turn, Table table, List<LaneRange> ranges) {

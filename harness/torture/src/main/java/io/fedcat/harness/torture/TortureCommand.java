@@ -76,6 +76,13 @@ public final class TortureCommand implements Callable<Integer> {
     Set<String> faults = new HashSet<>();
 
     @Option(
+            names = "--stores",
+            paramLabel = "local|real",
+            description =
+                    "With real, the log is in Kafka and the rows in PostgreSQL, which are crashed too. Default: local.")
+    String stores = "local";
+
+    @Option(
             names = "--retention-seconds",
             paramLabel = "N",
             description = "How long a cut is pinned. Default: 6 under faults, and otherwise the real 600.")
@@ -122,6 +129,9 @@ public final class TortureCommand implements Callable<Integer> {
         if (!Set.of(3, 5, 7).contains(voters)) {
             throw new ParameterException(spec.commandLine(), "expected 3, 5 or 7 voters; found " + voters);
         }
+        if (!Set.of("local", "real").contains(stores)) {
+            throw new ParameterException(spec.commandLine(), "expected local or real stores; found " + stores);
+        }
         Path home = dir != null ? dir : Path.of("fedcat-data", "torture-" + seed + "-" + System.currentTimeMillis());
         Plan plan = new Plan(
                 scenario,
@@ -132,6 +142,7 @@ public final class TortureCommand implements Callable<Integer> {
                 faults,
                 namedCatalog(),
                 secured,
+                stores.equals("real"),
                 home.toAbsolutePath());
         if (Files.exists(plan.history())) {
             throw new ParameterException(spec.commandLine(), home + " holds a run already; choose another --dir");

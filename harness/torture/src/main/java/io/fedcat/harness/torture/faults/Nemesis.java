@@ -45,6 +45,7 @@ public final class Nemesis {
         this.recorder = wire.recorder();
         this.progress = new Progress(wire, tables);
         this.faults = new ArrayList<>(new ClientFaults(wire, tables, workers).all());
+        tables.servers().ifPresent(servers -> faults.addAll(new StoreFaults(servers).all()));
         // Random's first draws are much alike for small seeds.
         this.schedule = new Random(new SplittableRandom(seed).nextLong());
         this.workers = workers;

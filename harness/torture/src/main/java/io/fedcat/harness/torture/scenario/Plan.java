@@ -13,6 +13,7 @@ import java.util.Set;
  * @param secured whether the cluster that is started has TLS and credentials
  * @param retention of the cluster that is started; zero for the scenario's own
  * @param faults the kinds to deal; none for all
+ * @param realStores whether to start Kafka and PostgreSQL for the real table
  */
 public record Plan(
         Scenario scenario,
@@ -23,6 +24,7 @@ public record Plan(
         Set<String> faults,
         List<URI> catalog,
         boolean secured,
+        boolean realStores,
         Path dir) {
     public Path history() {
         return dir.resolve("history.jsonl.gz");

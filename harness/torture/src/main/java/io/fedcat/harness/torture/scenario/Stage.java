@@ -11,6 +11,7 @@ import io.fedcat.harness.torture.history.Recorder;
 import io.fedcat.harness.torture.wire.Node;
 import io.fedcat.harness.torture.wire.Wire;
 import io.fedcat.harness.torture.wire.Writes;
+import io.fedcat.harness.torture.workload.RealStores;
 import io.fedcat.harness.torture.workload.Settler;
 import io.fedcat.harness.torture.workload.Tables;
 import io.fedcat.local.ClusterBuilder;
@@ -55,7 +56,8 @@ record Stage(Plan plan, Optional<LocalCluster> cluster, Wire wire, Tables tables
                         ? "torture"
                         : "torture_" + UUID.randomUUID().toString().substring(0, 8),
                 plan.scratch().resolve("stores"),
-                plan.scenario() == Scenario.SCHEMA_STORM ? TIDEWATER_LOG_LANES : LOG_LANES);
+                plan.scenario() == Scenario.SCHEMA_STORM ? TIDEWATER_LOG_LANES : LOG_LANES,
+                plan.realStores() ? Optional.of(RealStores.start(plan.scratch())) : Optional.empty());
         // Not the operator's key, which no node has to look up in what it has applied.
         Credentials credentials = cluster.filter(own -> plan.secured())
                 .map(own -> Credentials.from(own.addKey(new Grant("torture", Privilege.ADMIN, Scope.ALL))))
@@ -126,6 +128,7 @@ record Stage(Plan plan, Optional<LocalCluster> cluster, Wire wire, Tables tables
     @Override
     public void close() {
         wire.close();
+        tables.servers().ifPresent(RealStores::close);
         cluster.ifPresent(LocalCluster::close);
     }
 

@@ -11,6 +11,7 @@ import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -20,8 +21,9 @@ import java.util.stream.Stream;
  * can break every rule, hundreds of times a second.
  *
  * @param stores the directory for the real table's stores
+ * @param servers which keep its log and its rows, in a run on real stores
  */
-public record Tables(String namespace, Path stores, int logLanes) {
+public record Tables(String namespace, Path stores, int logLanes, Optional<RealStores> servers) {
     public static final String LOG = "log";
     public static final String ROWS = "rows";
     public static final String FILES = "files";
@@ -30,6 +32,10 @@ public record Tables(String namespace, Path stores, int logLanes) {
     static final int ROW_LANES = 2;
 
     private static final int PAPER_TABLES = 3;
+
+    public Tables(String namespace, Path stores, int logLanes) {
+        this(namespace, stores, logLanes, Optional.empty());
+    }
 
     public TableName real() {
         return new TableName(namespace, "events");
@@ -47,15 +53,18 @@ public record Tables(String namespace, Path stores, int logLanes) {
 
     /** Each creation gets stores of its own. */
     public CreateTable creation(TableName table) {
-        String home =
-                stores.resolve(table.name() + "-" + UUID.randomUUID().toString().substring(0, 8)) + "/";
+        String unique = table.name() + "-" + UUID.randomUUID().toString().substring(0, 8);
+        String home = stores.resolve(unique) + "/";
+        Optional<RealStores> real = servers.filter(running -> table.equals(real()));
+        String log = real.map(running -> running.newLog(unique, logLanes)).orElse(home + LOG);
+        String rows = real.map(RealStores::rowStore).orElse(home + ROWS);
         ColumnType number = ColumnType.of(ColumnType.Kind.LONG);
         return new CreateTable(
                 table,
                 List.of(new ColumnSpec(Cargo.KEY, number, true), new ColumnSpec(Cargo.AMOUNT, number, false)),
                 List.of(
-                        SourceSpec.log(LOG, home + LOG, table.equals(real()) ? logLanes : PAPER_LOG_LANES),
-                        SourceSpec.rows(ROWS, home + ROWS, ROW_LANES),
+                        SourceSpec.log(LOG, log, table.equals(real()) ? logLanes : PAPER_LOG_LANES),
+                        SourceSpec.rows(ROWS, rows, ROW_LANES),
                         SourceSpec.files(FILES, home + FILES)));
     }
 

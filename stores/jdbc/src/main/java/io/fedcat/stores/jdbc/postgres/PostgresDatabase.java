@@ -34,7 +34,7 @@ public final class PostgresDatabase implements Database {
 
     @Override
     public boolean exists(int lane) {
-        return sessions.run(prefix + lane, PostgresDatabase::exists);
+        return sessions.run(prefix + lane, connection -> exists(connection, prefix + lane));
     }
 
     @Override
@@ -59,7 +59,7 @@ public final class PostgresDatabase implements Database {
     public void write(int lane, Update update) {
         sessions.run(prefix + lane, connection -> {
             lock(connection, prefix + lane);
-            if (!exists(connection)) {
+            if (!exists(connection, prefix + lane)) {
                 Sessions.execute(connection, "CREATE SCHEMA \"" + prefix + lane + "\"");
                 setUp.apply(connection);
             }
@@ -118,11 +118,8 @@ public final class PostgresDatabase implements Database {
                         .formatted(schema));
     }
 
-    private static boolean exists(Connection connection) throws SQLException {
-        return number(
-                        connection,
-                        "SELECT count(*) FROM pg_namespace WHERE nspname = current_setting('application_name')")
-                > 0;
+    private static boolean exists(Connection connection, String schema) throws SQLException {
+        return number(connection, "SELECT count(*) FROM pg_namespace WHERE nspname = '" + schema + "'") > 0;
     }
 
     private static long number(Connection connection, String query) throws SQLException {

@@ -6,6 +6,7 @@ import io.fedcat.harness.torture.history.Pace;
 import io.fedcat.harness.torture.wire.Wire;
 import io.fedcat.local.Signals;
 import io.fedcat.model.table.TableName;
+import io.fedcat.stores.StoreSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -36,6 +37,7 @@ public final class WorkerProcess implements AutoCloseable {
                         // Libraries unpack native code there, which a killed process would leave behind.
                         "-Djava.io.tmpdir=" + dir,
                         "-Dfedcat.log=INFO",
+                        "-D" + StoreSettings.PROPERTY + "=" + System.getProperty(StoreSettings.PROPERTY, ""),
                         WorkerMain.class.getName(),
                         urls,
                         table.toString(),
