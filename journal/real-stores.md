@@ -16,6 +16,10 @@ A log needs a place for [holds and a floor](shared-locations.md).
 Earlier research had found that a consumer with default settings reads a deleted range as empty. So the settings that answers depend on
 cannot be overridden. Compacted topics are refused, because a record that compaction took looks just like an aborted transaction's gap.
 
+We forgot that `fedcat verify` takes every position of a log for a row. Once the guide's test wrote its records in transactions, it failed a sound
+table with "gap: 10 rows". Once a range has been trimmed, nothing says which of its offsets held records. So on Kafka such holes are now listed as
+`skipped`, and are a fault only if the user says that there should be none.
+
 ## One SQL row store or two
 
 PostgreSQL could have had typed columns and one table for all lanes. We gave each lane a schema instead, and set `search_path` in each

@@ -10,6 +10,8 @@
   <!-- So do Kafka's clients and the connection pool, while a store is down. A call that gives up says why. -->
   <logger name="org.apache.kafka" level="${FEDCAT_STORES_LOG:-ERROR}"/>
   <logger name="com.zaxxer.hikari" level="${FEDCAT_STORES_LOG:-ERROR}"/>
+  <!-- It would warn, in every command, that Hadoop is not there. -->
+  <logger name="org.apache.iceberg.aws.s3.S3FileIO" level="${FEDCAT_STORES_LOG:-ERROR}"/>
 
   <root level="WARN">
     <appender-ref ref="stderr"/>

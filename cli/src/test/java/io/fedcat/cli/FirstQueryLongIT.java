@@ -69,7 +69,10 @@ class FirstQueryLongIT {
             List<String> commands = blocks("sh");
             String output = run(String.join("", commands.subList(1, commands.size())));
 
-            assertThat(output).containsSubsequence(blocks("csv")).contains("retention.ms=604800000");
+            assertThat(output)
+                    .containsSubsequence(blocks("csv"))
+                    .contains("retention.ms=604800000", "skipped: ")
+                    .doesNotContain(" WARN ");
             assertThat(run("bin/fedcat cut tidewater.port_calls --json"))
                     .contains(postgres.location())
                     .doesNotContain(variables.get("DB_PASSWORD"));
@@ -102,9 +105,11 @@ class FirstQueryLongIT {
     private void produce(int partition, int id, String port) {
         String value = "{\"id\": %d, \"port\": \"%s\", \"status\": \"due\"}".formatted(id, port);
         Map<String, Object> config = Map.of("bootstrap.servers", kafka.address(), "transactional.id", "guide");
-        try (Producer<String, String> producer = new KafkaProducer<>(config, new StringSerializer(), new StringSerializer())) {
+        try (Producer<String, String> producer =
+                new KafkaProducer<>(config, new StringSerializer(), new StringSerializer())) {
             producer.initTransactions();
-            for (Runnable end : List.<Runnable>of(producer::abortTransaction, producer::commitTransaction, producer::abortTransaction)) {
+            for (Runnable end : List.<Runnable>of(
+                    producer::abortTransaction, producer::commitTransaction, producer::abortTransaction)) {
                 producer.beginTransaction();
                 producer.send(new ProducerRecord<>(TOPIC, partition, null, value));
                 producer.flush();

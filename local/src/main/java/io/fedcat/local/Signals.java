@@ -24,6 +24,11 @@ public final class Signals {
         send("CONT", pid);
     }
 
+    /** Sends SIGQUIT. */
+    public static void quit(long pid) {
+        send("QUIT", pid);
+    }
+
     private static void send(String signal, long pid) {
         try {
             // The shell has kill built in, while small images lack the program.

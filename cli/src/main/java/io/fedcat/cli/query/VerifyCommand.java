@@ -78,7 +78,8 @@ public final class VerifyCommand extends CatalogCommand implements Runnable {
         if (report.findings().isEmpty()) {
             text.add("No gap, no duplicate, and nothing missing.");
         } else if (report.passed()) {
-            text.add("No duplicate, and nothing missing. If no correction deleted these rows, they are a gap.");
+            text.add(
+                    "No duplicate, and nothing missing. If no correction or Kafka transaction explains these, they are a gap.");
         }
         return text.toString();
     }

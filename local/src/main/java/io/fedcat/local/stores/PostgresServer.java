@@ -1,5 +1,8 @@
 package io.fedcat.local.stores;
 
+import io.fedcat.local.LocalClusterException;
+import io.fedcat.local.Patience;
+import io.fedcat.local.Signals;
 import io.fedcat.local.net.Port;
 import java.io.IOException;
 import java.io.InputStream;
@@ -60,6 +63,17 @@ public final class PostgresServer extends StoreServer {
     @Override
     String readyLine() {
         return "ready to accept connections";
+    }
+
+    /** It then waits for its own processes, and gives back its shared memory. */
+    @Override
+    void stopTidily(Process running) {
+        try {
+            Signals.quit(running.pid());
+        } catch (LocalClusterException endedByCtrlC) {
+            return;
+        }
+        Patience.until(Patience.LONG, () -> !running.isAlive());
     }
 
     private void unpack(String jar) throws IOException {

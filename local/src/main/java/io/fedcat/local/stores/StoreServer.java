@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** A store's server on the loopback address. It keeps its port and data when it is killed, and ends with this JVM. */
 public abstract class StoreServer implements AutoCloseable {
     private static final int LOG_TAIL = 2000;
+    private static final Duration DYING = Duration.ofSeconds(3);
 
     final Path dir;
     final Port port = Port.reserveAny();
@@ -40,6 +42,9 @@ public abstract class StoreServer implements AutoCloseable {
 
     /** What its log says once it serves. */
     abstract String readyLine();
+
+    /** Comes before the last kill, for a server that would leave something behind. */
+    void stopTidily(Process running) {}
 
     /** What the locations of its stores begin with. */
     public abstract String location();
@@ -83,6 +88,8 @@ public abstract class StoreServer implements AutoCloseable {
             List<ProcessHandle> children = process.descendants().toList();
             process.destroyForcibly().onExit().join();
             children.forEach(ProcessHandle::destroyForcibly);
+            // A new server would refuse to start beside them. Orphans may stay listed, though, where nobody reaps them.
+            Patience.until(DYING, () -> children.stream().noneMatch(ProcessHandle::isAlive));
             process = null;
         }
     }
@@ -90,6 +97,9 @@ public abstract class StoreServer implements AutoCloseable {
     @Override
     public synchronized void close() {
         closed = true;
+        if (process != null && process.isAlive()) {
+            stopTidily(process);
+        }
         kill();
         reaper.close();
         port.close();

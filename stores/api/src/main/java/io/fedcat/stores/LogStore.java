@@ -35,6 +35,11 @@ public interface LogStore extends LaneStore {
      */
     LaneVector ends(int lanes);
 
+    /** Whether it may leave positions without a record. If not, one that has no row shows a gap. */
+    default boolean skipsPositions() {
+        return false;
+    }
+
     /** Found by {@link java.util.ServiceLoader}. */
     interface Provider extends StoreProvider<LogStore> {
         /** See {@link Stores#inspectLog}. */

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -61,11 +62,15 @@ final class Census {
         }
     }
 
-    /** Call it once, after the scan. */
-    synchronized Verification conclude() {
+    /**
+     * Call it once, after the scan.
+     *
+     * @param skipsPositions see {@link io.fedcat.stores.LogStore#skipsPositions}
+     */
+    synchronized Verification conclude(Predicate<Source> skipsPositions) {
         // Rows that could not be read would all show as holes, and bury the finding that explains them.
         if (!affected.containsKey(Kind.MISSING) && !affected.containsKey(Kind.MISFIT)) {
-            reportHoles();
+            reportHoles(skipsPositions);
         }
         return new Verification(
                 Collections.unmodifiableMap(rows),
@@ -77,7 +82,7 @@ final class Census {
      * Every position of a log is a row's origin. A row store's positions are not, since rows that are handed into it
      * keep the origins that they had. So a hole there counts only in a table that has no log to hand rows in.
      */
-    private void reportHoles() {
+    private void reportHoles(Predicate<Source> skipsPositions) {
         SourceKind entrance = sources(SourceKind.LOG).findAny().isPresent() ? SourceKind.LOG : SourceKind.ROWS;
         Map<String, Long> holes = new LinkedHashMap<>();
         sources(entrance).forEach(source -> {
@@ -85,7 +90,12 @@ final class Census {
                 Lane lane = new Lane(source.name(), number);
                 for (Run hole : runsOf(lane).holesBelow(source.lanes().end().get(number))) {
                     if (hole.from() > 0 || lanesBegin == Verifier.LanesBegin.AT_ZERO) {
-                        holes.put(lane.describe(hole) + " have no row", hole.to() - hole.from());
+                        String detail = lane.describe(hole) + " have no row";
+                        if (skipsPositions.test(source)) {
+                            report(Kind.SKIPPED, hole.to() - hole.from(), detail);
+                        } else {
+                            holes.put(detail, hole.to() - hole.from());
+                        }
                     }
                 }
             }

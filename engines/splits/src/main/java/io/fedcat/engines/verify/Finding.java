@@ -20,7 +20,9 @@ public record Finding(Kind kind, long rows, String detail) {
         /** A row does not fit the schema. */
         MISFIT,
         /** Rows were published and are in no source, but corrections may have deleted them. It is not a fault by itself. */
-        DELETED;
+        DELETED,
+        /** Positions have no row, in a log that leaves some without a record. It is not a fault by itself. */
+        SKIPPED;
 
         @JsonValue
         @Override
@@ -30,6 +32,6 @@ public record Finding(Kind kind, long rows, String detail) {
     }
 
     public boolean isFault() {
-        return kind != Kind.DELETED;
+        return kind != Kind.DELETED && kind != Kind.SKIPPED;
     }
 }

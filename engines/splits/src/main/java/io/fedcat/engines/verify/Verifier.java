@@ -6,6 +6,7 @@ import io.fedcat.engines.verify.Census.Lane;
 import io.fedcat.engines.verify.Finding.Kind;
 import io.fedcat.engines.verify.Runs.Run;
 import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.error.MisfitException;
@@ -47,7 +48,8 @@ public final class Verifier {
     public static Verification verify(Stores stores, Table table, LanesBegin lanesBegin) {
         Verifier verifier = new Verifier(stores, table, lanesBegin);
         verifier.list().parallelStream().forEach(verifier::read);
-        return verifier.census.conclude();
+        return verifier.census.conclude(source ->
+                source.kind() == SourceKind.LOG && stores.log(table, source).skipsPositions());
     }
 
     /** For a table whose lanes began at 0, as they do unless told otherwise. */

@@ -61,6 +61,12 @@ final class KafkaLog implements LogStore {
         return topic.ends(topic.partitionsFor(lanes));
     }
 
+    /** Transactions take offsets for their markers, and for what they abort. */
+    @Override
+    public boolean skipsPositions() {
+        return true;
+    }
+
     @Override
     public RowReader read(LaneRange range, Projection columns) {
         return new RecordReader(new Cursor(topic, range.lane(), range.from(), range.to()), columns, schemas);
