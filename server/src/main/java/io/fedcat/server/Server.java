@@ -7,6 +7,7 @@ import io.fedcat.server.barrier.VoterRounds;
 import io.fedcat.server.disk.DataDirectory;
 import io.fedcat.server.disk.DiskState;
 import io.fedcat.server.election.Lookout;
+import io.fedcat.server.election.Understudy;
 import io.fedcat.server.feed.Feed;
 import io.fedcat.server.feed.Tail;
 import io.fedcat.server.gate.Gate;
@@ -93,6 +94,7 @@ final class Server {
                 feed::answerCopy));
         recovery.start();
         lookout.start();
+        Understudy.start();
         roster.start(operator);
         proposer.startTicking();
         HttpApi.start(
