@@ -2,7 +2,6 @@ package io.fedcat.harness.bench;
 
 import static java.util.Objects.requireNonNull;
 
-import com.sun.management.UnixOperatingSystemMXBean;
 import io.fedcat.harness.bench.report.Capacity;
 import io.fedcat.harness.bench.report.Report;
 import io.fedcat.harness.bench.report.ReportFiles;
@@ -10,6 +9,7 @@ import io.fedcat.harness.bench.report.Summary;
 import io.fedcat.harness.bench.run.Coordinator;
 import io.fedcat.harness.bench.run.Cores;
 import io.fedcat.harness.bench.run.Mode;
+import io.fedcat.harness.bench.run.Sockets;
 import io.fedcat.harness.bench.run.Stage;
 import io.fedcat.harness.bench.subject.Cluster;
 import io.fedcat.harness.bench.subject.ClusterPlan;
@@ -20,7 +20,6 @@ import io.fedcat.harness.bench.workload.WorkloadFile;
 import io.fedcat.local.Directories;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.lang.management.ManagementFactory;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,9 +45,6 @@ import picocli.CommandLine.Spec;
         description = "Runs a workload, checks every answer, and reports the waits. See workloads/FORMAT.md.",
         sortOptions = false)
 public final class BenchCommand implements Callable<Integer> {
-    /** A client may connect to every node while one fails, and a process needs some files for itself. */
-    private static final int SPARE_FILES = 4000;
-
     @Spec
     @Nullable
     CommandSpec spec;
@@ -100,8 +96,10 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(
             names = "--replicas",
             paramLabel = "N",
-            description = "How many read replicas of fedcat to start besides. Default: 0.")
-    int replicas;
+            description =
+                    "How many read replicas of fedcat to start besides. Default: 0, unless the clients need more open files than the nodes may have.")
+    @Nullable
+    Integer replicas;
 
     @Option(
             names = "--secured",
@@ -162,7 +160,9 @@ public final class BenchCommand implements Callable<Integer> {
         require(
                 listen == null || (generators != null && !running.isEmpty()),
                 "--listen needs --generators and --catalog");
-        require(replicas == 0 || (replicas > 0 && system.equals("fedcat")), "only fedcat has read replicas");
+        require(
+                replicas == null || replicas == 0 || (replicas > 0 && system.equals("fedcat")),
+                "only fedcat has read replicas");
         require(
                 !secured || (system.equals("fedcat") && running.isEmpty()),
                 "--secured is for nodes of fedcat that the run starts");
@@ -177,18 +177,20 @@ public final class BenchCommand implements Callable<Integer> {
 
     private Report onOwnNodes(Workload workload) throws IOException, InterruptedException {
         Subject subject = Subject.named(system);
-        Cores cores = Cores.divide(nodes + replicas, nodeCores);
+        int needed = system.equals("fedcat") ? Sockets.onThisMachine(workload).nodes() : 0;
+        int replicaCount = Objects.requireNonNullElse(replicas, Math.max(0, needed - nodes));
+        Cores cores = Cores.divide(nodes + replicaCount, nodeCores);
         Path home = dir == null ? Files.createTempDirectory("fedcat-bench-") : Files.createDirectories(dir);
         progress("starting %d nodes of %s in %s, %s"
                 .formatted(
-                        nodes + replicas,
+                        nodes + replicaCount,
                         system,
                         home,
                         cores.pinned() ? "on " + cores.nodes().get(0).size() + " cores each" : "sharing all cores"));
         ClusterPlan plan = new ClusterPlan(
                 home.toAbsolutePath(),
                 cores.nodes().stream().map(cores::prefix).toList(),
-                replicas,
+                replicaCount,
                 Stream.concat(Stream.of("-Xmx5g"), nodeJvmOptions.stream()).toList(),
                 workload.faults().stream().anyMatch(fault -> fault.action() == Fault.Action.ISOLATE),
                 secured);
@@ -209,18 +211,9 @@ public final class BenchCommand implements Callable<Integer> {
                 urls,
                 cluster,
                 cores,
-                generators == null ? generatorsFor(workload, urls.size()) : generators,
+                generators == null ? Sockets.onThisMachine(workload).generators() : generators,
                 listen == null ? null : GeneratorCommand.addressOf(listen));
         return new Coordinator(workload, mode, mostP99Ms, stage, this::progress).run();
-    }
-
-    private static int generatorsFor(Workload workload, int nodeCount) {
-        long files = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
-                ? unix.getMaxFileDescriptorCount()
-                : Long.MAX_VALUE;
-        double sockets = (double) workload.readers().clients() * Math.min(3, nodeCount)
-                + workload.readers().slow().clients();
-        return (int) Math.ceil(sockets / Math.max(files / 2, files - SPARE_FILES));
     }
 
     /** Only the option counts. A variable that was left set must not aim this much load at a catalog in use. */

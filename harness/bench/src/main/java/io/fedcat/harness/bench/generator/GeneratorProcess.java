@@ -26,7 +26,7 @@ public final class GeneratorProcess {
 
     /**
      * @param prefix words that keep it to its cores
-     * @param heapBytes the heap that it should need, which is touched before the run. It may grow to {@code mostBytes}.
+     * @param heapBytes the heap that it should need, which is touched before the run. It may grow, within {@code mostBytes}.
      */
     public static Process launch(
             List<String> prefix,
@@ -46,7 +46,7 @@ public final class GeneratorProcess {
                         collector(),
                         "-XX:+UseTransparentHugePages",
                         "-Xms" + Math.min(heapBytes, mostBytes),
-                        "-Xmx" + Math.min(mostBytes, Math.max(heapBytes, SHORT_REFERENCES_BYTES)),
+                        "-Xmx" + Math.min(mostBytes, roomToGrow(heapBytes)),
                         "-XX:SoftMaxHeapSize=" + Math.min(heapBytes, mostBytes),
                         "-XX:+AlwaysPreTouch",
                         "-XX:ActiveProcessorCount=" + cores,
@@ -59,6 +59,11 @@ public final class GeneratorProcess {
         ProcessBuilder generator = new ProcessBuilder(command).inheritIO();
         generator.environment().putAll(environment);
         return generator.start();
+    }
+
+    /** Shenandoah reserves a part of the most that it may have. Were that much more than it should use, it would never rest. */
+    private static long roomToGrow(long heapBytes) {
+        return heapBytes < SHORT_REFERENCES_BYTES ? Math.min(3 * heapBytes, SHORT_REFERENCES_BYTES) : 2 * heapBytes;
     }
 
     /** Shenandoah keeps references short and can use huge pages, which ZGC seldom may. Not every JDK has it. */
@@ -81,7 +86,7 @@ public final class GeneratorProcess {
         Readers readers = workload.readers();
         double weights = workload.tables().stream().mapToDouble(Group::weight).sum();
         double live = 30_000.0 * readers.clients();
-        double garbagePerCut = 4000;
+        double garbagePerCut = 4000 + 100_000 * readers.oneShotFraction();
         for (Group group : workload.tables()) {
             double share = group.weight() / weights;
             double boundsBytes = 16.0 * group.partitions();
