@@ -795,7 +795,7 @@ components:
       type: object
       required: [path, rows, schema_id]
       properties:
-        path: {type: string, description: Absolute or relative to the source's location.}
+        path: {type: string, description: "Relative to the source's location, and within it."}
         rows: {$ref: "#/components/schemas/Number"}
         schema_id: {$ref: "#/components/schemas/SchemaId", description: The schema that its files were written under.}
 
@@ -1430,7 +1430,7 @@ components:
         - {const: bound_behind, description: 409. The bound or revision has moved past the one named.}
         - {const: bound_ahead, description: 409. The lane has not reached that position or revision.}
         - {const: snapshot_moved, description: "409. A fold names a snapshot that is not current, or a manifest that is not listed."}
-        - {const: foreign_file, description: "409. A file's name does not carry the change's token, or the file is listed already."}
+        - {const: foreign_file, description: "409. A file's name lacks the change's token, leads out of its source, or is listed already."}
         - {const: too_many_manifests, description: 409. Hand-offs resume once the file store is folded.}
         - {const: range_corrected, description: 409. A row of the range was corrected or published after the revision that was copied.}
         - {const: row_sealed, description: 409. A mover has sealed the row.}

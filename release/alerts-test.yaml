@@ -44,3 +44,12 @@ tests:
         exp_samples:
           - {labels: '{alertname="FedcatNodeBehind"}', value: 1}
           - {labels: '{alertname="FedcatNoMajority"}', value: 1}
+
+  - name: a certificate is reported a month before it expires, and a node without one never
+    interval: 1m
+    input_series:
+      - {series: 'fedcat_certificate_left_seconds{job="fedcat", instance="n1"}', values: 2592600-60x20}
+      - {series: 'fedcat_certificate_left_seconds{job="fedcat", instance="n2"}', values: NaNx20}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 5m, exp_samples: []}
+      - {expr: *firing, eval_time: 15m, exp_samples: [{labels: '{alertname="FedcatCertificateExpiring"}', value: 1}]}

@@ -65,3 +65,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} uses 60% of its heap. At 70% a leader turns commits away."
           runbook: an-upgrade
+
+      - alert: FedcatCertificateExpiring
+        expr: fedcat_certificate_left_seconds < 30 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days. Then no one can connect to it."
+          runbook: an-expiring-certificate

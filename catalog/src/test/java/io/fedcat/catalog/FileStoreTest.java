@@ -46,6 +46,9 @@ class FileStoreTest {
 
         f.refuse(FOREIGN_FILE, adding.apply(FileToken.prefix(earlier) + "a"));
         f.refuse(FOREIGN_FILE, adding.apply(FileToken.prefix(token) + "directory/a"));
+        for (String outside : List.of("/", "../", "a/../../", "s3://bucket/", "file:", "..\\")) {
+            f.refuse(FOREIGN_FILE, adding.apply(outside + own), "within the source's location");
+        }
         f.save(adding.apply(own));
         f.refuse(FOREIGN_FILE, adding.apply(own), "already");
         f.refuse(

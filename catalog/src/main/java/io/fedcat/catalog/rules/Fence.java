@@ -38,5 +38,13 @@ final class Fence {
             throw ErrorCode.FOREIGN_FILE.exception(
                     "expected a file whose name starts with '%s'; found '%s'", FileToken.prefix(token), path);
         }
+        // Readers and the collector open this path with their own permissions, which reach further than the writer's.
+        if (path.startsWith("/")
+                || path.startsWith("../")
+                || path.contains("/../")
+                || path.indexOf(':') >= 0
+                || path.indexOf('\\') >= 0) {
+            throw ErrorCode.FOREIGN_FILE.exception("expected a path within the source's location; found '%s'", path);
+        }
     }
 }

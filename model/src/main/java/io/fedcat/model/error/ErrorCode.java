@@ -43,7 +43,7 @@ public enum ErrorCode {
     BOUND_AHEAD(409),
     /** A fold names a snapshot that is not current, or a manifest that is not listed. */
     SNAPSHOT_MOVED(409),
-    /** A file's name does not carry the token of the change that adds it, or the file is listed already. */
+    /** A file's name lacks the token of the change that adds it, leads out of its source, or is listed already. */
     FOREIGN_FILE(409),
     /** Back-pressure: hand-offs resume once the file store is folded. */
     TOO_MANY_MANIFESTS(409),

@@ -3,7 +3,7 @@ package io.fedcat.model.table;
 /**
  * The files of one hand-off.
  *
- * @param path the manifest file, absolute or relative to the source's location
+ * @param path the manifest file, relative to the source's location
  * @param rows how many rows the mover says that it holds
  * @param schemaId the schema that its files were written under
  */

@@ -23,7 +23,7 @@ public final class HttpApi {
                 .setPreferNativeTransport(true)
                 .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
         Security security = Security.of(config);
-        Metrics metrics = new Metrics(services);
+        Metrics metrics = new Metrics(services, security);
         try {
             vertx.deployVerticle(
                             () -> new ApiLoop(config, security, services, metrics),

@@ -7,6 +7,7 @@ import io.fedcat.model.report.Clock;
 import io.fedcat.model.report.PinList;
 import io.fedcat.model.request.RequestKind;
 import io.fedcat.server.Usage;
+import io.fedcat.server.security.Security;
 import io.fedcat.server.state.Machine;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -15,6 +16,7 @@ import io.micrometer.core.instrument.Timer;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Locale;
@@ -22,6 +24,7 @@ import java.util.Map;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** What {@code /metrics} reports. The gauges show this node's own state, which no majority has confirmed. */
 final class Metrics {
@@ -44,12 +47,20 @@ final class Metrics {
     private final Machine machine;
     private final LagGauges lags;
 
-    Metrics(Services services) {
+    Metrics(Services services, @Nullable Security security) {
         machine = services.machine();
         lags = new LagGauges(services.watch().lags(), registry);
         ofTheCatalog();
         ofReplication(services);
         ofTheProcess(services.usage());
+        gauge(
+                "fedcat.certificate.left.seconds",
+                "Until this node's certificate expires",
+                () -> security == null
+                        ? Double.NaN
+                        : Duration.between(
+                                        Instant.now(), security.material().get().expiry())
+                                .toSeconds());
         for (RequestKind kind : RequestKind.values()) {
             String label = kind.name().toLowerCase(Locale.ROOT);
             Map<Integer, Counter> byStatus = new HashMap<>();

@@ -15,7 +15,6 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.HttpClientAgent;
 import io.vertx.core.http.HttpClientOptions;
-import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpConnectOptions;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
@@ -96,7 +95,14 @@ public final class Http implements AutoCloseable {
                     return connection.request(signed(upgrade, node));
                 })
                 .compose(request -> request.exceptionHandler(broken -> {}).connect())
-                .map(HttpClientResponse::netSocket);
+                .compose(response -> {
+                    if (response.statusCode() == 101) {
+                        return Future.succeededFuture(response.netSocket());
+                    }
+                    // A secured node that is still recovering does not know the key yet.
+                    response.request().connection().close();
+                    return Future.failedFuture("the upgrade got status " + response.statusCode());
+                });
     }
 
     CompletableFuture<Reply> get(String caller, Node node, String uri) {

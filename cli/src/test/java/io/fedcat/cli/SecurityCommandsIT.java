@@ -1,0 +1,196 @@
+package io.fedcat.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fedcat.cli.support.ExitCode;
+import io.fedcat.local.Jvm;
+import io.fedcat.local.net.Port;
+import io.fedcat.model.change.ColumnSpec;
+import io.fedcat.model.change.CreateTable;
+import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.codec.Json;
+import io.fedcat.model.request.Commit;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.TableName;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A secured node, set up as docs/security.md says, and used by workers that have only the grants that they need. */
+@SuppressWarnings("NullAway.Init") // JUnit fills the fields.
+class SecurityCommandsIT {
+    /** It would end a string or a name in SQL, add to a JDBC URL, or match other files, wherever it was not escaped. */
+    private static final String HOSTILE = "x'); DROP TABLE t; --\" ?mode=memory#%41 *[a] $(id)";
+
+    @TempDir
+    private static Path dir;
+
+    private static Process node;
+    private static String url;
+    private static Path operator;
+
+    @BeforeAll
+    static void start() throws IOException {
+        try (Port http = Port.reserveAny();
+                Port peer = Port.reserveAny()) {
+            String member = "n1@%s:%d:%d".formatted(Port.HOST, http.number(), peer.number());
+            Run init = Run.of("security init --cluster cli-test " + member + " --dir", dir.resolve("secrets"));
+            assertThat(init.exitCode()).as(init.err()).isZero();
+            String section = init.out()
+                    .lines()
+                    .filter(line -> !line.startsWith("export"))
+                    .collect(joining("\n"));
+            Path config = Files.writeString(
+                    dir.resolve("node.yaml"),
+                    "cluster: cli-test\nmember: %s\ndata_dir: %s\nwitness_dir: %s\n%s"
+                            .formatted(member, dir.resolve("data"), dir, section));
+            Run.of("cluster found --config", config).text();
+            node = new ProcessBuilder(Jvm.command(
+                            List.of("-Xmx512m", "-XX:TieredStopAtLevel=1", "-XX:-UsePerfData"),
+                            Fedcat.class,
+                            "server",
+                            "--config",
+                            config.toString()))
+                    .redirectErrorStream(true)
+                    .redirectOutput(dir.resolve("node.log").toFile())
+                    .start();
+            url = "https://" + Port.HOST + ":" + http.number();
+            operator = dir.resolve("secrets/operator.secret");
+            as(operator, "clock --timeout 2m").text();
+        }
+    }
+
+    @AfterAll
+    static void stop() {
+        node.destroyForcibly().onExit().join();
+    }
+
+    @Test
+    void secretsAreTheOwnersAloneAndAreNeverReplaced() throws IOException {
+        for (String secret : List.of("ca.key", "node-n1.key", "operator.secret")) {
+            assertThat(Files.getPosixFilePermissions(dir.resolve("secrets").resolve(secret)))
+                    .containsOnly(PosixFilePermission.OWNER_READ, PosixFilePermission.OWNER_WRITE);
+        }
+        Run.of("security init --cluster other n1@a:1:2 --dir", dir.resolve("secrets"))
+                .assertFailed(ExitCode.FAILED, "already");
+    }
+
+    @Test
+    void aKeyWorksUntilItIsRevokedAndTheNodeNeverStoresItsSecret() throws IOException {
+        Path key = key("ana", "read", "reports");
+        String secret = Files.readString(key).strip();
+        assertThat(as(key, "grant list").text()).contains("ana read reports");
+        as(key, "grant add ana admin reports").assertFailed(ExitCode.REFUSED, "forbidden");
+        String id = as(key, "key list").text().lines().toList().get(1).split(" ", -1)[0];
+
+        as(operator, "key revoke " + id).text();
+
+        as(key, "table list").assertFailed(ExitCode.REFUSED, "revoked");
+        as(key, "pin take mine").assertFailed(ExitCode.REFUSED, "revoked");
+        as(operator, "node snapshot " + url).text();
+        try (Stream<Path> files = Files.walk(dir.resolve("data"))) {
+            for (Path file : Stream.concat(files.filter(Files::isRegularFile), Stream.of(dir.resolve("node.log")))
+                    .toList()) {
+                assertThat(new String(Files.readAllBytes(file), UTF_8)).doesNotContain(secret);
+            }
+        }
+    }
+
+    @Test
+    void aClientSendsNothingToANodeThatItCannotVerify() throws IOException {
+        Run.of("clock --timeout 1s --catalog " + url + " --credential-file", operator)
+                .assertFailed(ExitCode.UNAVAILABLE, "did not answer");
+        Run.of(
+                        "clock --timeout 1s --catalog " + url.replace(Port.HOST, "localhost") + " --credential-file",
+                        operator,
+                        "--ca-file",
+                        dir.resolve("secrets/ca.pem"))
+                .assertFailed(ExitCode.UNAVAILABLE, "did not answer");
+    }
+
+    @Test
+    void hostileTextGoesThroughEveryStoreAndSqlAsMereText() throws IOException {
+        Path home = Files.createDirectories(dir.resolve("stores"));
+        Path stores = home.resolve(HOSTILE);
+        Map<String, String> mapping = Map.of("select", "id " + HOSTILE, "from", "status " + HOSTILE);
+        CreateTable table = new CreateTable(
+                TableName.parse("drop.table"),
+                List.of(
+                        new ColumnSpec("select", ColumnType.parse("long"), true),
+                        new ColumnSpec("from", ColumnType.parse("string"), false)),
+                List.of(
+                        new SourceSpec("log", SourceKind.LOG, stores + "/log", 2, LaneVector.EMPTY, null, 0, mapping),
+                        new SourceSpec(
+                                "rows", SourceKind.ROWS, stores + "/rows", 2, LaneVector.EMPTY, null, 0, mapping),
+                        SourceSpec.files("files", stores + "/files")));
+        Path definition = Files.write(dir.resolve("create.json"), Json.write(Commit.of(HOSTILE, table)));
+        Path worker = key("mover", "write", "drop.table");
+        Path analyst = key("analyst", "read", "drop");
+        as(worker, "commit -f", definition).assertFailed(ExitCode.REFUSED, "alter on drop.table");
+        as(key("editor", "alter", "drop"), "commit -f", definition).text();
+
+        Path row = Files.write(dir.resolve("row.jsonl"), Json.write(Map.of("select", 1, "from", HOSTILE)));
+        as(analyst, "ingest drop.table --source rows", row).assertFailed(ExitCode.REFUSED, "write on drop.table");
+        for (String step : List.of(
+                "ingest drop.table " + row,
+                "mover drop.table --once --from log --to rows --leave 0s",
+                "mover drop.table --once --from rows --to files --leave 0s",
+                "folder drop.table --once",
+                "collector drop.table --once")) {
+            as(worker, step).text();
+            Run query = as(
+                    analyst,
+                    "sql --csv",
+                    "SELECT count(*) FROM \"drop\".\"table\" WHERE \"from\" = '" + HOSTILE.replace("'", "''") + "'");
+            assertThat(query.text().lines()).as("after %s", step).endsWith("1");
+        }
+
+        assertThat(home.toFile().list()).containsExactly(HOSTILE);
+        assertThat(as(analyst, "table history drop.table").text()).contains("editor: " + HOSTILE, "mover: ");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"..", "../x", "a/b", "a\"b", "a'b", "a b", "a;b", "a%2Fb", "a\\b", "<b>"})
+    void aHostileNameIsNoNameAtAll(String name) throws IOException {
+        String template = """
+                {"author": "a", "changes": [{"type": "create_table", "table": "NAMESPACE.TABLE",
+                 "columns": [{"name": "COLUMN", "type": "long"}], "sources": [{"name": "SOURCE", "kind": "files", "location": "/f"}]}]}""";
+        String quoted = new String(Json.write(name), UTF_8);
+        for (String place : List.of("NAMESPACE", "TABLE", "COLUMN", "SOURCE")) {
+            Path commit = Files.writeString(
+                    dir.resolve("hostile.json"), template.replace(place, quoted.substring(1, quoted.length() - 1)));
+            as(operator, "commit -f", commit).assertFailed(ExitCode.USAGE, "letters, digits and underscores");
+        }
+        as(operator, "grant add ana read", name).assertFailed(ExitCode.USAGE, "letters, digits and underscores");
+        Run.of("security certify --cluster cli-test --dir", dir.resolve("secrets"), name + "@a:1:2")
+                .assertFailed(ExitCode.USAGE, "expected a member");
+    }
+
+    private static Path key(String principal, String privilege, String scope) throws IOException {
+        as(operator, "grant add", principal, privilege, scope).text();
+        return Files.writeString(
+                dir.resolve(principal + ".secret"),
+                as(operator, "key create", principal).text());
+    }
+
+    private static Run as(Path credential, String line, Object... more) {
+        return Run.of(
+                "--catalog %s --ca-file %s --credential-file %s %s"
+                        .formatted(url, dir.resolve("secrets/ca.pem"), credential, line),
+                more);
+    }
+}
