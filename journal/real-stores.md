@@ -43,6 +43,17 @@ for the server, so no check was changed, and queries gain too.
 |---|--:|--:|--:|--:|
 | `torture --stores real --seconds 150 --seed 1`, every kind of fault | 271,691 | 45 | 298 | 0 |
 
+## How fast
+
+One mover's thread drained the demo's table (256 partitions, 16 row lanes, six columns), once. The servers ran on the same machine, which had twice as
+much work as cores, so these only show that nothing is badly slow. The brief's 400,000 events a second have not been run on these stores.
+
+| From, to | Rows | Rows a second |
+|---|--:|--:|
+| Kafka to files | 3,000,000 | 171,000 |
+| Kafka to PostgreSQL | 500,000 | 34,000 |
+| PostgreSQL to files | 500,000 | 92,000 |
+
 ## Parquet on S3
 
 | Option | Verdict |
