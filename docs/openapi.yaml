@@ -108,6 +108,7 @@ paths:
             application/vnd.fedcat.cut.v1: {}
         "400": {$ref: "#/components/responses/Malformed"}
         "404": {$ref: "#/components/responses/NotFound"}
+        "410": {$ref: "#/components/responses/BelowHorizon"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
@@ -385,6 +386,7 @@ paths:
               schema: {$ref: "#/components/schemas/Retention"}
         "400": {$ref: "#/components/responses/Malformed"}
         "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Conflict"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
   /v1/stream:
@@ -432,6 +434,52 @@ paths:
           application/json:
             schema: {$ref: "#/components/schemas/ChangeAccess"}
             example: {add_grants: [{to: "group:analysts", privilege: read, scope: tidewater}]}
+      responses: *outcomes
+
+  /v1/backup:
+    get:
+      operationId: getBackup
+      tags: [cluster]
+      summary: A backup that holds every commit saved before this request.
+      description: It needs `admin` on `*`. `fedcat backup show` tells whether a file is whole.
+      responses:
+        "200":
+          description: The backup, as `fedcat backup restore` takes it.
+          content:
+            application/octet-stream: {}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/restores:
+    get:
+      operationId: listRestores
+      tags: [cluster]
+      summary: The restores that this catalog has been through, and a page of the tables in quarantine.
+      description: It needs `admin` on `*`.
+      parameters:
+        - {name: after, in: query, description: The last table of the page before., schema: {$ref: "#/components/schemas/TableName"}}
+        - $ref: "#/components/parameters/Limit"
+      responses:
+        "200":
+          description: The restores, oldest first.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/RestoreList"}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/restores/lift:
+    post:
+      operationId: liftQuarantine
+      tags: [cluster]
+      summary: Let workers at restored tables again. Check first that their stores hold all that they name.
+      description: The receipt is `released`. It needs `admin` on each table.
+      parameters: [$ref: "#/components/parameters/RequestId"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/LiftQuarantine"}
+            example: {tables: [tidewater.shipment_events]}
       responses: *outcomes
 
   /v1/voters:
@@ -641,8 +689,8 @@ components:
     TooLarge: {description: "`too_large`. This attempt changed nothing. A body may have 4 MiB.", content: *problem}
     IdReused: {description: "`id_reused`. The id belongs to a different request. Nothing changed.", content: *problem}
     NotFound: {description: "`unknown_table` or `unknown_pin`.", content: *problem}
-    Conflict: {description: "`future_version` or `bad_membership`.", content: *problem}
-    BelowHorizon: {description: "`below_horizon`. Some of the commits asked for are no longer known.", content: *problem}
+    Conflict: {description: "`future_version`, `quarantined` or `bad_membership`.", content: *problem}
+    BelowHorizon: {description: "`below_horizon`: some of the commits asked for are no longer known. Or `restored`.", content: *problem}
     Voters:
       description: The voters.
       content:
@@ -1353,6 +1401,27 @@ components:
         remove_grants: {type: array, items: {$ref: "#/components/schemas/Grant"}}
 
     # ---- The cluster
+    RestoreList:
+      type: object
+      required: [restores, quarantined, more]
+      properties:
+        restores:
+          type: array
+          items:
+            type: object
+            description: Whatever had a version between these two is lost.
+            required: [cluster, backup_version, version]
+            properties:
+              cluster: {type: string, description: The id of the cluster that was backed up.}
+              backup_version: {$ref: "#/components/schemas/Version"}
+              version: {$ref: "#/components/schemas/Version"}
+        quarantined: {type: array, items: {$ref: "#/components/schemas/TableName"}}
+        more: {type: boolean}
+    LiftQuarantine:
+      type: object
+      required: [tables]
+      properties:
+        tables: {type: array, minItems: 1, items: {$ref: "#/components/schemas/TableName"}}
     Voters:
       type: object
       required: [leader, voters]
@@ -1439,6 +1508,8 @@ components:
         - {const: narrowing_type, description: 409. The new type is not a widening of the old one.}
         - {const: bad_mapping, description: "409. A mapping misses a column, names an unknown one, or uses a field that it may not."}
         - {const: bad_schema, description: "409. The schema would have no column, or would lose a key column."}
+        - {const: restored, description: 410. The version was lost when the catalog was restored from a backup. Read a new cut.}
+        - {const: quarantined, description: 409. The table was restored and its stores have not been checked yet.}
         - {const: below_horizon, description: 410. The version is older than the horizon.}
         - {const: future_version, description: 409. The catalog has not reached that version.}
         - {const: bad_membership, description: "409. The voters cannot be changed that way, or the node is in the wrong state."}

@@ -14,6 +14,7 @@ import io.fedcat.model.report.ClaimList;
 import io.fedcat.model.report.Clock;
 import io.fedcat.model.report.History;
 import io.fedcat.model.report.PinList;
+import io.fedcat.model.report.RestoreList;
 import io.fedcat.model.report.SchemaHistory;
 import io.fedcat.model.report.TableList;
 import io.fedcat.model.retention.Pin;
@@ -157,7 +158,7 @@ public final class Catalog {
 
     /** The table's first commits after {@code version}, its drop among them. If there are none it costs one look-up. */
     public History changesAfter(TableName name, long version, int limit) {
-        state.versions().requireReached(Limits.notNegative("a version", version));
+        state.requireVersion(Limits.notNegative("a version", version));
         return timeline(name).after(version, pageSize(limit));
     }
 
@@ -166,6 +167,7 @@ public final class Catalog {
     }
 
     public Retention retention(TableName name) {
+        state.restores().requireNotQuarantined(name);
         StoreUse use = new StoreUse();
         List<Retention.Departed> departed =
                 state.tables().departures().behind(state.horizon().version(), name);
@@ -176,6 +178,16 @@ public final class Catalog {
                 state.claims().on(name).stream().map(Claim::token).toList();
         return new Retention(
                 version(), state.horizon().version(), state.claims().lastToken(), liveTokens, use.stores(), departed);
+    }
+
+    /** A page of the quarantined tables follows {@code after}. */
+    public RestoreList restores(@Nullable TableName after, int limit) {
+        return state.restores().report(after, pageSize(limit));
+    }
+
+    /** Fails if a restore has lost that version, so that a client which holds it learns that its table went back. */
+    public void requireNotLost(long version) {
+        state.restores().requireNotLost(version);
     }
 
     public Access access() {

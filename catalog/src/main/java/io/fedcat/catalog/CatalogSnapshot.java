@@ -4,6 +4,7 @@ import io.fedcat.catalog.access.Access;
 import io.fedcat.catalog.claims.Claims;
 import io.fedcat.catalog.history.Versions;
 import io.fedcat.catalog.outcomes.Outcomes;
+import io.fedcat.catalog.restore.Restores;
 import io.fedcat.catalog.retention.Horizon;
 import io.fedcat.catalog.retention.Pins;
 import io.fedcat.catalog.snapshot.FrameReader;
@@ -20,7 +21,7 @@ import java.io.OutputStream;
 
 /** A whole catalog as a stream of bytes. Equal catalogs give equal bytes, so replicas can be compared by them. */
 public final class CatalogSnapshot {
-    private static final String FORMAT = "fedcat catalog snapshot, format 3";
+    static final String FORMAT = "fedcat catalog snapshot, format 4";
 
     private CatalogSnapshot() {}
 
@@ -36,6 +37,7 @@ public final class CatalogSnapshot {
         state.horizon().write(out);
         state.outcomes().write(out);
         state.access().write(out);
+        state.restores().write(out);
         out.finish();
     }
 
@@ -58,7 +60,8 @@ public final class CatalogSnapshot {
                     Pins.read(in),
                     Horizon.read(in),
                     Outcomes.read(in),
-                    Access.read(in));
+                    Access.read(in),
+                    Restores.read(in));
             in.finish();
             verify(state);
             return new Catalog(state);

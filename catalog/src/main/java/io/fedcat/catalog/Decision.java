@@ -4,12 +4,15 @@ import io.fedcat.catalog.access.Permission;
 import io.fedcat.catalog.access.Rights;
 import io.fedcat.catalog.claims.Claims;
 import io.fedcat.catalog.rules.Committer;
+import io.fedcat.model.change.Change;
+import io.fedcat.model.change.DropTable;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
 import io.fedcat.model.request.AcquireClaim;
 import io.fedcat.model.request.ChangeAccess;
 import io.fedcat.model.request.Commit;
+import io.fedcat.model.request.LiftQuarantine;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.Receipt;
 import io.fedcat.model.request.ReleaseClaim;
@@ -65,10 +68,16 @@ record Decision(State state, Outcome<?> outcome, List<TableName> changed) {
             case RELEASE_PIN -> released(state.with(state.pins().release(((ReleasePin) request).name())));
             case CHANGE_ACCESS ->
                 saved(state.with(state.access().change((ChangeAccess) request)), new Receipt.AccessChanged());
+            case LIFT_QUARANTINE -> released(state.with(state.restores().lift(((LiftQuarantine) request).tables())));
         };
     }
 
     private static Decision commit(State state, Commit commit, @Nullable String principal) {
+        for (Change change : commit.changes()) {
+            if (!(change instanceof DropTable)) {
+                state.restores().requireNotQuarantined(change.table());
+            }
+        }
         long version = state.version() + 1;
         Committer.Result result =
                 Committer.decide(commit, principal, version, state.clockMs(), state.tables(), state.claims());
@@ -76,6 +85,7 @@ record Decision(State state, Outcome<?> outcome, List<TableName> changed) {
     }
 
     private static Decision acquire(State state, AcquireClaim request, @Nullable String principal) {
+        state.restores().requireNotQuarantined(request.table());
         Source source = state.tables().get(request.table()).table().source(request.source());
         Claims claims = state.claims().grant(request, principal, source, state.clockMs());
         return saved(state.with(claims), new Receipt.Granted(claims.live(claims.lastToken())));
@@ -92,7 +102,7 @@ record Decision(State state, Outcome<?> outcome, List<TableName> changed) {
 
     private static Decision takePin(State state, TakePin request, @Nullable String principal) {
         long version = Objects.requireNonNullElse(request.version(), state.version());
-        state.versions().requireReached(version);
+        state.requireVersion(version);
         state.horizon().requireRetained(version);
         Pin pin = new Pin(request.name(), version, request.holder(), state.clockMs() + request.ttlMs(), principal);
         return pinned(state.with(state.pins().take(pin)), pin.name());

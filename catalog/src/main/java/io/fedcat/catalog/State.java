@@ -4,6 +4,7 @@ import io.fedcat.catalog.access.Access;
 import io.fedcat.catalog.claims.Claims;
 import io.fedcat.catalog.history.Versions;
 import io.fedcat.catalog.outcomes.Outcomes;
+import io.fedcat.catalog.restore.Restores;
 import io.fedcat.catalog.retention.Horizon;
 import io.fedcat.catalog.retention.Pins;
 import io.fedcat.catalog.rules.Committer;
@@ -18,9 +19,18 @@ record State(
         Pins pins,
         Horizon horizon,
         Outcomes outcomes,
-        Access access) {
+        Access access,
+        Restores restores) {
     static final State EMPTY = new State(
-            0, Tables.EMPTY, Versions.EMPTY, Claims.EMPTY, Pins.EMPTY, Horizon.START, Outcomes.EMPTY, Access.EMPTY);
+            0,
+            Tables.EMPTY,
+            Versions.EMPTY,
+            Claims.EMPTY,
+            Pins.EMPTY,
+            Horizon.START,
+            Outcomes.EMPTY,
+            Access.EMPTY,
+            Restores.NONE);
 
     long version() {
         return versions.last();
@@ -32,7 +42,15 @@ record State(
             return this;
         }
         return new State(
-                stampMs, tables, versions, claims.expire(stampMs), pins.expire(stampMs), horizon, outcomes, access);
+                stampMs,
+                tables,
+                versions,
+                claims.expire(stampMs),
+                pins.expire(stampMs),
+                horizon,
+                outcomes,
+                access,
+                restores);
     }
 
     /** Moves the horizon, and forgets what has fallen behind it. */
@@ -50,7 +68,8 @@ record State(
                 pins,
                 moved,
                 outcomes.forgetOld(clockMs),
-                access);
+                access,
+                restores);
     }
 
     State with(Committer.Result commit) {
@@ -62,22 +81,33 @@ record State(
                 pins,
                 horizon,
                 outcomes,
-                access);
+                access,
+                restores);
     }
 
     State with(Claims newClaims) {
-        return new State(clockMs, tables, versions, newClaims, pins, horizon, outcomes, access);
+        return new State(clockMs, tables, versions, newClaims, pins, horizon, outcomes, access, restores);
     }
 
     State with(Pins newPins) {
-        return new State(clockMs, tables, versions, claims, newPins, horizon, outcomes, access);
+        return new State(clockMs, tables, versions, claims, newPins, horizon, outcomes, access, restores);
     }
 
     State with(Outcomes newOutcomes) {
-        return new State(clockMs, tables, versions, claims, pins, horizon, newOutcomes, access);
+        return new State(clockMs, tables, versions, claims, pins, horizon, newOutcomes, access, restores);
     }
 
     State with(Access newAccess) {
-        return new State(clockMs, tables, versions, claims, pins, horizon, outcomes, newAccess);
+        return new State(clockMs, tables, versions, claims, pins, horizon, outcomes, newAccess, restores);
+    }
+
+    State with(Restores newRestores) {
+        return new State(clockMs, tables, versions, claims, pins, horizon, outcomes, access, newRestores);
+    }
+
+    /** Fails unless this catalog has had that version. */
+    void requireVersion(long version) {
+        versions.requireReached(version);
+        restores.requireNotLost(version);
     }
 }

@@ -87,7 +87,8 @@ class CatalogSnapshotTest {
                 old.pins(),
                 old.horizon(),
                 old.outcomes(),
-                old.access())));
+                old.access(),
+                old.restores())));
     }
 
     private static void assertBroken(byte[] snapshot, String reason) {

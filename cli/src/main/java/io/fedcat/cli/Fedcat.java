@@ -2,6 +2,7 @@ package io.fedcat.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fedcat.cli.backup.BackupCommand;
 import io.fedcat.cli.cluster.ClusterCommand;
 import io.fedcat.cli.cluster.NodeCommand;
 import io.fedcat.cli.cluster.ServerCommand;
@@ -80,6 +81,7 @@ public final class Fedcat {
             ClusterCommand.class,
             VoterCommand.class,
             NodeCommand.class,
+            BackupCommand.class,
             BenchCommand.class,
             GeneratorCommand.class,
             TortureCommand.class);

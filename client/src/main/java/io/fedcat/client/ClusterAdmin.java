@@ -5,14 +5,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.fedcat.client.transport.Call;
 import io.fedcat.client.transport.Caller;
 import io.fedcat.client.transport.Query;
+import io.fedcat.client.transport.Reply;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeStatus;
 import io.fedcat.model.cluster.Voters;
+import io.fedcat.model.report.RestoreList;
+import io.fedcat.model.table.TableName;
 import io.vertx.core.http.HttpMethod;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Looks at and changes the cluster itself. Calls that take a URL go to that node alone. */
 public final class ClusterAdmin {
@@ -55,6 +59,16 @@ public final class ClusterAdmin {
     public CompletableFuture<NodeStatus> snapshot(URI node) {
         return caller.json(
                 Call.write(HttpMethod.POST, "/v1/node/snapshot").onlyAt(node).taking(SLOW), NodeStatus.class);
+    }
+
+    /** The bytes of a backup that holds every commit saved before this call. */
+    public CompletableFuture<byte[]> backup() {
+        return caller.call(Call.read(new Query("/v1/backup")).taking(SLOW)).thenApply(Reply::bodyIfOk);
+    }
+
+    /** The restores so far, and the first quarantined tables, or those that follow one. */
+    public CompletableFuture<RestoreList> restores(@Nullable TableName after) {
+        return caller.get(new Query("/v1/restores").with("after", after), RestoreList.class);
     }
 
     private CompletableFuture<Voters> changeVoters(HttpMethod method, String voter) {

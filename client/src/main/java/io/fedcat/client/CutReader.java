@@ -101,6 +101,10 @@ final class CutReader {
                     failOverdue(batch, failure);
                 }
             } catch (CatalogException e) {
+                if (e.code() == ErrorCode.RESTORED) {
+                    // The callers are told once. Their next cuts begin afresh.
+                    held.clear();
+                }
                 batch.forEach(ask -> ask.cut.completeExceptionally(e));
             } finally {
                 toForget.forEach(held::remove);

@@ -69,6 +69,10 @@ final class HeldTables {
         held.remove(name);
     }
 
+    void clear() {
+        held.clear();
+    }
+
     private Held formOf(Table table) {
         if (held.size() <= FEW || Lineage.bytesOf(table) > SMALL_BYTES) {
             return new Decoded(table.changedAt(), table);

@@ -29,6 +29,7 @@ public final class ClusterBuilder {
     private int eventLoops;
     private String heap = "1g";
     private boolean detached;
+    private @Nullable Path backup;
     private boolean proxied;
     private @Nullable UnaryOperator<SecurityConfig> security;
     private int spareNodes = 2;
@@ -108,6 +109,12 @@ public final class ClusterBuilder {
     /** Adds flags for each node's JVM. They come last, so they win. */
     public ClusterBuilder jvmFlags(String... flags) {
         jvmFlags.addAll(List.of(flags));
+        return this;
+    }
+
+    /** Begins with the tables of a backup. */
+    public ClusterBuilder restoring(Path file) {
+        backup = file;
         return this;
     }
 
@@ -196,7 +203,7 @@ public final class ClusterBuilder {
                             ? null
                             : security.apply(LocalCluster.keyringIn(root).certify(id, member)),
                     false);
-            home.found(config, flags());
+            home.found(config, flags(), index == 0 ? backup : null);
         }
         return new LocalCluster(root, !detached, addresses, planned, network);
     }

@@ -9,11 +9,13 @@ import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.codec.Json;
 import io.fedcat.server.ConfigFile;
 import io.fedcat.server.disk.DataDirectory;
+import io.fedcat.server.raft.Restoring;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A node's directory. Only {@link #data} is the node's disk; the rest survives when that is erased or rolled back. */
 record NodeHome(Path root) {
@@ -54,14 +56,16 @@ record NodeHome(Path root) {
     }
 
     /** Creates it as one of the first nodes. */
-    void found(NodeConfig config, List<String> jvmFlags) {
+    void found(NodeConfig config, List<String> jvmFlags, @Nullable Path backup) {
         try {
-            if (!config.replica()) {
+            if (backup != null) {
+                Restoring.found(config, backup);
+            } else if (!config.replica()) {
                 DataDirectory.found(config);
             }
             create(config, Jvm.nodeOptions() + "\n" + quoted(jvmFlags));
         } catch (IOException e) {
-            throw new LocalClusterException("Could not found " + config.member().name(), e);
+            throw new LocalClusterException("Could not found " + config.member().name() + ": " + e.getMessage(), e);
         }
     }
 

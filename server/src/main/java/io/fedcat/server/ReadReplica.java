@@ -22,9 +22,11 @@ final class ReadReplica {
     private static final Logger LOG = LoggerFactory.getLogger(ReadReplica.class);
 
     private final Roster roster;
+    private final HttpApi api;
 
-    private ReadReplica(Roster roster) {
+    private ReadReplica(Roster roster, HttpApi api) {
         this.roster = roster;
+        this.api = api;
     }
 
     static ReadReplica start(NodeConfig config) throws IOException {
@@ -35,7 +37,7 @@ final class ReadReplica {
         Operator operator = new ReplicaOperator(config, machine, subscription, roster);
         Watch watch = Watch.start(config, peers, operator::status, machine);
         peers.listen(Map.of(Verb.STATUS, watch.roll()::answer));
-        HttpApi.start(
+        HttpApi api = HttpApi.start(
                 config,
                 new Services(
                         machine,
@@ -52,11 +54,12 @@ final class ReadReplica {
                 config.member().name(),
                 config.cluster(),
                 config.urlOf(config.member()));
-        return new ReadReplica(roster);
+        return new ReadReplica(roster, api);
     }
 
-    /** Has the voters stop naming it to clients. */
+    /** Has the voters stop naming it to clients, and sends away those that it has. */
     void leave() {
         roster.leave().join();
+        api.drain();
     }
 }

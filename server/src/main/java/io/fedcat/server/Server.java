@@ -40,10 +40,12 @@ final class Server {
     private final DataDirectory directory;
 
     private final Replica replica;
+    private final HttpApi api;
 
-    private Server(DataDirectory directory, Replica replica) {
+    private Server(DataDirectory directory, Replica replica, HttpApi api) {
         this.directory = directory;
         this.replica = replica;
+        this.api = api;
     }
 
     static Server start(NodeConfig config, Path configFile) throws IOException {
@@ -97,7 +99,7 @@ final class Server {
         Understudy.start();
         roster.start(operator);
         proposer.startTicking();
-        HttpApi.start(
+        HttpApi api = HttpApi.start(
                 config,
                 new Services(
                         replica.machine(),
@@ -114,11 +116,14 @@ final class Server {
                 config.urlOf(config.member()),
                 disk.term(),
                 disk.position());
-        return new Server(directory, replica);
+        return new Server(directory, replica, api);
     }
 
-    /** Spares the others the wait for an election timeout. */
-    void handOverLeadership() {
+    /** It goes on voting while it drains, and nothing is closed: the disk must be right after a kill anyway. */
+    void leave() {
+        replica.handOverLeadership().join();
+        api.drain();
+        // Another node that is stopping may have handed over to this one meanwhile.
         replica.handOverLeadership().join();
     }
 }

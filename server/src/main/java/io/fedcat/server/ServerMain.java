@@ -23,15 +23,13 @@ public final class ServerMain {
         }
     }
 
-    /** Serves until the process is told to end. A node has no orderly shutdown to get wrong: stopping is crashing. */
+    /** Serves until the process is told to end. Leaving in order only spares its clients a wait; a kill is as safe. */
     public static void run(Path configFile) throws IOException, InterruptedException {
         Thread.setDefaultUncaughtExceptionHandler(
                 (thread, e) -> Halt.because("thread " + thread.getName() + " died", e));
         NodeConfig config = ConfigFile.read(configFile);
         Exposure.check(config);
-        Runnable leave = config.replica()
-                ? ReadReplica.start(config)::leave
-                : Server.start(config, configFile)::handOverLeadership;
+        Runnable leave = config.replica() ? ReadReplica.start(config)::leave : Server.start(config, configFile)::leave;
         Runtime.getRuntime().addShutdownHook(new Thread(leave, "fedcat-shutdown"));
         new CountDownLatch(1).await();
     }

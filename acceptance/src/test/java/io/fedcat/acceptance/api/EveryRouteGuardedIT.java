@@ -31,6 +31,7 @@ import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
 import io.fedcat.model.request.ChangeAccess;
 import io.fedcat.model.request.Commit;
+import io.fedcat.model.request.LiftQuarantine;
 import io.fedcat.model.request.ReleaseClaim;
 import io.fedcat.model.request.ReleasePin;
 import io.fedcat.model.request.RenewClaims;
@@ -94,6 +95,7 @@ class EveryRouteGuardedIT {
                         new TakePin("new", null, "eve", 3_600_000),
                         new RenewPin("held", 7_200_000),
                         new ReleasePin("held"),
+                        new LiftQuarantine(List.of(TABLE)),
                         ChangeAccess.addGrants(new Grant("eve", ADMIN, Scope.ALL)))
                 .collect(Collectors.toMap(request -> RequestKind.of(request).path(), request -> request));
         assertThat(writesByPath).hasSize(RequestKind.values().length);

@@ -44,6 +44,7 @@ import io.fedcat.model.report.Clock;
 import io.fedcat.model.request.AcquireClaim;
 import io.fedcat.model.request.ChangeAccess;
 import io.fedcat.model.request.Commit;
+import io.fedcat.model.request.LiftQuarantine;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.Receipt;
 import io.fedcat.model.request.ReleaseClaim;
@@ -98,6 +99,7 @@ class OpenApiIT {
         readTheCatalog();
         endClaimsPinsAndTheTable();
         changeAccess();
+        backUp();
         openACallStream();
         retryInVain();
         operateTheCluster();
@@ -202,6 +204,12 @@ class OpenApiIT {
         Call removal = Call.post(new ChangeAccess(List.of(), List.of(key.id()), List.of(), List.of(grant)));
         expect(200, removal);
         expect(409, removal);
+    }
+
+    private void backUp() {
+        expect(200, Call.get("/v1/backup"));
+        expect(200, Call.get("/v1/restores"));
+        expect(200, Call.post(new LiftQuarantine(List.of(TABLE))));
     }
 
     private void openACallStream() throws IOException {

@@ -14,6 +14,7 @@ import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.AcquireClaim;
 import io.fedcat.model.request.ChangeAccess;
 import io.fedcat.model.request.Commit;
+import io.fedcat.model.request.LiftQuarantine;
 import io.fedcat.model.request.ReleaseClaim;
 import io.fedcat.model.request.ReleasePin;
 import io.fedcat.model.request.RenewPin;
@@ -37,6 +38,8 @@ public record Permission(Rights rights, Claims claims, Pins pins) {
             case RENEW_PIN -> () -> requireOverPin(((RenewPin) request).name());
             case RELEASE_PIN -> () -> requireOverPin(((ReleasePin) request).name());
             case CHANGE_ACCESS -> () -> requireFor((ChangeAccess) request);
+            case LIFT_QUARANTINE ->
+                () -> ((LiftQuarantine) request).tables().forEach(table -> rights.require(Privilege.ADMIN, table));
         };
         check.run();
     }

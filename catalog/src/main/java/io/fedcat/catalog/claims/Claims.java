@@ -38,7 +38,7 @@ public final class Claims {
         this.lastToken = lastToken;
     }
 
-    private static Claims none(long lastToken) {
+    public static Claims none(long lastToken) {
         Comparator<Claim> soonestFirst =
                 Comparator.comparingLong(Claim::expiresAtMs).thenComparingLong(Claim::token);
         return new Claims(ShardedMap.empty(), TreePSet.empty(soonestFirst), LaneIndex.EMPTY, lastToken);

@@ -59,9 +59,9 @@ public final class VersionEntry {
     public static byte[] encode(
             long version, long clockMs, String author, @Nullable String principal, List<Effect> effects) {
         ByteWriter out = Values.writePrincipal(new ByteWriter().number(clockMs).text(author), principal);
-        Effect first = effects.get(0);
-        if (effects.size() == 1 && first.before != null && first.after != null) {
-            return writePart(out.number(first.after.id()), version, first).toArray();
+        Effect only = effects.size() == 1 ? effects.get(0) : null;
+        if (only != null && only.before != null && only.after != null) {
+            return writePart(out.number(only.after.id()), version, only).toArray();
         }
         out.number(NAMED).number(effects.size());
         for (Effect effect : effects) {

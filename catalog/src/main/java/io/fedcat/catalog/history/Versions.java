@@ -40,6 +40,11 @@ public final class Versions {
         this.last = last;
     }
 
+    /** No entries, but the next one follows that version. */
+    public static Versions after(long last) {
+        return new Versions(TreePMap.empty(), NO_ENTRIES, 0, last);
+    }
+
     /** The catalog's version. */
     public long last() {
         return last;

@@ -48,6 +48,11 @@ public final class Outcomes {
         this.forgottenBelowMs = forgottenBelowMs;
     }
 
+    /** It has forgotten every id that was born before that time, and knows no other. */
+    public static Outcomes forgottenBelow(long clockMs) {
+        return new Outcomes(TreePMap.empty(), 0, 0, clockMs);
+    }
+
     /** The answer that follows from the id alone, or null if the request is new and must be decided. */
     public @Nullable Answer answerById(RequestId id, int fingerprint, long clockMs) {
         if (id.bornMs() < forgottenBelowMs) {

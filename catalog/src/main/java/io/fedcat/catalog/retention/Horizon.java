@@ -18,10 +18,15 @@ import org.pcollections.TreePMap;
  *     newest that is old enough, so it is where the horizon would be without named pins.
  */
 public record Horizon(long version, long retentionMs, TreePMap<Long, Long> marks) {
-    public static final Horizon START = new Horizon(0, 0, TreePMap.singleton(0L, 0L));
+    public static final Horizon START = at(0);
 
     private static final long LEAST_MARGIN_MS = 1000;
     private static final int MARGINS_IN_RETENTION = 20;
+
+    /** That of a catalog which has had no version but this. */
+    public static Horizon at(long version) {
+        return new Horizon(version, 0, TreePMap.singleton(version, 0L));
+    }
 
     public void requireRetained(long wanted) {
         if (wanted < version) {

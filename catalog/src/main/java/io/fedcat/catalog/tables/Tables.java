@@ -125,6 +125,10 @@ public final class Tables {
         return new Tables(live, names, dropped, more, lastId);
     }
 
+    public Tables withIdsAfter(long id) {
+        return new Tables(live, names, dropped, departures, id);
+    }
+
     public Tables forgetOld(long horizon, long clockMs) {
         return new Tables(live, names, dropped.forgetBelow(horizon), departures.forgetOld(horizon, clockMs), lastId);
     }

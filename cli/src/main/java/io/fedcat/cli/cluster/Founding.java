@@ -40,10 +40,17 @@ final class Founding {
     @Option(names = "--secured", description = "With TLS and credentials. It prints how to act as the operator.")
     boolean secured;
 
+    @Option(names = "--restore", paramLabel = "FILE", description = "Begin with the tables of this backup.")
+    @Nullable
+    Path backup;
+
     /** Founds the cluster unless it exists, starts the nodes that are down, and waits until they serve. */
     LocalCluster bringUp(Path dir) {
         if (!LocalCluster.existsIn(dir)) {
             return builder(dir).start();
+        }
+        if (backup != null) {
+            throw ExitCode.USAGE.failure("that directory holds a cluster already. Restore into a new one");
         }
         LocalCluster cluster = LocalCluster.open(dir);
         NodeConfig first = cluster.node(0).config();
@@ -63,6 +70,7 @@ final class Founding {
         Optional.ofNullable(basePort).ifPresent(builder::basePort);
         Optional.ofNullable(retention).ifPresent(builder::retention);
         Optional.ofNullable(heap).ifPresent(builder::heap);
+        Optional.ofNullable(backup).ifPresent(builder::restoring);
         return secured ? builder.secured() : builder;
     }
 

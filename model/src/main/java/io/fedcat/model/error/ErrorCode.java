@@ -68,6 +68,10 @@ public enum ErrorCode {
     BELOW_HORIZON(410),
     /** The catalog has not reached that version. */
     FUTURE_VERSION(409),
+    /** The version was lost when the catalog was restored from an earlier backup. */
+    RESTORED(410),
+    /** The table was restored from a backup, and its stores have not been checked yet. */
+    QUARANTINED(409),
 
     /** The voters cannot be changed that way, or the node is not in the state that the request needs. */
     BAD_MEMBERSHIP(409),

@@ -6,4 +6,12 @@ package io.fedcat.model.request;
  * @param <R> what the client gets if it is saved
  */
 public sealed interface Request<R extends Receipt>
-        permits Commit, AcquireClaim, RenewClaims, ReleaseClaim, TakePin, RenewPin, ReleasePin, ChangeAccess {}
+        permits Commit,
+                AcquireClaim,
+                RenewClaims,
+                ReleaseClaim,
+                TakePin,
+                RenewPin,
+                ReleasePin,
+                ChangeAccess,
+                LiftQuarantine {}

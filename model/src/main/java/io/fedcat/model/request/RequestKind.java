@@ -11,7 +11,8 @@ public enum RequestKind {
     TAKE_PIN(TakePin.class, "/v1/pins"),
     RENEW_PIN(RenewPin.class, "/v1/pins/renew"),
     RELEASE_PIN(ReleasePin.class, "/v1/pins/release"),
-    CHANGE_ACCESS(ChangeAccess.class, "/v1/access");
+    CHANGE_ACCESS(ChangeAccess.class, "/v1/access"),
+    LIFT_QUARANTINE(LiftQuarantine.class, "/v1/restores/lift");
 
     private static final List<RequestKind> ALL = List.of(values());
 

@@ -19,7 +19,9 @@ import java.util.stream.Stream;
 
 /** A node's directory, locked for one process, and marked with whose it is. */
 public final class DataDirectory implements AutoCloseable {
-    private static final int FORMAT = 2;
+    /** Raise it with the format of the log or of a snapshot, so that a node says at its start what is wrong. */
+    private static final int FORMAT = 3;
+
     private static final String IDENTITY = "identity.json";
     private static final String IDENTITY_DRAFT = "identity.tmp";
     private static final String LOCK = "lock";
@@ -28,11 +30,18 @@ public final class DataDirectory implements AutoCloseable {
     /** @param founders the first voters, if this directory was made by founding */
     record Identity(int format, String cluster, Member member, List<Member> founders) {}
 
+    /** Puts a new directory's first contents in it. */
+    public interface Contents {
+        Contents NONE = directory -> {};
+
+        void writeTo(Path directory) throws IOException;
+    }
+
     private final Path path;
     private final FileChannel lock;
     private final Identity identity;
 
-    private DataDirectory(NodeConfig config, List<Member> founders) throws IOException {
+    private DataDirectory(NodeConfig config, List<Member> founders, Contents contents) throws IOException {
         path = Files.createDirectories(Path.of(config.dataDir())).toAbsolutePath();
         lock = FileChannel.open(path.resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         try {
@@ -40,7 +49,7 @@ public final class DataDirectory implements AutoCloseable {
                 throw new IOException("Another process is using " + path + ". Stop it first.");
             }
             if (!Files.exists(path.resolve(IDENTITY))) {
-                mark(new Identity(FORMAT, config.cluster(), config.member(), founders));
+                mark(new Identity(FORMAT, config.cluster(), config.member(), founders), contents);
             } else if (!founders.isEmpty()) {
                 throw new IOException(
                         path + " belongs to a cluster already. Founding happens once; just start the node.");
@@ -54,18 +63,26 @@ public final class DataDirectory implements AutoCloseable {
 
     /** Makes this node one of the first voters of a new cluster, together with its configured peers. */
     public static void found(NodeConfig config) throws IOException {
+        found(config, Contents.NONE);
+    }
+
+    /** The directory is marked last, so that no node starts on a part of these contents. */
+    public static void found(NodeConfig config, Contents contents) throws IOException {
         if (config.replica()) {
             throw new IOException("A read replica founds nothing. Just start it.");
         }
-        List<Member> founders = Stream.concat(Stream.of(config.member()), config.peers().stream())
+        new DataDirectory(config, foundersOf(config), contents).close();
+    }
+
+    public static List<Member> foundersOf(NodeConfig config) {
+        return Stream.concat(Stream.of(config.member()), config.peers().stream())
                 .sorted(Comparator.comparing(Member::name))
                 .toList();
-        new DataDirectory(config, founders).close();
     }
 
     /** Opens the directory. An empty one makes a node that can only join a cluster, never found one. */
     public static DataDirectory open(NodeConfig config) throws IOException {
-        return new DataDirectory(config, List.of());
+        return new DataDirectory(config, List.of(), Contents.NONE);
     }
 
     /** The voters until the log names others. Empty unless the directory was made by {@link #found}. */
@@ -92,13 +109,14 @@ public final class DataDirectory implements AutoCloseable {
         lock.close();
     }
 
-    private void mark(Identity newIdentity) throws IOException {
+    private void mark(Identity newIdentity, Contents contents) throws IOException {
         try (Stream<Path> files = Files.list(path)) {
             if (!files.allMatch(file -> NOT_DATA.contains(file.getFileName().toString()))) {
                 throw new IOException(path + " holds files but no " + IDENTITY
                         + ". Name an empty directory; the node will catch up from the others.");
             }
         }
+        contents.writeTo(path);
         Path draft = Files.write(path.resolve(IDENTITY_DRAFT), Json.write(newIdentity));
         sync(draft);
         Files.move(draft, path.resolve(IDENTITY), StandardCopyOption.ATOMIC_MOVE);

@@ -1,5 +1,8 @@
 package io.fedcat.server.http;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.fedcat.model.Headers;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeConfig;
@@ -14,7 +17,9 @@ import io.netty.channel.EventLoop;
 import io.vertx.core.Future;
 import io.vertx.core.VerticleBase;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.internal.ContextInternal;
 import io.vertx.ext.web.Router;
@@ -34,25 +39,37 @@ final class ApiLoop extends VerticleBase {
     private final @Nullable Security security;
     private final Services services;
     private final Metrics metrics;
+    private final Drain drain;
+    private final Backups backups;
 
-    ApiLoop(NodeConfig config, @Nullable Security security, Services services, Metrics metrics) {
+    private @Nullable HttpServer server;
+
+    ApiLoop(
+            NodeConfig config,
+            @Nullable Security security,
+            Services services,
+            Metrics metrics,
+            Drain drain,
+            Backups backups) {
         this.security = security;
         this.config = config;
         this.services = services;
         this.metrics = metrics;
+        this.drain = drain;
+        this.backups = backups;
     }
 
     @Override
     public Future<?> start() {
         EventLoop loop = ((ContextInternal) context).nettyEventLoop();
         Lobby lobby = new Lobby(loop, services.barrier(), services.machine());
-        Reads reads = new Reads(context, lobby, services);
+        Reads reads = new Reads(context, lobby, services, drain);
         Cuts cuts = new Cuts(reads, metrics);
         Entrance entrance =
                 security == null ? Entrance.OPEN : new GuardedEntrance(context, security, services.machine(), reads);
         Writes writes = new Writes(context, config, entrance, services, metrics);
-        Router router =
-                router(entrance, new CallStream.Endpoints(loop, reads, cuts, writes, services.roster()::listings));
+        Router router = router(
+                entrance, new CallStream.Endpoints(loop, reads, cuts, writes, drain, services.roster()::listings));
         HttpServerOptions options = new HttpServerOptions()
                 .setMaxInitialLineLength(LONGEST_REQUEST_LINE)
                 .setAcceptBacklog(BACKLOG)
@@ -65,7 +82,13 @@ final class ApiLoop extends VerticleBase {
                 // Clients hang up all the time, and their retries are the remedy.
                 .exceptionHandler(unused -> {})
                 .connectionHandler(connection -> entrance.connected(connection.exceptionHandler(unused -> {})))
-                .listen(config.member().httpPort(), config.bindAddress());
+                .listen(config.member().httpPort(), config.bindAddress())
+                .onSuccess(listening -> server = listening);
+    }
+
+    @Override
+    public Future<?> stop() {
+        return requireNonNull(server).shutdown(Drain.GRACE.toMillis(), MILLISECONDS);
     }
 
     private Router router(Entrance entrance, CallStream.Endpoints endpoints) {
@@ -116,8 +139,14 @@ final class ApiLoop extends VerticleBase {
             case PINS -> reads::pins;
             case ACCESS ->
                 exchange -> reads.answer(exchange, catalog -> catalog.access().listFor(exchange.rights()));
-            case CLOCK, READY ->
-                exchange -> reads.whenFresh(exchange, catalog -> exchange.jsonUnlessStranger(catalog::clock));
+            case CLOCK -> reads::clock;
+            case READY ->
+                exchange -> {
+                    drain.refuse();
+                    reads.clock(exchange);
+                };
+            case BACKUP -> exchange -> reads.whenFresh(exchange, catalog -> backups.send(exchange, catalog));
+            case RESTORES -> reads::restores;
             case VOTERS -> writes::listVoters;
             case ADD_VOTER ->
                 exchange ->
@@ -144,6 +173,9 @@ final class ApiLoop extends VerticleBase {
                 exchange.request()
                         .response()
                         .putHeader(Headers.NODES, services.roster().listings());
+            }
+            if (drain.hasBegun()) {
+                exchange.request().response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
             }
             endpoint.accept(exchange);
         };

@@ -47,7 +47,7 @@ final class CallStream extends ChannelInboundHandlerAdapter {
     private int unanswered;
 
     /** What the streams of one event loop are served by. */
-    record Endpoints(Executor loop, Reads reads, Cuts cuts, Writes writes, Supplier<String> nodeUrls) {}
+    record Endpoints(Executor loop, Reads reads, Cuts cuts, Writes writes, Drain drain, Supplier<String> nodeUrls) {}
 
     private CallStream(ChannelHandlerContext end, Visitor visitor, Endpoints endpoints) {
         this.visitor = visitor;
@@ -61,6 +61,7 @@ final class CallStream extends ChannelInboundHandlerAdapter {
     }
 
     static void upgrade(Exchange exchange, Endpoints endpoints) {
+        endpoints.drain.refuse();
         HttpServerRequest request = exchange.request();
         if (!Frames.PROTOCOL.equals(request.getHeader(HttpHeaders.UPGRADE))
                 || !request.headers().contains(HttpHeaders.CONNECTION, HttpHeaders.UPGRADE, true)) {
@@ -121,6 +122,7 @@ final class CallStream extends ChannelInboundHandlerAdapter {
     private void serve(StreamRequest request) {
         unanswered++;
         try {
+            endpoints.drain.refuseInTurn(this);
             switch (request.kind()) {
                 case CUT -> cut(request, Wanted.decode(request.body()));
                 case WRITE ->

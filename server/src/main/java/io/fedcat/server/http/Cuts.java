@@ -72,6 +72,7 @@ final class Cuts {
         out.number(catalog.version()).number(catalog.clock().retentionMs());
         for (Wanted each : wanted) {
             rights.require(Privilege.READ, each.table());
+            catalog.requireNotLost(each.held());
             out.raw(encoded.binary(catalog.find(each.table()), each.held()));
         }
         metrics.cutServed(out.size() - start);

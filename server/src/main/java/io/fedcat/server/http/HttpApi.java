@@ -9,11 +9,17 @@ import io.vertx.core.file.FileSystemOptions;
 import java.io.IOException;
 import java.util.concurrent.CompletionException;
 
-/** Starts the event loops that serve HTTP. */
+/** The event loops that serve HTTP. */
 public final class HttpApi {
-    private HttpApi() {}
+    private final Vertx vertx;
+    private final Drain drain;
 
-    public static void start(NodeConfig config, Services services) throws IOException {
+    private HttpApi(Vertx vertx, Drain drain) {
+        this.vertx = vertx;
+        this.drain = drain;
+    }
+
+    public static HttpApi start(NodeConfig config, Services services) throws IOException {
         int loops = config.eventLoops() > 0
                 ? config.eventLoops()
                 : Math.min(8, Runtime.getRuntime().availableProcessors());
@@ -24,9 +30,11 @@ public final class HttpApi {
                 .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
         Security security = Security.of(config);
         Metrics metrics = new Metrics(services, security);
+        Drain drain = new Drain();
+        Backups backups = new Backups(config.cluster());
         try {
             vertx.deployVerticle(
-                            () -> new ApiLoop(config, security, services, metrics),
+                            () -> new ApiLoop(config, security, services, metrics, drain, backups),
                             new DeploymentOptions().setInstances(loops))
                     .toCompletionStage()
                     .toCompletableFuture()
@@ -37,5 +45,13 @@ public final class HttpApi {
                             + config.member().httpPort() + ": " + e.getMessage(),
                     e);
         }
+        return new HttpApi(vertx, drain);
+    }
+
+    /** Sends the clients elsewhere, stops listening, and returns once the requests under way have been answered. */
+    public void drain() {
+        drain.begin();
+        vertx.timer(Drain.LENGTH.toMillis()).await();
+        vertx.deploymentIDs().forEach(loops -> vertx.undeploy(loops).await());
     }
 }

@@ -39,13 +39,15 @@ final class Reads {
     private final Machine machine;
     private final Operator operator;
     private final Watch watch;
+    private final Drain drain;
 
-    Reads(Context loop, Lobby lobby, Services services) {
+    Reads(Context loop, Lobby lobby, Services services, Drain drain) {
         this.loop = loop;
         this.lobby = lobby;
         this.machine = services.machine();
         this.operator = services.operator();
         this.watch = services.watch();
+        this.drain = drain;
     }
 
     /** Runs {@code reader} on the event loop, with a catalog that includes every commit saved before now. */
@@ -81,8 +83,7 @@ final class Reads {
         if (namespace != null) {
             Limits.identifier("a namespace", namespace);
         }
-        String afterText = exchange.parameters().get("after");
-        TableName after = afterText == null ? null : TableName.parse(afterText);
+        TableName after = tableAfter(exchange);
         int limit = limit(exchange);
         answer(exchange, catalog -> catalog.tables(namespace, after, limit, exchange.rights()));
     }
@@ -100,6 +101,16 @@ final class Reads {
                                     .filter(pin -> rights.owns(pin.principal()))
                                     .toList());
         });
+    }
+
+    void restores(Exchange exchange) {
+        TableName after = tableAfter(exchange);
+        int limit = limit(exchange);
+        answer(exchange, catalog -> catalog.restores(after, limit));
+    }
+
+    void clock(Exchange exchange) {
+        whenFresh(exchange, catalog -> exchange.jsonUnlessStranger(catalog::clock));
     }
 
     void claims(Exchange exchange) {
@@ -155,8 +166,10 @@ final class Reads {
                                 exchange.json(changes);
                             } else {
                                 nextChange(table, catalog.find(table), Math.min(leftMs, RECHECK_MS))
-                                        .onComplete(unused -> exchange.handleWith(same ->
-                                                awaitChanges(same, table, changes.through(), limit, deadlineNanos)));
+                                        .onComplete(unused -> exchange.handleWith(same -> {
+                                            drain.refuse();
+                                            awaitChanges(same, table, changes.through(), limit, deadlineNanos);
+                                        }));
                             }
                         }));
     }
@@ -171,6 +184,11 @@ final class Reads {
         }
         return Future.fromCompletionStage(change.completeOnTimeout(null, withinMs, MILLISECONDS), loop)
                 .andThen(unused -> machine.watchers().remove(table, wake));
+    }
+
+    private static @Nullable TableName tableAfter(Exchange exchange) {
+        String after = exchange.parameters().get("after");
+        return after == null ? null : TableName.parse(after);
     }
 
     private static int limit(Exchange exchange) {

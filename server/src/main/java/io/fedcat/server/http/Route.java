@@ -18,6 +18,8 @@ public enum Route {
     PINS("GET", "/v1/pins", Need.ANY_GRANT),
     CLOCK("GET", "/v1/clock", Need.ANY_GRANT),
     ACCESS("GET", "/v1/access", Need.ANY_GRANT),
+    BACKUP("GET", "/v1/backup", Need.ADMIN),
+    RESTORES("GET", "/v1/restores", Need.ADMIN),
     VOTERS("GET", "/v1/voters", Need.MONITOR),
     ADD_VOTER("PUT", "/v1/voters/{voter}", Need.ADMIN),
     REMOVE_VOTER("DELETE", "/v1/voters/{voter}", Need.ADMIN),

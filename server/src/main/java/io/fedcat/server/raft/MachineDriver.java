@@ -13,25 +13,18 @@ import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import io.fedcat.catalog.Catalog;
-import io.fedcat.catalog.CatalogSnapshot;
 import io.fedcat.catalog.Command;
 import io.fedcat.catalog.Step;
 import io.fedcat.server.Halt;
-import io.fedcat.server.disk.DataDirectory;
 import io.fedcat.server.disk.DiskState;
 import io.fedcat.server.disk.Lineup;
-import io.fedcat.server.disk.PacedOutput;
 import io.fedcat.server.disk.Position;
 import io.fedcat.server.feed.Tail;
 import io.fedcat.server.state.Entries;
 import io.fedcat.server.state.Leadership;
 import io.fedcat.server.state.Machine;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.io.BufferedInputStream;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -40,7 +33,6 @@ import java.util.concurrent.Executors;
 
 /** Feeds the {@link Machine} with the library's events, all on its apply thread. Any failure here stops the node. */
 final class MachineDriver extends StateMachineAdapter {
-    private static final String SNAPSHOT_FILE = "catalog";
 
     /** Large entries bring a snapshot on early, so that they cannot fill the disk or make a restart slow. */
     private static final long BYTES_PER_COMMAND = 1024;
@@ -121,29 +113,25 @@ final class MachineDriver extends StateMachineAdapter {
     public void onSnapshotSave(SnapshotWriter writer, Closure done) {
         Catalog catalog = machine.catalog();
         snapshotThread.execute(() -> {
-            Path file = Path.of(writer.getPath(), SNAPSHOT_FILE);
+            Path file = SnapshotFile.in(writer);
             try {
-                try (OutputStream out = new BufferedOutputStream(new PacedOutput(file), 1 << 16)) {
-                    CatalogSnapshot.write(catalog, out);
-                }
-                DataDirectory.sync(file);
+                SnapshotFile.write(catalog, writer);
                 snapshotBytes = Files.size(file);
             } catch (IOException e) {
                 throw Halt.because("the snapshot " + file + " cannot be written", e);
             }
-            writer.addFile(SNAPSHOT_FILE);
             done.run(Status.OK());
         });
     }
 
     @Override
     public boolean onSnapshotLoad(SnapshotReader reader) {
-        Path file = Path.of(reader.getPath(), SNAPSHOT_FILE);
-        try (InputStream in = new BufferedInputStream(Files.newInputStream(file), 1 << 16)) {
+        Path file = SnapshotFile.in(reader);
+        try {
             SnapshotMeta meta = reader.load();
             snapshotBytes = Files.size(file);
             tail.restartAfter(meta.getLastIncludedIndex());
-            machine.restore(meta.getLastIncludedIndex(), CatalogSnapshot.read(in));
+            machine.restore(meta.getLastIncludedIndex(), SnapshotFile.read(reader));
             disk.snapshotStored(
                     new Position(meta.getLastIncludedTerm(), meta.getLastIncludedIndex()),
                     new Lineup(PeerIds.parse(meta.getPeersList()), PeerIds.parse(meta.getOldPeersList())));

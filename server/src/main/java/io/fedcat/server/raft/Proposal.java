@@ -14,8 +14,10 @@ record Proposal(List<Command> commands, CompletableFuture<List<Step>> steps) imp
     /** The library calls this when it gives up on the entry, which a later leader may still commit. */
     @Override
     public void run(Status status) {
-        steps.completeExceptionally(
-                (status.getRaftError() == RaftError.EBUSY ? ErrorCode.OVERLOADED : ErrorCode.UNAVAILABLE)
-                        .exception("the leader could not finish the request: %s", status.getErrorMsg()));
+        // It calls itself busy during a hand-over too, but then the next leader will have room.
+        boolean full = status.getRaftError() == RaftError.EBUSY
+                && !status.getErrorMsg().contains("transferring");
+        steps.completeExceptionally((full ? ErrorCode.OVERLOADED : ErrorCode.UNAVAILABLE)
+                .exception("the leader could not finish the request: %s", status.getErrorMsg()));
     }
 }

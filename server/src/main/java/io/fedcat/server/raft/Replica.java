@@ -35,6 +35,7 @@ import java.util.function.Consumer;
 /** This node's part in the Raft group. */
 public final class Replica {
     static final String GROUP = "catalog";
+    static final String SNAPSHOTS = "snapshots";
 
     /** The library sizes its pools by the machine, but one group keeps only a few threads busy. */
     private static final int LIBRARY_THREADS = 4;
@@ -64,7 +65,7 @@ public final class Replica {
         options.setInitialConf(PeerIds.configuration(directory.founders()));
         options.setLogUri(directory.subdirectory("log").toString());
         options.setRaftMetaUri(directory.subdirectory("term").toString());
-        options.setSnapshotUri(directory.subdirectory("snapshots").toString());
+        options.setSnapshotUri(directory.subdirectory(SNAPSHOTS).toString());
         tune(options, config.electionTimeoutMs());
         NodeManager.getInstance().addAddress(self.getEndpoint());
         if (!node.init(options)) {

@@ -8,6 +8,7 @@ import io.fedcat.model.cluster.Voters;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.codec.Json;
+import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.Submission;
 import io.fedcat.server.peer.Peers;
@@ -20,10 +21,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Lets any node take any write, by passing it to the leader. It never retries: a failure may or may not have reached the
- * log, and the client, which holds the id, is the one to try again.
- */
+/** Lets any node take any write, by passing it to the leader. */
 public final class Forwarder {
     private static final long SUBMIT_TIMEOUT_MS = 1500;
     private static final long VOTER_CHANGE_TIMEOUT_MS = Duration.ofMinutes(2).toMillis();
@@ -53,7 +51,14 @@ public final class Forwarder {
 
     /** @param replyOn where to encode the answer, to spare the apply thread */
     public CompletableFuture<Verdict> submit(Identity sender, Submission submission, Executor replyOn) {
-        Member leader = leader();
+        return Resend.acrossLeaders(() -> submitOnce(sender, submission, replyOn));
+    }
+
+    private CompletableFuture<Verdict> submitOnce(Identity sender, Submission submission, Executor replyOn) {
+        Member leader = machine.leader();
+        if (leader == null) {
+            return CompletableFuture.failedFuture(noLeader());
+        }
         return leader.equals(self)
                 ? office().proposer().submit(sender, submission).thenApplyAsync(Verdict::of, replyOn)
                 : peers.call(leader, Verb.SUBMIT, withSender(sender, submission), SUBMIT_TIMEOUT_MS)
@@ -101,8 +106,12 @@ public final class Forwarder {
     private Member leader() {
         Member leader = machine.leader();
         if (leader == null) {
-            throw ErrorCode.UNAVAILABLE.exception("this node knows of no leader");
+            throw noLeader();
         }
         return leader;
+    }
+
+    private static CatalogException noLeader() {
+        return ErrorCode.UNAVAILABLE.exception("this node knows of no leader");
     }
 }

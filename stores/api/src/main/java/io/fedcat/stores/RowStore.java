@@ -28,6 +28,15 @@ public interface RowStore extends LaneStore {
      */
     List<Row> find(LaneRange range, Projection columns, List<?> key);
 
+    /**
+     * Lets a lane go on from an earlier revision, once the catalog has been restored from a backup. What came after it
+     * then counts as staged, and fields that the table has no column for are dropped and may be added again.
+     *
+     * @param token above all of the old catalog's, and below all of the new one's. A lane that has seen it stays as it is.
+     * @param columns all of the table's columns
+     */
+    void rewind(long token, int lane, long revision, Projection columns);
+
     /** Found by {@link java.util.ServiceLoader}. */
     interface Provider extends StoreProvider<RowStore> {}
 }

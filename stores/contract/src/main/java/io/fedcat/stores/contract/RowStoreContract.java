@@ -77,6 +77,27 @@ public abstract class RowStoreContract extends StoreContract {
     }
 
     @Test
+    void aRewoundLaneGoesOnFromAnEarlierRevisionAndSchema() {
+        stage(1, 0, 0, rows(0, 2, "first"));
+        Fixture restored = events;
+        stage(1, 2, 1, List.of(row(0, "lost"), row(2, "lost")));
+        events = events.add(3, "weight", "int");
+        stage(1, 3, 2, List.of(Row.of(ORIGIN, 0, 1L, "lost again", 7)), 1L);
+        events = restored;
+
+        store.rewind(100, 0, 1, events.all());
+        assertThatExceptionOfType(FencedException.class).isThrownBy(() -> stage(2, 2, 1, List.of()));
+        stage(101, 2, 1, rows(2, 3, "new"));
+        stage(101, 3, 2, List.of());
+        store.rewind(100, 0, 1, events.all());
+
+        assertThat(read(0, 3, 3)).containsExactly(row(0, "first"), row(1, "first"), row(2, "new"));
+        events = events.add(3, "weight", "string");
+        stage(101, 3, 3, List.of(Row.of(ORIGIN, 3, 3L, "last", "heavy")));
+        assertThat(column(0, store.read(range(2, 4, 4), events.only("weight")))).containsExactly(null, "heavy");
+    }
+
+    @Test
     void aStagingThatFailsLeavesNoTrace() {
         stage(1, 0, 0, rows(0, 2, "first"));
         stage(1, 2, 1, List.of(), 1L);

@@ -84,6 +84,18 @@ final class Fields {
         set(name, State.DROPPED);
     }
 
+    /** A restored catalog does not know which fields its lost commits used, and may choose their names again. */
+    void forgetAllBut(Set<String> mapped) throws SQLException {
+        for (String name : unused(mapped)) {
+            drop(name);
+        }
+        for (String name : named(State.DROPPED)) {
+            if (!mapped.contains(name)) {
+                sql.execute("DELETE FROM fields WHERE name = ?", name);
+            }
+        }
+    }
+
     private void dropIndex() throws SQLException {
         sql.execute("DROP INDEX IF EXISTS by_key");
         for (String name : named(State.INDEXED)) {

@@ -49,6 +49,13 @@ final class JdbcRowStore implements RowStore {
     }
 
     @Override
+    public void rewind(long token, int lane, long revision, Projection columns) {
+        if (database.exists(lane)) {
+            database.write(lane, connection -> versions(connection).rewind(token, revision, columns));
+        }
+    }
+
+    @Override
     public RowReader read(LaneRange range, Projection columns) {
         return new PagedReader(range, columns, (rest, limit) -> select(rest, columns, Map.of(), limit));
     }

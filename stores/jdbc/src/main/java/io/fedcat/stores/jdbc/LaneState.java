@@ -63,6 +63,12 @@ record LaneState(
                 next.newEnd());
     }
 
+    /** As if that token had staged all that follows the committed revision. */
+    void rewind(Transaction sql, long newToken, long committed) throws SQLException {
+        sql.execute(
+                "UPDATE lane SET token = ?, attempt = 0, revision = ?", newToken, Math.min(revision, committed + 1));
+    }
+
     void checkHolds(LaneRange range) {
         if (range.from() < keptPosition
                 || range.to() > end

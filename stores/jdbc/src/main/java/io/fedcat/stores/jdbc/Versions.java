@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -61,6 +62,13 @@ final class Versions {
                 rows.stream().map(StoredRow::parameters).toList());
         if (next.newEnd() > next.end()) {
             sql.execute("INSERT INTO arrivals VALUES (?, ?, ?)", next.newEnd(), next.end(), System.currentTimeMillis());
+        }
+    }
+
+    void rewind(long token, long revision, Projection columns) throws SQLException {
+        if (state.token() < token) {
+            state.rewind(sql, token, revision);
+            fields.forgetAllBut(columns.fields().stream().map(Field::name).collect(Collectors.toSet()));
         }
     }
 

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Where the Java client sends its writes, and how often, as the nodes count them. */
-class WriteRoutingIT {
+class WriteRoutingLongIT {
     private static final int WRITES = 40;
 
     @RegisterExtension

@@ -1,0 +1,133 @@
+package io.fedcat.catalog;
+
+import io.fedcat.catalog.access.Access;
+import io.fedcat.catalog.claims.Claims;
+import io.fedcat.catalog.history.VersionEntry;
+import io.fedcat.catalog.history.Versions;
+import io.fedcat.catalog.outcomes.Outcomes;
+import io.fedcat.catalog.restore.Restores;
+import io.fedcat.catalog.retention.Horizon;
+import io.fedcat.catalog.retention.Pins;
+import io.fedcat.catalog.snapshot.FrameReader;
+import io.fedcat.catalog.snapshot.FrameWriter;
+import io.fedcat.catalog.tables.Tables;
+import io.fedcat.model.codec.ByteReader;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.report.RestoreList.Restore;
+import io.fedcat.model.table.Table;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.List;
+
+/** What is worth keeping of a catalog at one version. History, claims, pins and outcomes end with their cluster. */
+public final class Backup {
+    /** Tables and grants are written as a snapshot has them, so a new format of that is a new one of this. */
+    private static final String FORMAT = "fedcat backup, with the parts of " + CatalogSnapshot.FORMAT;
+
+    /**
+     * @param takenAtMs by the wall clock of the node that wrote it
+     * @param clockMs the catalog clock
+     */
+    public record Label(String cluster, long takenAtMs, long version, long lastToken, long clockMs, long retentionMs) {}
+
+    private final Label label;
+    private final Tables tables;
+    private final Access access;
+    private final Restores restores;
+
+    private Backup(Label label, Tables tables, Access access, Restores restores) {
+        this.label = label;
+        this.tables = tables;
+        this.access = access;
+        this.restores = restores;
+    }
+
+    /** It copies nothing, since a catalog never changes. */
+    public static Backup of(Catalog catalog, String cluster, long nowMs) {
+        State state = catalog.state();
+        Label label = new Label(
+                cluster,
+                nowMs,
+                state.version(),
+                state.claims().lastToken(),
+                state.clockMs(),
+                state.horizon().retentionMs());
+        return new Backup(label, state.tables(), state.access(), state.restores());
+    }
+
+    public Label label() {
+        return label;
+    }
+
+    public int tableCount() {
+        return tables.size();
+    }
+
+    /**
+     * The catalog with which a new cluster begins. Nobody knows how far the old one got after the backup, nor how far an
+     * earlier restore of it did. But no catalog gives out a million numbers a second. So versions, tokens and table ids go
+     * on from the microseconds since 1970, and the catalog clock from the milliseconds, which makes every old id forgotten.
+     *
+     * @throws IllegalArgumentException if the wall clock has evidently gone back
+     */
+    public Catalog restore(long nowMs) {
+        long first = 1000 * nowMs;
+        if (nowMs < Math.max(label.takenAtMs, label.clockMs)
+                || first <= Math.max(label.version, Math.max(label.lastToken, tables.lastId()))) {
+            throw new IllegalArgumentException(
+                    "expected a time after the backup, which was taken %d ms after 1970; found %d. Set this machine's clock"
+                            .formatted(label.takenAtMs, nowMs));
+        }
+        return new Catalog(new State(
+                nowMs,
+                tables.withIdsAfter(first).forgetOld(first, label.clockMs),
+                Versions.after(first - 1).plus(VersionEntry.encode(first, nowMs, "a restore", null, List.of())),
+                Claims.none(first),
+                Pins.EMPTY,
+                Horizon.at(first).retaining(label.retentionMs),
+                Outcomes.forgottenBelow(nowMs),
+                access,
+                restores.plus(
+                        new Restore(label.cluster, label.version, first),
+                        tables.list(null, null).map(Table::name).toList())));
+    }
+
+    /** Needs no buffering, and leaves the stream open. */
+    public void write(OutputStream stream) throws IOException {
+        FrameWriter out = new FrameWriter(stream);
+        out.item()
+                .text(FORMAT)
+                .text(label.cluster)
+                .number(label.takenAtMs)
+                .number(label.version)
+                .number(label.lastToken)
+                .number(label.clockMs)
+                .number(label.retentionMs);
+        tables.write(out);
+        access.write(out);
+        restores.write(out);
+        out.finish();
+    }
+
+    /** @throws IOException also if the bytes are damaged, cut short or in another format */
+    public static Backup read(InputStream stream) throws IOException {
+        FrameReader in = new FrameReader(stream);
+        try {
+            ByteReader head = in.item();
+            String format = head.text();
+            if (!format.equals(FORMAT)) {
+                throw new IOException(
+                        "expected the format '%s'; found '%.80s'. Restore it with the release that wrote it"
+                                .formatted(FORMAT, format));
+            }
+            Label label =
+                    new Label(head.text(), head.number(), head.number(), head.number(), head.number(), head.number());
+            Backup backup = new Backup(label, Tables.read(in), Access.read(in), Restores.read(in));
+            in.finish();
+            return backup;
+        } catch (BrokenInvariant | CatalogException | IllegalArgumentException e) {
+            throw new IOException("expected a whole backup; found one that is damaged, cut short or something else", e);
+        }
+    }
+}

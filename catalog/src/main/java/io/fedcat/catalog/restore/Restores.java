@@ -1,0 +1,75 @@
+package io.fedcat.catalog.restore;
+
+import io.fedcat.catalog.snapshot.FrameReader;
+import io.fedcat.catalog.snapshot.FrameWriter;
+import io.fedcat.catalog.snapshot.Values;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.report.RestoreList;
+import io.fedcat.model.report.RestoreList.Restore;
+import io.fedcat.model.table.TableName;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.TreePSet;
+
+/**
+ * What restoring from a backup leaves behind: versions that are lost, and tables in quarantine.
+ *
+ * <p>A restored table is behind its stores. If they have moved on, the only copy of some rows may be in files that it does
+ * not list, which a collector would take for orphans, or above a revision, which a writer would erase. So the table takes
+ * no commit but its drop, and gives out no claim and no retention, until somebody has checked the stores.
+ */
+public record Restores(List<Restore> past, TreePSet<TableName> quarantined) {
+    public static final Restores NONE = new Restores(List.of(), TreePSet.empty());
+
+    public Restores plus(Restore restore, List<TableName> tables) {
+        return new Restores(Stream.concat(past.stream(), Stream.of(restore)).toList(), quarantined.plusAll(tables));
+    }
+
+    public Restores lift(List<TableName> tables) {
+        return new Restores(past, quarantined.minusAll(tables));
+    }
+
+    public void requireNotLost(long version) {
+        // By index, since this runs for every cut and must allocate nothing.
+        for (int i = 0; i < past.size(); i++) {
+            Restore restore = past.get(i);
+            if (restore.hasLost(version)) {
+                throw ErrorCode.RESTORED.exception(
+                        "expected a version that this catalog has had; found %d. It was restored from a backup of version %d,"
+                                + " and what was saved after that is lost. Read a new cut",
+                        version, restore.backupVersion());
+            }
+        }
+    }
+
+    public void requireNotQuarantined(TableName table) {
+        if (quarantined.contains(table)) {
+            throw ErrorCode.QUARANTINED.exception(
+                    "expected a table whose stores have been checked; found %s, which was restored from a backup."
+                            + " Run: fedcat backup check",
+                    table);
+        }
+    }
+
+    public RestoreList report(@Nullable TableName after, int limit) {
+        TreePSet<TableName> rest = after == null ? quarantined : quarantined.tailSet(after, false);
+        return new RestoreList(past, rest.stream().limit(limit).toList(), rest.size() > limit);
+    }
+
+    public void write(FrameWriter out) throws IOException {
+        out.items(
+                past,
+                (item, restore) -> item.text(restore.cluster())
+                        .number(restore.backupVersion())
+                        .number(restore.version()));
+        out.items(quarantined, Values::writeName);
+    }
+
+    public static Restores read(FrameReader in) throws IOException {
+        return new Restores(
+                List.copyOf(in.items(item -> new Restore(item.text(), item.number(), item.number()))),
+                TreePSet.from(in.items(Values::readName)));
+    }
+}

@@ -1,0 +1,195 @@
+package io.fedcat.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.fedcat.cli.support.ExitCode;
+import io.fedcat.client.FedcatClient;
+import io.fedcat.local.LocalCluster;
+import io.fedcat.local.LocalNode;
+import io.fedcat.model.table.TableName;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+@SuppressWarnings("NullAway.Init") // JUnit fills the directory, and each test sets the URL.
+class BackupLongIT {
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+    private static final TableName TABLE = TableName.parse("t.events");
+
+    @TempDir
+    private Path dir;
+
+    private volatile String catalogUrl;
+    private final AtomicInteger rounds = new AtomicInteger();
+
+    @Test
+    void aBackupTakenUnderLoadRestoresAndVerifies() throws IOException {
+        Path backup = dir.resolve("backup");
+        try (LocalCluster cluster = start(3, Duration.ofMinutes(10));
+                FedcatClient oldClient =
+                        FedcatClient.connect(cluster.clientOptions().withTimeout(PATIENCE))) {
+            AtomicBoolean running = new AtomicBoolean(true);
+            CompletableFuture<Void> load = CompletableFuture.runAsync(() -> {
+                while (running.get()) {
+                    work();
+                }
+            });
+            awaitRounds(1, load);
+            int savedBefore = rounds.get();
+            long version = run("backup create --json --pin 1h", backup)
+                    .json()
+                    .get("version")
+                    .asLong();
+            awaitRounds(rounds.get() + 2, load);
+            running.set(false);
+            load.join();
+            long lost = oldClient.cut(TABLE).join().version();
+            assertThat(lost).isGreaterThan(version);
+
+            cluster.nodes().forEach(LocalNode::kill);
+            restoreInPlace(cluster, backup);
+
+            assertThatThrownBy(oldClient.cut(TABLE)::join).hasMessageContainingAll("restored", "version " + version);
+            assertThat(oldClient.cut(TABLE).join().version()).isGreaterThan(lost);
+            run("collector t.events --once").assertFailed(ExitCode.REFUSED, "fedcat backup check");
+            assertThat(run("backup check").text()).contains("t.events: its stores hold all of it");
+            assertThat(count("status = 'corrected'")).isBetween(savedBefore, rounds.get() - 1);
+
+            // The log's records were never the catalog's to lose, so publishing brings back those after the backup.
+            run("publisher t.events --once").text();
+            work();
+            run("verify t.events --no-deletions").text();
+            assertThat(count("status = 'logged'")).isEqualTo(rounds.get());
+        } finally {
+            // Only the changed configuration files lead to the new witnesses.
+            LocalCluster.open(dir.resolve("cluster")).close();
+        }
+    }
+
+    @Test
+    void storesThatHaveMovedOnKeepTheirTableInQuarantine() throws IOException {
+        Path backup = dir.resolve("backup");
+        try (LocalCluster cluster = start(1, Duration.ofSeconds(2));
+                FedcatClient client = cluster.connect()) {
+            work();
+            run("backup create", backup).text();
+            work();
+            long version = client.clock().join().version();
+            await().atMost(PATIENCE).until(() -> client.clock().join().horizon() >= version);
+            run("collector t.events --once").text();
+        }
+        List<Path> files = storeFiles();
+
+        Path restored = dir.resolve("restored");
+        try {
+            Run.of("cluster up --nodes 1 --dir", restored, "--restore", backup).text();
+            catalogUrl = LocalCluster.open(restored).catalogUrl();
+
+            assertThat(run("backup check")
+                            .assertFailed(ExitCode.FAILED, "1 table left in quarantine")
+                            .out())
+                    .contains("missing data");
+            run("collector t.events --once").assertFailed(ExitCode.REFUSED, "quarantined");
+            run("ingest t.events --source rows", csv(0, "late")).assertFailed(ExitCode.REFUSED, "quarantined");
+            assertThat(storeFiles()).isEqualTo(files);
+
+            run("backup accept t.events --yes").text();
+            assertThat(run("backup check").text()).contains("No table is in quarantine");
+        } finally {
+            Run.of("cluster down --dir", restored);
+        }
+    }
+
+    private LocalCluster start(int voters, Duration retention) throws IOException {
+        Path definition = Files.writeString(dir.resolve("table.yaml"), """
+                table: t.events
+                columns: [{name: id, type: long, key: true}, {name: status, type: string}]
+                sources:
+                  - {name: log, kind: log, lanes: 1, location: log}
+                  - {name: rows, kind: rows, lanes: 1, location: rows}
+                  - {name: files, kind: files, location: files}
+                """);
+        LocalCluster cluster = LocalCluster.in(dir.resolve("cluster"))
+                .nodes(voters)
+                .retention(retention)
+                .start();
+        catalogUrl = cluster.catalogUrl();
+        run("table create -f", definition, "--store-dir", dir.resolve("stores")).text();
+        return cluster;
+    }
+
+    /** A row for the log, and one for the row store that is then corrected. The first goes on into the files. */
+    private void work() {
+        int round = rounds.get();
+        run("ingest t.events", csv(2 * round, "logged")).text();
+        run("ingest t.events --source rows", csv(2 * round + 1, "wrong")).text();
+        run("correct t.events --set status=corrected --key id=" + (2 * round + 1))
+                .text();
+        run("mover t.events --once --from log --to files --leave 0s").text();
+        run("folder t.events --once").text();
+        run("collector t.events --once").text();
+        rounds.incrementAndGet();
+    }
+
+    private void awaitRounds(int count, CompletableFuture<Void> load) {
+        await().atMost(PATIENCE).until(() -> rounds.get() >= count || load.isDone());
+        load.getNow(null);
+    }
+
+    /** The same machines, with a new cluster id. It must not matter on how many of them the backup is restored. */
+    private void restoreInPlace(LocalCluster cluster, Path backup) throws IOException {
+        LocalNode first = cluster.node(0);
+        first.wipe();
+        run("backup restore", backup, "--config", first.configFile()).assertFailed(ExitCode.FAILED, "new cluster id");
+        for (LocalNode node : cluster.nodes()) {
+            node.wipe();
+            node.forgetWitness();
+            String id = node.config().cluster();
+            Files.writeString(
+                    node.configFile(), Files.readString(node.configFile()).replace(id, id + "-again"));
+            (node.equals(first)
+                            ? run("cluster found --config", node.configFile())
+                            : run("backup restore", backup, "--config", node.configFile()))
+                    .text();
+        }
+        cluster.start();
+    }
+
+    private int count(String condition) {
+        return run("sql --csv", "SELECT count(*) FROM t.events WHERE " + condition)
+                .text()
+                .lines()
+                .skip(1)
+                .mapToInt(Integer::parseInt)
+                .sum();
+    }
+
+    private List<Path> storeFiles() throws IOException {
+        try (Stream<Path> files = Files.walk(dir.resolve("stores/files"))) {
+            return files.sorted().toList();
+        }
+    }
+
+    private Path csv(int id, String status) {
+        try {
+            return Files.writeString(dir.resolve("rows.csv"), "id,status\n%d,%s\n".formatted(id, status));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private Run run(String line, Object... more) {
+        return Run.of("--catalog " + catalogUrl + " " + line, more);
+    }
+}

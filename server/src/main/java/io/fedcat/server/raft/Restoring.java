@@ -1,0 +1,64 @@
+package io.fedcat.server.raft;
+
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.storage.SnapshotStorage;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
+import io.fedcat.catalog.Backup;
+import io.fedcat.catalog.Catalog;
+import io.fedcat.model.cluster.NodeConfig;
+import io.fedcat.server.disk.DataDirectory;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** Founds a voter of a new cluster with a catalog from a backup. */
+public final class Restoring {
+    private Restoring() {}
+
+    /**
+     * The catalog becomes a snapshot, whose place in the log is its version. No two restores share that, so the founders
+     * need not agree: the gate lets only the one that was restored last lead, and the others copy its snapshot.
+     *
+     * @return the version at which the catalog begins
+     */
+    public static long found(NodeConfig config, Path backupFile) throws IOException {
+        Backup backup;
+        try (InputStream in = new BufferedInputStream(Files.newInputStream(backupFile))) {
+            backup = Backup.read(in);
+        }
+        if (config.cluster().equals(backup.label().cluster())) {
+            throw new IOException(
+                    "Expected a new cluster id; found %s, which was backed up. Its nodes must never meet these."
+                            .formatted(config.cluster()));
+        }
+        Catalog catalog;
+        try {
+            catalog = backup.restore(System.currentTimeMillis());
+        } catch (IllegalArgumentException e) {
+            throw new IOException(e.getMessage(), e);
+        }
+        DataDirectory.found(config, directory -> writeSnapshot(catalog, config, directory.resolve(Replica.SNAPSHOTS)));
+        return catalog.version();
+    }
+
+    private static void writeSnapshot(Catalog catalog, NodeConfig config, Path directory) throws IOException {
+        SnapshotStorage snapshots = new LocalSnapshotStorage(directory.toString(), null, new RaftOptions());
+        SnapshotWriter writer = snapshots.init(null) ? snapshots.create() : null;
+        if (writer == null) {
+            throw new IOException("Cannot write to " + directory);
+        }
+        SnapshotFile.write(catalog, writer);
+        writer.saveMeta(SnapshotMeta.newBuilder()
+                .setLastIncludedTerm(1)
+                .setLastIncludedIndex(catalog.version())
+                .addAllPeers(DataDirectory.foundersOf(config).stream()
+                        .map(founder -> PeerIds.of(founder).toString())
+                        .toList())
+                .build());
+        writer.close();
+    }
+}
