@@ -49,7 +49,7 @@ tests:
     interval: 1m
     input_series:
       - {series: 'fedcat_certificate_left_seconds{job="fedcat", instance="n1"}', values: 2592600-60x20}
-      - {series: 'fedcat_certificate_left_seconds{job="fedcat", instance="n2"}', values: NaNx20}
+      - {series: 'fedcat_certificate_left_seconds{job="fedcat", instance="n2"}', values: NaN NaN NaN NaN NaN NaN}
     promql_expr_test:
       - {expr: *firing, eval_time: 5m, exp_samples: []}
       - {expr: *firing, eval_time: 15m, exp_samples: [{labels: '{alertname="FedcatCertificateExpiring"}', value: 1}]}
