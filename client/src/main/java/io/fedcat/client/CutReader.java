@@ -1,5 +1,7 @@
 package io.fedcat.client;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.fedcat.client.transport.Call;
 import io.fedcat.client.transport.Caller;
 import io.fedcat.client.transport.Loop;
@@ -30,6 +32,8 @@ import java.util.concurrent.CompletableFuture;
  * version, so this also keeps the client's cuts in order whichever nodes serve them.
  */
 final class CutReader {
+    private static final long LATE_MS = 100;
+
     private record Ask(List<TableName> tables, long askedAtNanos, CompletableFuture<PinnedCut> cut) {}
 
     private final Loop loop;
@@ -76,7 +80,6 @@ final class CutReader {
             return;
         }
         underWay = true;
-        long firstAskedAt = waiting.element().askedAtNanos;
         List<Ask> batch = new ArrayList<>(2);
         Map<TableName, Table> tables = new LinkedHashMap<>(4);
         while (!waiting.isEmpty() && tables.size() + waiting.element().tables.size() <= Limits.TABLES_PER_CUT) {
@@ -90,7 +93,7 @@ final class CutReader {
         }
         List<Wanted> wanted = new ArrayList<>(tables.size());
         tables.forEach((name, base) -> wanted.add(new Wanted(name, base.changedAt())));
-        caller.call(Call.cut(wanted), firstAskedAt).whenComplete((reply, failure) -> {
+        send(Call.cut(wanted), batch).whenComplete((reply, failure) -> {
             try {
                 if (failure == null && reply.status() == ErrorCode.FORBIDDEN.httpStatus() && batch.size() > 1) {
                     suspects = batch.size();
@@ -113,6 +116,31 @@ final class CutReader {
                 sendNext();
             }
         });
+    }
+
+    /**
+     * A request usually gets the time that its first cut has left. After an outage that is next to none, and each request
+     * would be given up just before its reply, for ever. So a late one gets the whole time, and its cuts fail on their own.
+     */
+    private CompletableFuture<Reply> send(Call call, List<Ask> batch) {
+        long firstAskedAt = batch.get(0).askedAtNanos;
+        if (System.nanoTime() - firstAskedAt < MILLISECONDS.toNanos(LATE_MS)) {
+            return caller.call(call, firstAskedAt);
+        }
+        CompletableFuture<Reply> reply = caller.call(call);
+        failOverdueUntil(reply, batch);
+        return reply;
+    }
+
+    private void failOverdueUntil(CompletableFuture<Reply> reply, List<Ask> batch) {
+        if (!reply.isDone()) {
+            CatalogException late = ErrorCode.UNAVAILABLE.exception("the catalog did not answer in time");
+            batch.stream()
+                    .takeWhile(ask -> !caller.hasTimeLeft(ask.askedAtNanos))
+                    .forEach(ask -> ask.cut.completeExceptionally(late));
+            failOverdueWaiting(late);
+            var unused = loop.after(LATE_MS, () -> failOverdueUntil(reply, batch));
+        }
     }
 
     private void deliver(List<Ask> batch, Map<TableName, Table> bases, Reply reply) {
@@ -161,6 +189,10 @@ final class CutReader {
                 ask.cut.completeExceptionally(failure);
             }
         }
+        failOverdueWaiting(failure);
+    }
+
+    private void failOverdueWaiting(Throwable failure) {
         // A loop, because a long line of overdue cuts would otherwise fail by recursion through sendNext.
         while (!waiting.isEmpty() && !caller.hasTimeLeft(waiting.element().askedAtNanos)) {
             waiting.remove().cut.completeExceptionally(failure);

@@ -8,6 +8,8 @@ import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.Problem;
 import io.fedcat.model.report.Clock;
+import io.fedcat.model.request.AcquireClaim;
+import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.Receipt;
 import io.fedcat.model.request.Request;
@@ -16,6 +18,7 @@ import io.fedcat.model.request.Submission;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends requests to the state machine, each under one id however often it is tried. */
@@ -26,9 +29,16 @@ final class Writer {
     /** Saved, refused and forgotten. Any other status means that the state machine did not decide the request. */
     private static final Set<Integer> OUTCOME_STATUSES = Set.of(200, 409, 410);
 
+    /**
+     * Work piles up during an outage, and all of it would be sent to every node, over and over. This is also well below
+     * where a node stops reading a stream, so that renewals, which never wait here, get through.
+     */
+    private static final int MOST_UNDER_WAY = 1024;
+
     private record Reading(long clockMs, long takenAtNanos) {}
 
     private final Caller caller;
+    private final Window window = new Window(MOST_UNDER_WAY);
     private volatile Reading reading = new Reading(0, System.nanoTime() - READING_LIFE_NANOS);
     private @Nullable CompletableFuture<Long> refresh;
 
@@ -60,7 +70,9 @@ final class Writer {
         } catch (CatalogException tooLarge) {
             return CompletableFuture.failedFuture(tooLarge);
         }
-        return caller.call(Call.submit(submission))
+        long startedAtNanos = System.nanoTime();
+        Supplier<CompletableFuture<Reply>> call = () -> caller.call(Call.submit(submission), startedAtNanos);
+        return (request instanceof Commit || request instanceof AcquireClaim ? window.admit(call) : call.get())
                 .handle((reply, failure) -> failure == null ? outcomeOf(reply) : unknown(id, failure));
     }
 

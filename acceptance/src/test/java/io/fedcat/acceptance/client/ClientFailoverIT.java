@@ -4,6 +4,7 @@ import static io.fedcat.acceptance.support.Checks.assertFails;
 import static io.fedcat.acceptance.support.Checks.eventually;
 import static io.fedcat.acceptance.support.Events.LOG;
 import static io.fedcat.model.claim.ClaimKind.WRITE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.acceptance.support.Checks;
@@ -21,6 +22,9 @@ import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.RequestId;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -42,7 +46,7 @@ class ClientFailoverIT {
 
     @BeforeAll
     static void start() {
-        cluster = TESTBED.cluster(3);
+        cluster = TESTBED.cluster(builder -> builder.nodes(3).proxied());
     }
 
     @BeforeEach
@@ -53,6 +57,7 @@ class ClientFailoverIT {
 
     @AfterEach
     void recover() {
+        cluster.network().heal();
         cluster.nodes().stream().filter(LocalNode::isFrozen).forEach(LocalNode::thaw);
         cluster.start();
     }
@@ -93,6 +98,37 @@ class ClientFailoverIT {
         followers.forEach(LocalNode::thaw);
 
         assertThat(client.submit(id, commit).join().orThrow().version()).isEqualTo(events.firstSchemaId() + 1);
+    }
+
+    @Test
+    void cutsResumeAfterAnOutageThatOutlastedTheTimeout() {
+        FedcatClient impatient = TESTBED.client(cluster.clientOptions().withTimeout(Duration.ofSeconds(1)));
+        impatient.cut(events.name()).join();
+        // A reply now takes longer than the time between two cuts.
+        cluster.nodes()
+                .forEach(from -> cluster.nodes().stream()
+                        .filter(to -> !to.equals(from))
+                        .forEach(to -> cluster.network().delay(from, to, Duration.ofMillis(40))));
+        AtomicInteger failed = new AtomicInteger();
+        AtomicInteger obtained = new AtomicInteger();
+        ScheduledExecutorService reader = Executors.newSingleThreadScheduledExecutor();
+        try {
+            cluster.nodes().forEach(LocalNode::freeze);
+            reader.scheduleAtFixedRate(
+                    () -> impatient
+                            .cut(events.name())
+                            .whenComplete((cut, failure) -> (failure == null ? obtained : failed).incrementAndGet()),
+                    0,
+                    2,
+                    MILLISECONDS);
+            eventually("cuts run out of time").until(() -> failed.get() > 50);
+
+            cluster.nodes().forEach(LocalNode::thaw);
+
+            eventually("cuts are obtained again").until(() -> obtained.get() > 0);
+        } finally {
+            reader.shutdownNow();
+        }
     }
 
     @Test
