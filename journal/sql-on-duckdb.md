@@ -80,7 +80,7 @@ resident memory.
 | The paths reach DuckDB | 1,000 files | 20,000 | 200,000 | For each file |
 |---|---|---|---|---|
 | as a list in the view's SQL | 275 MB | 514 MB | 2,140 MB | 9.4 kB |
-| as one string in a variable (chosen) | 268 MB | 374 MB | 1,139 MB | 4.4 kB |
+| as one string in a variable | 268 MB | 374 MB | 1,139 MB | 4.4 kB |
 
 To choose, we tried five ways on a bare DuckDB, over 200,000 files. It took 166 MB before it was given any.
 
@@ -91,13 +91,57 @@ To choose, we tried five ways on a bare DuckDB, over 200,000 files. It took 166 
 The pattern is no option, since it would read files that are not in the cut. But it shows that about 3 kB a file is DuckDB's own,
 however it learns their names. On a bare DuckDB, files of 30 columns and four row groups cost 7.3 kB each.
 
-So memory is not bounded. Feeding the files through our own table function would bound it, but every value would then cross into
-Java and back, and DuckDB could no longer skip row groups. We did not build that.
+So no way of naming the files bounds the memory, and `read_parquet` cannot take its names from a subquery. What does bound it is to
+feed files through our own table function, which lists them as it goes. But then every value crosses into Java and back. Over 8
+million rows in 16 files that first took 16 to 40 times as long as DuckDB by itself. Samples of the stacks showed two thirds of it in the
+driver's fetch of a JDBC result, so files are now read through its chunks, and strings go back in batches. These are nanoseconds of
+CPU for each row, the medians of five runs over 3 million rows:
+
+| Query | Through JDBC | Through chunks (chosen) | DuckDB by itself |
+|---|---|---|---|
+| sum of a long | 653 | 306 | 53 to 56 |
+| sum of a decimal, by a string | 1,283 | 583 | 60 |
+
+We therefore do both, as a sort does that spills. DuckDB is told of 16 files for each MiB of its memory, and the rest come through
+the function. With the default 1 GiB and a heap of 96 MB, still through JDBC, on a machine with a load of about 30:
+
+| Files | 1,000 | 20,000 | 60,000 | 200,000 |
+|---|---|---|---|---|
+| Peak | 237 MB | 418 MB | 393 MB | 444 MB |
+| Time | 3 s | 7 s | 27 s | 117 s |
+
+The heap is smaller than above so that garbage cannot hide a list: with 512 MB the peak over 200,000 files was 602 MB. The cost is
+time, about 2.5 ms of a thread for each file beyond the first 16,384.
+
+Listing is now lazy too, eight manifests at once, and reads no ranges for a query without filters.
 
 ```sh
 ./mvnw verify -Dquick -pl cli -am -Dtest=none -Dsurefire.failIfNoSpecifiedTests=false \
   -Dit.test=ManyFilesMeasurement -Dfailsafe.failIfNoSpecifiedTests=false
 ```
+
+## A flipped bit
+
+Queries did not check a file's checksum, because it covered the whole file and they read only some columns. So a flipped bit gave a
+wrong answer. Each column chunk now has a checksum of its own, in a gap before the footer that other readers of Parquet never see.
+
+DuckDB cannot be made to check them, so we had to choose when to.
+
+| When | What we found |
+|---|---|
+| as DuckDB opens a file, by a filter that calls our function on `file_index` | It was called for all 47 files even under `LIMIT 2`, and `ORDER BY ... LIMIT` failed inside DuckDB. |
+| the same, with the function marked volatile | It was called for each row. A query whose other filter passed no row never called it, so damage could still lose rows. |
+| **before the first row, for the columns that the trial plan reads** | Chosen. |
+
+That would make `LIMIT 10` wait for the whole table. So when the plan has a LIMIT right above the scan, all files go through the table
+function, which checks each as it opens it.
+
+With the check, a scan of 80 million rows takes 1.02 to 1.13 times as long as on a bare DuckDB ([the figures](spark.md#speed)). That
+includes the cut and the planning. The check ran on all 32 cores, from the page cache. Columns that do not fit in the page cache are
+read from the disk twice, which we have not measured.
+
+On the way we saw that DuckDB expects one row from `read_parquet` once it is given a schema, and so had been ordering joins blind. It is
+now told the count.
 
 ## Smaller traps
 

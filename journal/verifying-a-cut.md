@@ -33,5 +33,5 @@ That changes two store interfaces and the file format, and we have not done it.
 ## A flipped bit
 
 We took a file that reads to its last row for a sound one. An independent review flipped one bit in a Parquet file of 2,000
-random numbers: `sum` changed, and `verify` found nothing. DuckDB writes no page checksums. A file's name now has a checksum
-of its bytes, which `verify` and compaction check. Queries do not, or they could no longer read only the columns that they need.
+random numbers: `sum` changed, and `verify` found nothing. DuckDB writes no page checksums. A file's name got a checksum
+of its bytes, which `verify` and compaction checked. Queries came later, with [a checksum for each column](sql-on-duckdb.md#a-flipped-bit).

@@ -38,6 +38,18 @@
       <scope>runtime</scope>
     </dependency>
     <dependency>
+      <groupId>io.fedcat</groupId>
+      <artifactId>fedcat-stores-kafka</artifactId>
+      <version>${project.version}</version>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.fedcat</groupId>
+      <artifactId>fedcat-stores-s3</artifactId>
+      <version>${project.version}</version>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
       <groupId>org.apache.spark</groupId>
       <artifactId>spark-sql_2.13</artifactId>
       <version>4.3.0</version>
@@ -92,8 +104,12 @@
                   <exclude>org.duckdb:*</exclude>
                   <!-- Spark has these. -->
                   <exclude>org.slf4j:*</exclude>
+                  <exclude>com.github.luben:zstd-jni</exclude>
+                  <exclude>*:lz4-java</exclude>
+                  <exclude>org.xerial.snappy:snappy-java</exclude>
                   <!-- Native code cannot be renamed, and the client does without. -->
                   <exclude>io.netty:netty-transport-native-epoll</exclude>
+                  <exclude>io.netty:netty-tcnative-boringssl-static</exclude>
                 </excludes>
               </artifactSet>
               <filters>
@@ -109,8 +125,16 @@
                     <exclude>module-info.class</exclude>
                   </excludes>
                 </filter>
+                <filter>
+                  <!-- Jackson's own jar has the same notices. -->
+                  <artifact>software.amazon.awssdk:third-party-jackson-core</artifact>
+                  <excludes>
+                    <exclude>META-INF/*-LICENSE</exclude>
+                  </excludes>
+                </filter>
               </filters>
-              <!-- Spark, or its users' other jars, bring other versions of these. Ours of Jackson stops it from starting. -->
+              <!-- Spark, or its users' other jars, bring other versions of these. Our Jackson stops it from starting.
+                   Kafka keeps its names, since settings such as sasl.jaas.config name its classes. -->
               <relocations>
                 <relocation>
                   <pattern>com.fasterxml.</pattern>
@@ -147,6 +171,14 @@
                 <relocation>
                   <pattern>org.roaringbitmap.</pattern>
                   <shadedPattern>io.fedcat.shaded.org.roaringbitmap.</shadedPattern>
+                </relocation>
+                <relocation>
+                  <pattern>com.zaxxer.</pattern>
+                  <shadedPattern>io.fedcat.shaded.com.zaxxer.</shadedPattern>
+                </relocation>
+                <relocation>
+                  <pattern>software.amazon.</pattern>
+                  <shadedPattern>io.fedcat.shaded.software.amazon.</shadedPattern>
                 </relocation>
               </relocations>
               <transformers>

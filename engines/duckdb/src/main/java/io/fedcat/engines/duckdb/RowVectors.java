@@ -15,6 +15,7 @@ import java.util.UUID;
 import org.duckdb.DuckDBColumnType;
 import org.duckdb.DuckDBLogicalType;
 import org.duckdb.DuckDBWritableVector;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How the values of rows that we read cross into DuckDB. The driver cannot write times, UUIDs or bytes, so these cross as
@@ -46,6 +47,12 @@ final class RowVectors {
 
     /** Writes one column of some rows. */
     static void write(DuckDBWritableVector vector, ColumnType type, List<Row> rows, int column) {
+        if (vector.getType() == DuckDBColumnType.VARCHAR) {
+            // Each call with a string is a call into native code.
+            vector.setStrings(
+                    0, rows.stream().map(row -> textOf(row.get(column))).toArray(String[]::new));
+            return;
+        }
         for (int row = 0; row < rows.size(); row++) {
             Object value = rows.get(row).get(column);
             if (value == null) {
@@ -62,8 +69,12 @@ final class RowVectors {
                 case DATE -> vector.setDate(row, (LocalDate) value);
                 case TIMESTAMP -> vector.setTimestamp(row, (LocalDateTime) value);
                 case TIMESTAMPTZ -> vector.setOffsetDateTime(row, ((Instant) value).atOffset(ZoneOffset.UTC));
-                case STRING, TIME, UUID, BINARY -> vector.setString(row, Values.text(value));
+                default -> throw new IllegalArgumentException("expected %s to cross as text".formatted(type));
             }
         }
+    }
+
+    private static @Nullable String textOf(@Nullable Object value) {
+        return value == null ? null : Values.text(value);
     }
 }

@@ -2,12 +2,15 @@ package io.fedcat.engines.spark;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fedcat.client.ClientOptions;
+import io.fedcat.client.Credentials;
 import io.fedcat.client.FedcatClient;
 import io.fedcat.engines.splits.HeldCut;
 import io.fedcat.engines.splits.TableNames;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.table.TableName;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -33,20 +36,16 @@ import org.apache.spark.sql.util.CaseInsensitiveStringMap;
  */
 @SuppressWarnings("NullAway.Init") // Spark calls initialize first.
 public final class FedcatCatalog implements TableCatalog, SupportsNamespaces {
-    /** By URLs. Spark makes a catalog for each session, and closes none. */
-    private static final Map<String, FedcatClient> CLIENTS = new ConcurrentHashMap<>();
+    /** By their options. Spark makes a catalog for each session, and closes none. */
+    private static final Map<Map<String, String>, FedcatClient> CLIENTS = new ConcurrentHashMap<>();
 
     private String name;
     private FedcatClient client;
 
     @Override
     public void initialize(String catalogName, CaseInsensitiveStringMap options) {
-        String urls = requireNonNull(
-                options.getOrDefault("url", System.getenv("FEDCAT_URL")),
-                "expected the catalog's URLs in spark.sql.catalog.%s.url or FEDCAT_URL; found neither"
-                        .formatted(catalogName));
         name = catalogName;
-        client = CLIENTS.computeIfAbsent(urls, FedcatClient::connect);
+        client = CLIENTS.computeIfAbsent(Map.copyOf(options), this::connect);
     }
 
     @Override
@@ -139,6 +138,20 @@ public final class FedcatCatalog implements TableCatalog, SupportsNamespaces {
     @Override
     public boolean dropNamespace(String[] namespace, boolean cascade) {
         throw readOnly();
+    }
+
+    private FedcatClient connect(Map<String, String> options) {
+        String urls = requireNonNull(
+                options.getOrDefault("url", System.getenv("FEDCAT_URL")),
+                "expected the catalog's URLs in spark.sql.catalog.%s.url or FEDCAT_URL; found neither".formatted(name));
+        Credentials credentials = Credentials.fromEnvironment();
+        if (options.containsKey("ca-file")) {
+            credentials = credentials.trusting(Path.of(options.get("ca-file")));
+        }
+        if (options.containsKey("credential-file")) {
+            credentials = credentials.showingFile(Path.of(options.get("credential-file")));
+        }
+        return FedcatClient.connect(ClientOptions.parse(urls).withCredentials(credentials));
     }
 
     private Table load(Identifier table, OptionalLong version) throws NoSuchTableException {

@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -31,29 +32,21 @@ class AgreementLongIT {
 
     /** Each could be used to skip files, and a mistake in that would lose rows. */
     private static final String FILTERED = """
-            SELECT 1, count(*), sum(id) FROM [t.churn] WHERE up > 30 AND down < 0
-            UNION ALL SELECT 2, count(*), sum(id) FROM [t.churn] WHERE id IN (3, 47) OR id BETWEEN 60 AND 85
-            UNION ALL SELECT 3, count(*), sum(id) FROM [t.churn] WHERE column8 < DATE '1582-10-15'
-            UNION ALL SELECT 4, count(*), sum(id) FROM [t.churn] WHERE column12 >= '\u00e9' OR column5 = -99.99
-            UNION ALL SELECT 5, count(*), sum(id) FROM [t.churn] WHERE note = 'corrected'
+            SELECT 1, count(*), sum(id) FROM %1$s WHERE up > 30 AND down < 0
+            UNION ALL SELECT 2, count(*), sum(id) FROM %1$s WHERE id IN (3, 47) OR id BETWEEN 60 AND 85
+            UNION ALL SELECT 3, count(*), sum(id) FROM %1$s WHERE column8 < DATE '1582-10-15'
+            UNION ALL SELECT 4, count(*), sum(id) FROM %1$s WHERE column12 >= '\u00e9' OR column5 = -99.99
+            UNION ALL SELECT 5, count(*), sum(id) FROM %1$s WHERE note = 'corrected'
             ORDER BY 1""";
 
     @Test
     void forOneVersionEveryEngineGivesEveryValueAlike(Engines engines) {
-        try (Churn churn = new Churn(engines, "t.churn");
-                Running folder = churn.table().folder().start()) {
-            Set<Long> shapes = new HashSet<>();
-            while (shapes.size() < Churn.SHAPES) {
-                Cut cut = await().atMost(Duration.ofMinutes(2))
-                        .pollInterval(Duration.ofMillis(20))
-                        .until(
-                                churn.table()::cut,
-                                next -> churn.corrected() > 0
-                                        && churn.table().isSpread(next.table())
-                                        && shapes.add(next.table().schema().id() % Churn.SHAPES));
-                compare(engines.all(), churn.table(), cut);
-            }
-        }
+        compareUnderChurn(engines, columns -> engines.create("t.churn", columns));
+    }
+
+    @Test
+    void andSoOnKafkaPostgresAndS3(Engines engines) {
+        compareUnderChurn(engines, columns -> engines.createOnServers("t.served", columns));
     }
 
     /** Rows arrive faster than a query is planned, so two cuts would differ. */
@@ -76,7 +69,25 @@ class AgreementLongIT {
         }
     }
 
+    private static void compareUnderChurn(Engines engines, Function<List<String>, LiveTable> create) {
+        try (Churn churn = new Churn(create);
+                Running folder = churn.table().folder().start()) {
+            Set<Long> shapes = new HashSet<>();
+            while (shapes.size() < Churn.SHAPES) {
+                Cut cut = await().atMost(Duration.ofMinutes(2))
+                        .pollInterval(Duration.ofMillis(20))
+                        .until(
+                                churn.table()::cut,
+                                next -> churn.corrected() > 0
+                                        && churn.table().isSpread(next.table())
+                                        && shapes.add(next.table().schema().id() % Churn.SHAPES));
+                compare(engines.all(), churn.table(), cut);
+            }
+        }
+    }
+
     private static void compare(List<Engine> engines, LiveTable table, Cut cut) {
+        String name = "[" + cut.table().name() + "]";
         List<Column> columns = cut.table().schema().columns();
         List<List<@Nullable Object>> stored = TableScan.of(cut.table())
                 .rows(table.context().stores())
@@ -91,14 +102,16 @@ class AgreementLongIT {
                         .mapToObj(Churn::valuesOf)
                         .toList());
 
-        List<List<@Nullable String>> filtered = engines.get(0).queryAt(cut.version(), FILTERED);
+        List<List<@Nullable String>> filtered = engines.get(0).queryAt(cut.version(), FILTERED.formatted(name));
         assertThat(filtered.get(4).get(1)).as("corrected rows").isNotEqualTo("0");
         for (Engine engine : engines) {
-            assertThat(engine.queryAt(cut.version(), "SELECT * FROM [t.churn] ORDER BY id"))
+            assertThat(engine.queryAt(cut.version(), "SELECT * FROM %s ORDER BY id".formatted(name)))
                     .as("%s at version %d", engine, cut.version())
                     .map(row -> typed(row, columns))
                     .isEqualTo(stored);
-            assertThat(engine.queryAt(cut.version(), FILTERED)).as("%s", engine).isEqualTo(filtered);
+            assertThat(engine.queryAt(cut.version(), FILTERED.formatted(name)))
+                    .as("%s", engine)
+                    .isEqualTo(filtered);
         }
     }
 

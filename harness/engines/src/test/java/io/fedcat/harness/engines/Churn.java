@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -64,13 +65,12 @@ final class Churn implements AutoCloseable {
     private final AtomicInteger corrected = new AtomicInteger();
     private final Meanwhile steps;
 
-    Churn(Engines engines, String name) {
+    /** @param create makes a table with the given columns */
+    Churn(Function<List<String>, LiveTable> create) {
         Stream<String> changing =
                 Stream.of("note string", "up long", "down long", "small int", "rough float", "price decimal(9,2)");
-        table = engines.create(
-                name,
-                Stream.concat(STEADY.stream().map(column -> column.name() + " " + column.type()), changing)
-                        .toList());
+        table = create.apply(Stream.concat(STEADY.stream().map(column -> column.name() + " " + column.type()), changing)
+                .toList());
         steps = new Meanwhile(Duration.ofMillis(100), this::step);
     }
 

@@ -20,11 +20,11 @@ import org.jspecify.annotations.Nullable;
 final class DuckDbEngine implements Engine {
     private static final int THREADS = 4;
 
-    private final Stores stores = new Stores();
-    private final SqlEngine engine = new SqlEngine(stores, SqlOptions.forThreads(THREADS));
+    private final SqlEngine engine;
     private final FedcatClient client;
 
-    DuckDbEngine(FedcatClient client) {
+    DuckDbEngine(FedcatClient client, Stores stores) {
+        this.engine = new SqlEngine(stores, SqlOptions.forThreads(THREADS));
         this.client = client;
     }
 
@@ -61,11 +61,6 @@ final class DuckDbEngine implements Engine {
     @Override
     public List<List<@Nullable String>> queryFiles(Path directory, String sql) {
         return plain("", TABLE.matcher(sql).replaceAll("'" + directory + "/*.parquet'"));
-    }
-
-    @Override
-    public void close() {
-        stores.close();
     }
 
     @Override

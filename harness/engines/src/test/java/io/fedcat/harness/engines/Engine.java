@@ -22,5 +22,5 @@ interface Engine extends AutoCloseable {
     List<List<@Nullable String>> queryFiles(Path directory, String sql);
 
     @Override
-    void close();
+    default void close() {}
 }

@@ -1,19 +1,26 @@
 package io.fedcat.harness.engines;
 
 import io.fedcat.client.FedcatClient;
+import io.fedcat.harness.engines.LiveTable.Locations;
 import io.fedcat.local.Directories;
 import io.fedcat.local.LocalCluster;
+import io.fedcat.local.stores.KafkaBroker;
+import io.fedcat.local.stores.PostgresServer;
+import io.fedcat.local.stores.S3Server;
+import io.fedcat.local.stores.StoreServers;
+import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.ParameterContext;
 import org.junit.jupiter.api.extension.ParameterResolver;
 
-/** A catalog with every engine connected to it. They are slow to start, so all tests share them. */
+/** A catalog, the stores' servers, and every engine. They are slow to start, so all tests share them. */
 final class Engines implements AutoCloseable {
     /** Gives them to a test that has a parameter of this type. JUnit closes them after the last test. */
     static final class Shared implements ParameterResolver {
@@ -34,11 +41,18 @@ final class Engines implements AutoCloseable {
     private final LocalCluster cluster =
             LocalCluster.in(dir.resolve("cluster")).nodes(1).heap("256m").start();
     private final FedcatClient client = cluster.connect();
-    private final Stores stores = new Stores();
-    private final SparkEngine spark = new SparkEngine(cluster, dir.resolve("spark"));
-    private final List<Engine> all = List.of(new DuckDbEngine(client), spark);
+    private final KafkaBroker kafka = new KafkaBroker(dir.resolve("kafka"));
+    private final PostgresServer postgres = new PostgresServer(dir.resolve("postgres"));
+    private final S3Server s3 = new S3Server(dir.resolve("s3"));
+    private final StoreServers servers = StoreServers.of(kafka, postgres, s3);
+    private final Path storeSettings = servers.writeSettings(dir);
+    private final Stores stores = new Stores(StoreSettings.read(storeSettings));
+    private final SparkEngine spark = new SparkEngine(cluster, storeSettings, dir.resolve("spark"));
+    private final List<Engine> all = List.of(new DuckDbEngine(client, stores), spark);
 
-    private Engines() throws IOException {}
+    private Engines() throws IOException {
+        servers.start();
+    }
 
     private static Engines start() {
         try {
@@ -62,7 +76,16 @@ final class Engines implements AutoCloseable {
 
     /** @param columns each as its name and type. The first is the key. */
     LiveTable create(String name, List<String> columns) {
-        return new LiveTable(client, stores, dir.resolve(name), name, columns);
+        return new LiveTable(client, stores, Locations.under(dir.resolve(name)), name, columns);
+    }
+
+    /** As {@link #create}, but in Kafka, PostgreSQL and S3. */
+    LiveTable createOnServers(String name, List<String> columns) {
+        Locations at = new Locations(
+                kafka.createTopic(name, LiveTable.LANES, Map.of()),
+                postgres.location() + "/postgres",
+                s3.location() + "/" + name);
+        return new LiveTable(client, stores, at, name, columns);
     }
 
     @Override
@@ -71,6 +94,7 @@ final class Engines implements AutoCloseable {
         client.close();
         cluster.close();
         stores.close();
+        servers.close();
         Directories.delete(dir);
     }
 }

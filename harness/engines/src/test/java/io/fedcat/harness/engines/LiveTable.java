@@ -34,11 +34,20 @@ final class LiveTable {
     static final String ROWS = "rows";
     static final String FILES = "files";
 
-    private static final int LANES = 4;
+    static final int LANES = 4;
+
+    record Locations(String log, String rows, String files) {
+        static Locations under(Path home) {
+            return new Locations(
+                    home.resolve(LOG).toString(),
+                    home.resolve(ROWS).toString(),
+                    home.resolve(FILES).toString());
+        }
+    }
 
     private final WorkerContext context;
 
-    LiveTable(FedcatClient client, Stores stores, Path home, String name, List<String> columns) {
+    LiveTable(FedcatClient client, Stores stores, Locations at, String name, List<String> columns) {
         context = WorkerContext.of(client, stores, TableName.parse(name), "test");
         commit(new CreateTable(
                 context.table(),
@@ -46,9 +55,9 @@ final class LiveTable {
                         .map(column -> specOf(column, column.equals(columns.get(0))))
                         .toList(),
                 List.of(
-                        SourceSpec.log(LOG, home.resolve(LOG).toString(), LANES),
-                        SourceSpec.rows(ROWS, home.resolve(ROWS).toString(), LANES),
-                        SourceSpec.files(FILES, home.resolve(FILES).toString()))));
+                        SourceSpec.log(LOG, at.log(), LANES),
+                        SourceSpec.rows(ROWS, at.rows(), LANES),
+                        SourceSpec.files(FILES, at.files()))));
     }
 
     WorkerContext context() {

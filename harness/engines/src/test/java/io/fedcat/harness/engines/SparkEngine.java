@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.fedcat.local.LocalCluster;
+import io.fedcat.stores.StoreSettings;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -32,6 +33,7 @@ final class SparkEngine implements Engine {
     private static final ObjectMapper JSON = new ObjectMapper();
 
     private final LocalCluster catalog;
+    private final Path storeSettings;
     private final Path home;
     private final List<Process> processes = new ArrayList<>();
     private final PrintWriter queries;
@@ -42,8 +44,9 @@ final class SparkEngine implements Engine {
             @Nullable List<List<@Nullable String>> rows,
             @Nullable String error) {}
 
-    SparkEngine(LocalCluster catalog, Path home) throws IOException {
+    SparkEngine(LocalCluster catalog, Path storeSettings, Path home) throws IOException {
         this.catalog = catalog;
+        this.storeSettings = storeSettings;
         this.home = Files.createDirectories(home);
         Files.createSymbolicLink(home.resolve("jars"), ROOT.resolve("harness/spark/target/home/jars"));
         Files.createFile(home.resolve("RELEASE"));
@@ -94,8 +97,7 @@ final class SparkEngine implements Engine {
         return run(TABLE.matcher(sql).replaceAll("files"));
     }
 
-    /** What Spark has logged as {@code master}, {@code worker1}, {@code worker2} or {@code driver}. */
-    String log(String process) {
+    private String log(String process) {
         try {
             return Files.readString(home.resolve(process + ".log"));
         } catch (IOException e) {
@@ -153,6 +155,7 @@ final class SparkEngine implements Engine {
         builder.environment().put("SPARK_SCALA_VERSION", "2.13");
         builder.environment().put("SPARK_LOCAL_IP", "127.0.0.1");
         builder.environment().put("JAVA_TOOL_OPTIONS", "-Djava.io.tmpdir=" + home);
+        builder.environment().put(StoreSettings.VARIABLE, storeSettings.toString());
         Process process = builder.start();
         processes.add(process);
         catalog.own(process.toHandle());

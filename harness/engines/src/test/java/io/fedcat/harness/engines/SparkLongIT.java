@@ -2,23 +2,32 @@ package io.fedcat.harness.engines;
 
 import static io.fedcat.harness.engines.LiveTable.FILES;
 import static io.fedcat.harness.engines.LiveTable.LOG;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.fedcat.client.Credentials;
 import io.fedcat.client.FedcatClient;
+import io.fedcat.harness.engines.LiveTable.Locations;
 import io.fedcat.local.LocalCluster;
+import io.fedcat.model.access.Grant;
+import io.fedcat.model.access.Privilege;
+import io.fedcat.model.access.Scope;
 import io.fedcat.stores.Stores;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -38,34 +47,60 @@ class SparkLongIT {
         this.spark = engines.spark();
     }
 
-    /** One file is gone, and the other has a flipped bit in its noise, which is most of its bytes. */
+    /** One file is gone. The other has three row groups, and a flipped bit in the last one's noise. */
     @Test
-    void onlyTheNeededFilesAndColumnsAreReadAndTheyAreChecked() throws IOException {
-        LiveTable table = engines.create("s.pushed", List.of("id long", "noise long", "batch int"));
-        Random random = new Random(1);
-        for (int batch = 0; batch < 2; batch++) {
-            int number = batch;
-            table.ingest(LongStream.range(0, batch == 0 ? 300_000 : 10)
-                    .mapToObj(id -> Map.of("id", id, "noise", random.nextLong(), "batch", number))
-                    .toList());
-            table.moveAll(LOG, FILES);
-        }
-        Path large = table.files().get(0);
+    void onlyTheNeededFilesRowGroupsAndColumnsAreReadAndTheyAreChecked() throws IOException {
+        LiveTable table = engines.create(
+                "s.pushed",
+                List.of(
+                        "file int",
+                        "noise long",
+                        "n long",
+                        "day date",
+                        "seen timestamptz",
+                        "price decimal(20,2)",
+                        "label string"));
+        long[] noise = new Random(1).longs(300_000).toArray();
+        table.ingest(IntStream.range(0, noise.length)
+                .mapToObj(n -> Map.of(
+                        "file",
+                        0,
+                        "noise",
+                        noise[n],
+                        "n",
+                        n,
+                        "day",
+                        LocalDate.ofEpochDay(n),
+                        "seen",
+                        Instant.ofEpochSecond(n),
+                        "price",
+                        n - 150_000,
+                        "label",
+                        "%06d".formatted(n)))
+                .toList());
+        table.moveAll(LOG, FILES);
+        flipABitOf(noise[noise.length - 7], table.files().get(0));
+        table.ingest(List.of(Map.of("file", 1)));
+        table.moveAll(LOG, FILES);
         Files.delete(table.files().get(1));
-        byte[] bytes = Files.readAllBytes(large);
-        bytes[bytes.length * 2 / 3] ^= 1;
-        Files.write(large, bytes);
 
-        spark.query("SET spark.sql.files.maxPartitionBytes = 500000");
-        assertThat(one("SELECT count(DISTINCT id) || ' of ' || count(*) FROM [s.pushed] WHERE batch = 0"))
+        assertThat(inTasksOf(500_000, "SELECT count(DISTINCT n) || ' of ' || count(*) FROM [s.pushed] WHERE file = 0"))
                 .as("with the file cut into several tasks")
                 .isEqualTo("300000 of 300000");
-        spark.query("RESET spark.sql.files.maxPartitionBytes");
-        assertThatThrownBy(() -> one("SELECT max(noise) FROM [s.pushed] WHERE batch = 0"))
-                .hasMessageContaining("found it damaged");
         assertThatThrownBy(() -> one("SELECT count(*) FROM [s.pushed]")).hasMessageContaining("found none");
-        assertThat(List.of("worker1", "worker2"))
-                .allMatch(worker -> spark.log(worker).contains("launch executor"));
+        assertThatThrownBy(() -> one("SELECT max(noise) FROM [s.pushed] WHERE file = 0"))
+                .hasMessageContaining("found it damaged");
+        // Each ends with the first row of the second group.
+        for (String filter : List.of(
+                "n <= 122880",
+                "day <= date_from_unix_date(122880)",
+                "seen <= timestamp_seconds(122880)",
+                "price <= -27120",
+                "label <= '122880'")) {
+            assertThat(one("SELECT count(noise) FROM [s.pushed] WHERE file = 0 AND " + filter))
+                    .as(filter)
+                    .isEqualTo("122881");
+        }
     }
 
     @Test
@@ -87,20 +122,26 @@ class SparkLongIT {
                 .until(() -> engines.client().pins().join().pins().isEmpty());
     }
 
+    /** The catalog is secured, and Spark may only read. */
     @Test
     void aLongQueryTakesAPinAndThenNeedsNoCatalog(@TempDir Path dir) throws IOException {
         try (LocalCluster cluster = LocalCluster.in(dir.resolve("cluster"))
                         .nodes(1)
+                        .secured()
                         .retention(Duration.ofSeconds(6))
                         .start();
                 FedcatClient client = cluster.connect();
                 Stores stores = new Stores()) {
-            LiveTable table = new LiveTable(client, stores, dir, "s.slow", List.of("id long"));
+            LiveTable table = new LiveTable(client, stores, Locations.under(dir), "s.slow", List.of("id long"));
             table.ingest(List.of(Map.of("id", 1)));
             table.moveAll(LOG, FILES);
             table.ingest(List.of(Map.of("id", 2)));
             spark.query("SET spark.sql.catalog.brief = io.fedcat.engines.spark.FedcatCatalog");
             spark.query("SET spark.sql.catalog.brief.url = " + cluster.catalogUrl());
+            Map<String, String> reader = cluster.addKey(new Grant("spark", Privilege.READ, Scope.ALL));
+            Path key = Files.writeString(dir.resolve("key"), reader.get(Credentials.CREDENTIAL));
+            spark.query("SET `spark.sql.catalog.brief.credential-file` = " + key);
+            spark.query("SET `spark.sql.catalog.brief.ca-file` = " + reader.get(Credentials.AUTHORITY_FILE));
             Path gate = dir.resolve("gate");
             // The scan waits for the subquery, which waits for the gate.
             CompletableFuture<String> sum = CompletableFuture.supplyAsync(() -> one("""
@@ -122,6 +163,17 @@ class SparkLongIT {
     }
 
     @Test
+    void bothWorkersScan() {
+        LiveTable table = engines.create("s.shared", List.of("id long"));
+        table.ingest(IntStream.range(0, 100).mapToObj(id -> Map.of("id", id)).toList());
+
+        String directory = "java_method('java.lang.System', 'getProperty', 'user.dir')";
+        assertThat(inTasksOf(
+                        1, "SELECT count(DISTINCT here) FROM (SELECT %s AS here FROM [s.shared])".formatted(directory)))
+                .isEqualTo("2");
+    }
+
+    @Test
     void tablesCanBeFoundButNotChanged() {
         engines.create("shown.parcels", List.of("id uuid", "weight decimal(9,2)"));
 
@@ -133,6 +185,25 @@ class SparkLongIT {
         assertThat(one("SELECT count(*) FROM [shown.parcels]")).isEqualTo("0");
         assertThatThrownBy(() -> one("SELECT * FROM [shown.other]")).hasMessageContaining("TABLE_OR_VIEW_NOT_FOUND");
         assertThatThrownBy(() -> one("DROP TABLE [shown.parcels]")).hasMessageContaining("can only read");
+    }
+
+    /** Random numbers do not compress, so they lie in a file as they are. */
+    private static void flipABitOf(long value, Path file) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        byte[] stored = ByteBuffer.allocate(Long.BYTES)
+                .putLong(Long.reverseBytes(value))
+                .array();
+        bytes[new String(bytes, ISO_8859_1).indexOf(new String(stored, ISO_8859_1))] ^= 1;
+        Files.write(file, bytes);
+    }
+
+    private String inTasksOf(long bytes, String sql) {
+        spark.query("SET spark.sql.files.maxPartitionBytes = " + bytes);
+        try {
+            return one(sql);
+        } finally {
+            spark.query("RESET spark.sql.files.maxPartitionBytes");
+        }
     }
 
     private String one(String sql) {

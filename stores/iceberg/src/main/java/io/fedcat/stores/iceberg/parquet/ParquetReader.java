@@ -8,14 +8,18 @@ import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
-import java.nio.ByteBuffer;
+import io.fedcat.stores.row.Values;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import org.apache.iceberg.io.FileIO;
+import org.duckdb.DuckDBChunkedResult;
+import org.duckdb.DuckDBConnection;
+import org.duckdb.DuckDBReadableVector;
 import org.jspecify.annotations.Nullable;
 
 /** Streams the rows of one Parquet file, through DuckDB. */
@@ -25,9 +29,11 @@ public final class ParquetReader implements RowReader {
     private final int columns;
     private final LocalCopies local;
     private final String path;
-    private final Connection database;
+    private final DuckDBConnection database;
 
-    private @Nullable ResultSet result;
+    private @Nullable DuckDBChunkedResult result;
+    private List<DuckDBReadableVector> chunk = List.of();
+    private int rowInChunk;
     private long position;
 
     public ParquetReader(FileIO io, DataFile file, Projection projection) {
@@ -65,44 +71,79 @@ public final class ParquetReader implements RowReader {
         if (position == file.rows()) {
             return null;
         }
+        while (chunk.isEmpty() || rowInChunk == chunk.get(0).rowCount()) {
+            chunk = nextChunk();
+            rowInChunk = 0;
+        }
+        @Nullable Object[] values = new Object[columns];
+        for (int i = 0; i < columns; i++) {
+            values[i] = value(chunk.get(i), rowInChunk, fields.get(i).type());
+        }
+        return Row.of(origin(rowInChunk++), position++, values);
+    }
+
+    /** The driver takes an error among its chunks for their end, so only the count of rows shows one. */
+    private List<DuckDBReadableVector> nextChunk() {
         try {
             if (result == null) {
-                String select = Sql.each(fields, field -> Sql.asStored(field, Sql.name(field)));
-                result = database.createStatement()
-                        .executeQuery("SELECT %s FROM %s".formatted(select, Sql.readParquet(List.of(path), fields)));
+                String select = Sql.each(fields, ParquetReader::asReadable);
+                result = database.prepare("SELECT %s FROM %s".formatted(select, Sql.readParquet(List.of(path), fields)))
+                        .query();
             }
-            if (!result.next()) {
+            if (!result.nextChunk()) {
                 throw new MissingDataException(
                         "expected %d rows in %s; found %d".formatted(file.rows(), file.path(), position));
             }
-            @Nullable Object[] values = new Object[columns];
-            for (int i = 0; i < columns; i++) {
-                values[i] = value(result, i + 1, fields.get(i).type());
-            }
-            return Row.of(origin(result), position++, values);
+            return LongStream.range(0, fields.size())
+                    .mapToObj(result.chunk()::vector)
+                    .toList();
         } catch (SQLException e) {
             throw new MissingDataException("could not read " + file.path(), e);
         }
     }
 
-    private Origin origin(ResultSet row) throws SQLException {
-        String source = row.getString(columns + 1);
-        return source == null ? Origin.UNKNOWN : new Origin(source, row.getInt(columns + 2), row.getLong(columns + 3));
+    private Origin origin(int row) {
+        DuckDBReadableVector source = chunk.get(columns);
+        return source.isNull(row)
+                ? Origin.UNKNOWN
+                : new Origin(
+                        source.getString(row),
+                        chunk.get(columns + 1).getInt(row),
+                        chunk.get(columns + 2).getLong(row));
     }
 
-    private static @Nullable Object value(ResultSet row, int index, ColumnType type) throws SQLException {
-        if (type.kind() == ColumnType.Kind.BINARY) {
-            byte[] bytes = row.getBytes(index);
-            return bytes == null ? null : ByteBuffer.wrap(bytes).asReadOnlyBuffer();
+    /** The driver's chunks can give neither bytes nor UUIDs. */
+    private static String asReadable(FileField field) {
+        return switch (field.type().kind()) {
+            case BINARY -> "base64(%s)".formatted(Sql.name(field));
+            case UUID -> "CAST(%s AS VARCHAR)".formatted(Sql.name(field));
+            default -> Sql.asStored(field, Sql.name(field));
+        };
+    }
+
+    private static @Nullable Object value(DuckDBReadableVector vector, int row, ColumnType type) {
+        if (vector.isNull(row)) {
+            return null;
         }
-        Object stored = row.getObject(index);
-        return stored == null ? null : IcebergTypes.toValue(stored, type);
+        return switch (type.kind()) {
+            case BOOLEAN -> vector.getBoolean(row);
+            case INT, DATE -> IcebergTypes.toValue(vector.getInt(row), type);
+            case LONG, TIME, TIMESTAMP, TIMESTAMPTZ -> IcebergTypes.toValue(vector.getLong(row), type);
+            case FLOAT -> vector.getFloat(row);
+            case DOUBLE -> vector.getDouble(row);
+            case DECIMAL -> vector.getBigDecimal(row);
+            case STRING -> vector.getString(row);
+            case UUID, BINARY -> Values.fit(vector.getString(row), type);
+        };
     }
 
     @Override
     public void close() {
-        try (local) {
-            database.close();
+        try (local;
+                database) {
+            if (result != null) {
+                result.close();
+            }
         } catch (SQLException e) {
             throw new StoreException("could not stop DuckDB", e);
         }
