@@ -95,6 +95,7 @@ class SecurityCommandsIT {
         String secret = Files.readString(key).strip();
         assertThat(as(key, "grant list").text()).contains("ana read reports");
         as(key, "grant add ana admin reports").assertFailed(ExitCode.REFUSED, "forbidden");
+        as(key, "cluster status").assertFailed(ExitCode.REFUSED, "monitor on *");
         String id = as(key, "key list").text().lines().toList().get(1).split(" ", -1)[0];
 
         as(operator, "key revoke " + id).text();
@@ -112,14 +113,14 @@ class SecurityCommandsIT {
 
     @Test
     void aClientSendsNothingToANodeThatItCannotVerify() throws IOException {
-        Run.of("clock --timeout 1s --catalog " + url + " --credential-file", operator)
-                .assertFailed(ExitCode.UNAVAILABLE, "did not answer");
+        Run.of("clock --timeout 3s --catalog " + url + " --credential-file", operator)
+                .assertFailed(ExitCode.UNAVAILABLE, "TLS failed");
         Run.of(
-                        "clock --timeout 1s --catalog " + url.replace(Port.HOST, "localhost") + " --credential-file",
+                        "clock --timeout 3s --catalog " + url.replace(Port.HOST, "localhost") + " --credential-file",
                         operator,
                         "--ca-file",
                         dir.resolve("secrets/ca.pem"))
-                .assertFailed(ExitCode.UNAVAILABLE, "did not answer");
+                .assertFailed(ExitCode.UNAVAILABLE, "TLS failed");
     }
 
     @Test

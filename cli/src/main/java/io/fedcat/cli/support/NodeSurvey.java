@@ -4,6 +4,7 @@ import io.fedcat.client.ClientOptions;
 import io.fedcat.client.FedcatClient;
 import io.fedcat.model.cluster.NodeStatus;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.error.Problem;
 import java.net.URI;
 import java.util.Collection;
 import java.util.List;
@@ -19,7 +20,9 @@ public record NodeSurvey(FedcatClient catalog, ClientOptions options) {
                         .map(node -> catalog.cluster().status(node).thenAccept(first::complete))
                         .toArray(CompletableFuture<?>[]::new))
                 .whenComplete((all, failure) -> first.completeExceptionally(
-                        ErrorCode.UNAVAILABLE.exception("none of %s answered", options.nodes())));
+                        failure != null && Problem.of(failure).code() != ErrorCode.UNAVAILABLE
+                                ? failure
+                                : ErrorCode.UNAVAILABLE.exception("none of %s answered", options.nodes())));
         return first.join();
     }
 

@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +47,20 @@ public record Dialler(
                         ErrorCode.UNAUTHENTICATED.exception("expected certificates in %s; found %s", authority, e));
             }
         }
-        return secure.get().connect(options.setSsl(true).setSslOptions(tls));
+        return secure.get().connect(options.setSsl(true).setSslOptions(tls)).recover(Dialler::explain);
+    }
+
+    private static Future<HttpClientConnection> explain(Throwable failure) {
+        if (!(failure instanceof SSLException)) {
+            return Future.failedFuture(failure);
+        }
+        Throwable root = failure;
+        while (root.getCause() != null) {
+            root = root.getCause();
+        }
+        return Future.failedFuture(ErrorCode.UNAVAILABLE.exception(
+                "TLS failed: %s. Is FEDCAT_CA_FILE the cluster's ca.pem, and the host one that the certificate names?",
+                root.getMessage()));
     }
 
     /** Starts a request, with the credential if the connection keeps it secret. */
