@@ -7,6 +7,7 @@ import io.fedcat.model.change.Fold;
 import io.fedcat.model.change.HandOff;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.Publish;
+import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.claim.FileToken;
 import io.fedcat.model.claim.LaneSet;
@@ -55,10 +56,31 @@ final class CommitCost {
             new CommitCost(1, 256).publishes("publish 256 of 256 lanes", 256);
             new CommitCost(1, 16_384).publishes("publish 1 of 16,384 lanes", 1);
             new CommitCost(100_000, 4).publishes("publish 1 of 4 lanes, among 100,000 tables", 1);
-            new CommitCost(1, 256).handOffs("hand off 1 lane, fold every 256", 256);
-            new CommitCost(1, 256).handOffs("hand off 1 lane, fold every 4,096", 4096);
+            new CommitCost(1, 256).widened().publishes("publish 1 of 256 lanes, 10,000 columns", 1);
+            new CommitCost(1, 256).filled().handOffs("hand off 1 lane, fold every 256", 256);
+            new CommitCost(1, 256).filled().widened().handOffs("the same, 10,000 columns, old schema", 256);
+            new CommitCost(1, 256).filled().handOffs("hand off 1 lane, fold every 4,096", 4096);
             new CommitCost(1, 16_384).takeovers("take over 1 of 16,384 one-lane claims");
         }
+    }
+
+    private CommitCost filled() {
+        List<LaneRange> all = IntStream.range(0, lanes)
+                .mapToObj(lane -> LaneRange.of(lane, 0, 1L << 40))
+                .toList();
+        f.save(new Publish(Fixture.EVENTS, "log", writer, 0, all));
+        return this;
+    }
+
+    /** Hand-offs go on naming the first schema, as those in flight do. */
+    private CommitCost widened() {
+        for (int alter = 0; alter < 40; alter++) {
+            int first = 250 * alter;
+            f.save(f.alter(IntStream.range(first, first + 250)
+                    .mapToObj(i -> Fixture.add("c" + i))
+                    .toArray(SchemaEdit[]::new)));
+        }
+        return this;
     }
 
     private void publishes(String title, int lanesEach) {
@@ -72,12 +94,8 @@ final class CommitCost {
     }
 
     private void handOffs(String title, int foldEvery) {
-        List<LaneRange> all = IntStream.range(0, lanes)
-                .mapToObj(lane -> LaneRange.of(lane, 0, 1L << 40))
-                .toList();
-        f.save(new Publish(Fixture.EVENTS, "log", writer, 0, all));
         List<String> listed = new ArrayList<>();
-        measure(title, REQUESTS / 4, i -> {
+        measure(title, f.schemaId() == 1 ? REQUESTS / 4 : 600, i -> {
             long from = 47_000L * (i / lanes);
             listed.add("manifests/" + FileToken.prefix(mover) + new UUID(i, i) + ".avro");
             Destination files = new Destination.ToFiles("files", listed.get(listed.size() - 1), 47_000);

@@ -40,6 +40,8 @@ public final class Replica {
     /** The library sizes its pools by the machine, but one group keeps only a few threads busy. */
     private static final int LIBRARY_THREADS = 4;
 
+    private static final int BYTES_PER_MESSAGE = 1 << 20;
+
     private final Node node;
     private final Machine machine;
     private final RaftInbox inbox;
@@ -55,6 +57,8 @@ public final class Replica {
             NodeConfig config, DataDirectory directory, DiskState disk, Gate gate, Peers peers, Tail tail)
             throws IOException {
         System.setProperty("jraft.available_processors", Integer.toString(LIBRARY_THREADS));
+        // It reads a snapshot into a buffer that grows by this much. At its default of 1 KiB that sent 6 MB a second.
+        System.setProperty("jraft.byte_buf.size", Integer.toString(BYTES_PER_MESSAGE));
         PeerId self = PeerIds.of(config.member());
         Node node = RaftServiceFactory.createRaftNode(GROUP, self);
         Machine machine = new Machine(config);
@@ -85,7 +89,7 @@ public final class Replica {
         raft.setSyncMeta(true); // By default the term and the vote are not synced.
         raft.setEnableLogEntryChecksum(true);
         raft.setMaxElectionDelayMs(electionTimeoutMs / 2);
-        raft.setMaxByteCountPerRpc(1 << 20);
+        raft.setMaxByteCountPerRpc(BYTES_PER_MESSAGE);
         raft.setApplyBatch(256);
     }
 
