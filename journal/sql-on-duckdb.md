@@ -140,6 +140,9 @@ With the check, a scan of 80 million rows takes 1.02 to 1.13 times as long as on
 includes the cut and the planning. The check ran on all 32 cores, from the page cache. Columns that do not fit in the page cache are
 read from the disk twice, which we have not measured.
 
+Manifests had the same hole. Iceberg deflates them, with no checksum, and a flipped bit changed a listing without an error. Had it
+been in a range, a query would have skipped a file that it needed. They are now written with Snappy, to which Avro adds a CRC.
+
 On the way we saw that DuckDB expects one row from `read_parquet` once it is given a schema, and so had been ordering joins blind. It is
 now told the count.
 

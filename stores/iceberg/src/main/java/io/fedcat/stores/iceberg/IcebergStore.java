@@ -17,6 +17,7 @@ import io.fedcat.stores.row.RowReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -27,6 +28,7 @@ import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.ManifestWriter;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.io.OutputFile;
 import org.apache.iceberg.io.SupportsPrefixOperations;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +61,9 @@ final class IcebergStore implements FileStore {
         PartitionSpec spec = PartitionSpec.builderFor(Schemas.of(columns)).build();
         long rows = files.stream().mapToLong(DataFile::recordCount).sum();
         OutputFile file = io.newOutputFile(layout.newManifest(token, rows));
-        try (ManifestWriter<DataFile> manifest = ManifestFiles.write(NextSnapshot.FORMAT_VERSION, spec, file, null)) {
+        Map<String, String> codec = Map.of(TableProperties.AVRO_COMPRESSION, NextSnapshot.MANIFEST_CODEC);
+        try (ManifestWriter<DataFile> manifest =
+                ManifestFiles.write(NextSnapshot.FORMAT_VERSION, spec, file, null, codec)) {
             files.forEach(manifest::add);
         } catch (IOException | RuntimeException e) {
             throw new StoreException("could not write " + file.location(), e);

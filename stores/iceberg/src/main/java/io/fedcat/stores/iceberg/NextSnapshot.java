@@ -34,6 +34,8 @@ final class NextSnapshot implements TableOperations {
     static final String OWNER_PROPERTY = "fedcat.table";
 
     static final int FORMAT_VERSION = 2;
+    /** Of the codecs that Iceberg offers, only this has checksums. A changed range would make queries skip a file. */
+    static final String MANIFEST_CODEC = "snappy";
 
     private final FileIO io;
     private final Layout layout;
@@ -57,6 +59,7 @@ final class NextSnapshot implements TableOperations {
                 .setDefaultSortOrder(SortOrder.unsorted())
                 // Iceberg's own tools must delete nothing, as they do not know what cuts are pinned.
                 .setProperties(Map.of(OWNER_PROPERTY, owner, TableProperties.GC_ENABLED, "false"))
+                .setProperties(Map.of(TableProperties.MANIFEST_COMPRESSION, MANIFEST_CODEC))
                 .build();
     }
 

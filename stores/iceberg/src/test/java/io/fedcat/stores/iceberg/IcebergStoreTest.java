@@ -26,6 +26,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.FileScanTask;
@@ -135,6 +136,28 @@ class IcebergStoreTest {
         assertThat(store.read(file, events.all()).toList()).hasSize(50);
     }
 
+    /** A changed range would make a query skip a file that it needs. */
+    @Test
+    void aFlippedBitAmongAManifestsEntriesChangesNoListing() throws IOException {
+        Snapshot snapshot = store.fold(2, events.all(), bounds(null, write(rows(100, 150))));
+        FileBounds bounds = bounds(snapshot, write(rows(200, 250)));
+        List<DataFile> sound = store.list(bounds, events.all()).toList();
+
+        String metadata = directory.resolve(snapshot.metadata()).toString();
+        Listing folded = StoredSnapshot.load(new LocalFileIO(), metadata, snapshot.id()).listings().get(0);
+        for (String manifest : List.of(folded.manifest().path(), bounds.manifests().get(0).path())) {
+            Path avro = directory.resolve(manifest);
+            int entries = endOfAvroHeader(Files.readAllBytes(avro));
+            try (RandomAccessFile bytes = new RandomAccessFile(avro.toFile(), "rw")) {
+                for (int at = entries; at < bytes.length(); at++) {
+                    flip(bytes, at);
+                    assertThat(listedUnlessItFails(bounds).orElse(sound)).isEqualTo(sound);
+                    flip(bytes, at);
+                }
+            }
+        }
+    }
+
     @Test
     void theCollectorDeletesNothingWhileARetainedManifestIsCutShort() throws IOException {
         Manifest manifest = write(rows(0, 3));
@@ -146,6 +169,14 @@ class IcebergStoreTest {
         assertThatExceptionOfType(StoreException.class)
                 .isThrownBy(() -> store.collect(events.retaining(9, List.of(), bounds(null, manifest))));
         assertThat(files()).isEqualTo(before);
+    }
+
+    private Optional<List<DataFile>> listedUnlessItFails(FileBounds bounds) {
+        try {
+            return Optional.of(store.list(bounds, events.all()).toList());
+        } catch (RuntimeException e) {
+            return Optional.empty();
+        }
     }
 
     /** In two reads, which meet inside a part. */
