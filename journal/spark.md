@@ -53,6 +53,11 @@ through Java.
 ./mvnw verify -Dquick -Plong -pl harness/engines -am -Dit.test=HistoryScanMeasurement -Dfailsafe.failIfNoSpecifiedTests=false
 ```
 
+## Do the tests bite?
+
+They passed as soon as Spark started, so we doubted them. In one run we broke three things: a cut for each table, fields by name, and
+no skipping of row groups. The test of one cut, both comparisons under churn and the test of skipping failed, as they should.
+
 ## What went wrong
 
 Earlier research had found that our Jackson stops Spark from starting, so the jar renames its libraries. We thought that the tests'

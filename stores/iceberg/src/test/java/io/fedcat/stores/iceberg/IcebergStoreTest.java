@@ -144,8 +144,11 @@ class IcebergStoreTest {
         List<DataFile> sound = store.list(bounds, events.all()).toList();
 
         String metadata = directory.resolve(snapshot.metadata()).toString();
-        Listing folded = StoredSnapshot.load(new LocalFileIO(), metadata, snapshot.id()).listings().get(0);
-        for (String manifest : List.of(folded.manifest().path(), bounds.manifests().get(0).path())) {
+        Listing folded = StoredSnapshot.load(new LocalFileIO(), metadata, snapshot.id())
+                .listings()
+                .get(0);
+        for (String manifest :
+                List.of(folded.manifest().path(), bounds.manifests().get(0).path())) {
             Path avro = directory.resolve(manifest);
             int entries = endOfAvroHeader(Files.readAllBytes(avro));
             try (RandomAccessFile bytes = new RandomAccessFile(avro.toFile(), "rw")) {
