@@ -5,10 +5,13 @@ import static io.fedcat.acceptance.support.Checks.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.acceptance.support.Call;
+import io.fedcat.acceptance.support.Checks;
 import io.fedcat.acceptance.support.Events;
 import io.fedcat.acceptance.support.Http;
 import io.fedcat.acceptance.support.Testbed;
 import io.fedcat.acceptance.support.Traffic;
+import io.fedcat.client.ClientOptions;
+import io.fedcat.client.FedcatClient;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.local.LocalNode;
 import io.fedcat.model.Headers;
@@ -16,7 +19,9 @@ import io.fedcat.model.cluster.Listing;
 import io.fedcat.model.table.TableName;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -79,6 +84,42 @@ class ReadReplicasIT {
         traffic.awaitProgress(replica);
         traffic.finish();
         assertThat(Files.readString(replica.logFile())).contains("starts again from a new copy");
+    }
+
+    @Test
+    void aClientFindsTheReplicaInItsZoneAndLeavesItWhileItIsSlow() {
+        LocalCluster cluster = testbed.cluster(
+                builder -> builder.nodes(1).replicas(1).zones("a", "b").proxied());
+        LocalNode voter = cluster.node(0);
+        LocalNode replica = cluster.node(1);
+        eventually("the replica is listed").until(() -> listedBy(voter).size() == 2);
+        FedcatClient client = testbed.client(
+                ClientOptions.of(List.of(voter.url())).withZone("b").withTimeout(Checks.PATIENCE));
+        Events events = Events.create(client, Events.NAME, 1);
+
+        awaitReadsAt(replica, events);
+        cluster.network().delay(voter, replica, Duration.ofMillis(50));
+        awaitReadsAt(voter, events);
+        cluster.network().heal();
+        awaitReadsAt(replica, events);
+    }
+
+    private static void awaitReadsAt(LocalNode node, Events events) {
+        eventually(node + " serves ten cuts in a row").until(() -> {
+            double before = cutsServedBy(node);
+            IntStream.range(0, 10).forEach(unused -> events.cut());
+            return cutsServedBy(node) >= before + 10;
+        });
+    }
+
+    private static double cutsServedBy(LocalNode node) {
+        return new Http(node)
+                .ask(Call.get("/metrics"))
+                .text()
+                .lines()
+                .filter(line -> line.startsWith("fedcat_cuts_total "))
+                .mapToDouble(line -> Double.parseDouble(line.substring(line.indexOf(' '))))
+                .sum();
     }
 
     private static List<Listing> listedBy(LocalNode node) {

@@ -60,6 +60,10 @@ final class CallStream extends ChannelInboundHandlerAdapter {
         return ended;
     }
 
+    boolean isIdle() {
+        return pending.isEmpty();
+    }
+
     Future<Reply> send(Call.Streamed message, boolean askForNodes) {
         Promise<Reply> reply = Promise.promise();
         pending.put(++lastId, new Pending(reply, System.nanoTime()));

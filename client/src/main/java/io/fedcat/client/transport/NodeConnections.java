@@ -42,6 +42,12 @@ final class NodeConnections {
         return stream;
     }
 
+    void closeIdleStream() {
+        if (stream != null && stream.isIdle()) {
+            stream.end(Loop.closed());
+        }
+    }
+
     void close() {
         closed = true;
         if (stream != null) {

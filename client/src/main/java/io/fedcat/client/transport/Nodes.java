@@ -152,6 +152,17 @@ final class Nodes {
                     .distinct()
                     .toList();
         }
+        closeSpareStreams();
+    }
+
+    /** Otherwise, failure by failure, every client would come to hold a connection to every node. */
+    private void closeSpareStreams() {
+        List<URI> inUse = List.of(home(), reader, afterReader(), writer);
+        connections.forEach((url, node) -> {
+            if (!inUse.contains(url)) {
+                node.closeIdleStream();
+            }
+        });
     }
 
     private void lookAround() {

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * nor one that is much slower than another in the same zone.
  */
 final class Feeders {
-    private static final long SHUN_NANOS = SECONDS.toNanos(2);
+    /** Long enough to wait out three other voters, which is as many as can be cut off from a majority. */
+    private static final long SHUN_NANOS = SECONDS.toNanos(5);
 
     /** A voter that answers this quickly is not compared with the others. */
     private static final long GOOD_NANOS = MILLISECONDS.toNanos(10);

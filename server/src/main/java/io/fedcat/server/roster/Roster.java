@@ -125,7 +125,7 @@ public final class Roster {
         byte[] announcement = own.write(new ByteWriter()).toArray();
         return CompletableFuture.allOf(audience()
                         .map(voter -> peers.call(voter, Verb.ANNOUNCE, announcement, TIMEOUT_MS)
-                                .thenAccept(this::told))
+                                .thenAccept(reply -> told(voter, reply)))
                         .toArray(CompletableFuture<?>[]::new))
                 .exceptionally(someAreDown -> null);
     }
@@ -138,12 +138,15 @@ public final class Roster {
     }
 
     /** Only replicas take a voter's word, and they pass nothing on, so no rumour outlives its subject. */
-    private void told(byte[] reply) {
+    private void told(Member teller, byte[] reply) {
         if (config.replica()) {
             ByteReader in = new ByteReader(reply);
             List<Member> voters = in.list(voter -> Member.parse(voter.text()));
             reportedVoters = voters.isEmpty() ? reportedVoters : voters;
-            in.list(Presence::read).forEach(this::note);
+            // A voter counts as present only by its own word, so that none is chosen to feed that is out of reach.
+            in.list(Presence::read).stream()
+                    .filter(each -> each.member().equals(teller) || !reportedVoters.contains(each.member()))
+                    .forEach(this::note);
             note(own);
             publish();
         }
