@@ -60,10 +60,6 @@ final class Exchange {
             giveUp();
             return;
         }
-        if (Boolean.getBoolean("timeouts") && call.isCut() && !asked.isEmpty()) {
-            asked.get(0).stream().end(ErrorCode.UNAVAILABLE.exception("it took too long"));
-            return;
-        }
         advanceAfter(patience.forCall(call, nodes.hasStandby()));
         NodeConnections node = nodes.next(call, last, asked);
         if (node != null) {

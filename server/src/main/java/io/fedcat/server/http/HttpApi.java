@@ -29,15 +29,6 @@ public final class HttpApi {
                 .setPreferNativeTransport(true)
                 .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
         Security security = Security.of(config);
-        Cores cores = new Cores();
-        ((io.vertx.core.internal.VertxInternal) vertx)
-                .nettyEventLoopGroup()
-                .forEach(loop -> loop.execute(() -> {
-                    if (Boolean.getBoolean("pin")) {
-                        cores.pinThisThread();
-                    }
-                    Cores.slice(Long.getLong("lslice", 0));
-                }));
         Metrics metrics = new Metrics(services, security);
         Drain drain = new Drain();
         Backups backups = new Backups(config.cluster());

@@ -60,7 +60,6 @@ public final class Peers implements Network {
                         new DefaultThreadFactory("fedcat-peers", true),
                         epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory())
                 .next();
-        loop.execute(() -> io.fedcat.server.http.Cores.slice(Long.getLong("pslice", 0)));
         config.routes().forEach((name, route) -> routes.put(name, parseRoute(route)));
     }
 
