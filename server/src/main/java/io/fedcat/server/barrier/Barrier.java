@@ -26,7 +26,10 @@ public final class Barrier {
 
     private static final long RETRY_NANOS = MILLISECONDS.toNanos(3);
 
-    /** On a slow network, this many rounds are spread over the time of one, so that no request waits out the round before. */
+    /** On a fast network, rounds run back to back would take a quarter of a busy node, to release a request or two each. */
+    private static final long SPACING_NANOS = 250_000;
+
+    /** On a slower one, this many rounds are spread over the time of one, so that no request waits out the round before. */
     private static final int OVERLAP = 4;
 
     private record Confirmed(long round, long index) {}
@@ -50,7 +53,6 @@ public final class Barrier {
     private long newestConfirmed;
     private long newestFailed = -1;
     private long usualNanos;
-    private final Spacing spacing = new Spacing();
     private long lastStartNanos = System.nanoTime();
     private long lastWantedNanos = System.nanoTime();
 
@@ -88,11 +90,11 @@ public final class Barrier {
         if (newestFailed == started) {
             retryAfter(RETRY_NANOS);
         } else if (wanted.get() && unconfirmed == 0) {
-            startAfter(spacing.nanos(), false);
+            startAfter(SPACING_NANOS, false);
         } else if (wanted.get() && unconfirmed <= OVERLAP) {
-            // A leader that is late may be collecting garbage, and the other voters can often answer without it.
-            boolean late = unconfirmed > 1 && !Boolean.getBoolean("nolate");
-            startAfter(Math.max(2 * spacing.nanos(), usualNanos / OVERLAP), late);
+            // A leader that is two rounds late may be collecting garbage, and the other voters can often answer without
+            // it.
+            startAfter(Math.max(2 * SPACING_NANOS, usualNanos / OVERLAP), unconfirmed > 1);
         } else if (unconfirmed > 0) {
             retryAfter(STALL_NANOS);
         }
