@@ -49,8 +49,8 @@ stopped at 168,000 on such a machine. So the tail at this rate is a queue for th
 ceiling gained nothing from the call stream. With 19 client threads in place of 13, the nodes got *slower* (a median of
 4.7 to 5.3 ms, against 2.5 to 3.3), because more of their replies had to wake a sleeping core.
 
-On a machine with cheaper wake-ups the same nodes served 260,000 cuts/s at a p99 of 8 to 14 ms. That explains the
-200,000 that [first-tuning.md](first-tuning.md) could not.
+That machine has AMD processors. On a shared one with Intel's, the same nodes served 260,000 cuts/s at a p99 of 8 to 14 ms.
+So the gap that [first-tuning.md](first-tuning.md) could not explain lies between the machines, and not in the search for capacity.
 
 ## Hedging against short timeouts
 
