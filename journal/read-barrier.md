@@ -37,8 +37,8 @@ With the barrier above, losing the leader stops all cuts until the election ends
 2% of all cuts behind an election, and so set the p99. A shorter election timeout would trade that for false elections.
 
 The election can be avoided instead. Whatever is committed is on a majority. So if a majority's logs end exactly at the
-last entry that this node has applied, nothing newer can have been saved, whoever leads. When the leader is silent for
-10 ms, a node asks the other voters too, and either rule may end the round.
+last entry that this node has applied, nothing newer can have been saved, whoever leads. When the leader is late, a node
+asks the other voters too, and either rule may end the round. Late meant 10 ms at first, and now two rounds.
 
 Measured with `workloads/tidewater-failover.json` on an 8-core VM, with one core for each node, one run each. The generator
 was late there, so only the gaps mean anything.
