@@ -225,6 +225,19 @@
         </plugins>
       </build>
     </profile>
+    <!-- Trino needs a JDK 25. The rest is still built with the JDK that runs Maven. -->
+    <profile>
+      <id>trino</id>
+      <activation>
+        <property>
+          <name>env.JAVA25_HOME</name>
+        </property>
+      </activation>
+      <modules>
+        <module>engines/trino</module>
+        <module>harness/trino</module>
+      </modules>
+    </profile>
     <!-- The formatter and the static checks. -Dquick leaves them out, as bin/fedcat does when it builds. -->
     <profile>
       <id>checks</id>
@@ -268,6 +281,28 @@
                 <goals>
                   <goal>check</goal>
                 </goals>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <artifactId>maven-enforcer-plugin</artifactId>
+            <version>3.7.0</version>
+            <inherited>false</inherited>
+            <executions>
+              <execution>
+                <id>say-if-trino-is-skipped</id>
+                <goals>
+                  <goal>enforce</goal>
+                </goals>
+                <configuration>
+                  <rules>
+                    <requireEnvironmentVariable>
+                      <variableName>JAVA25_HOME</variableName>
+                      <level>WARN</level>
+                      <message>Skipping the connector for Trino and its tests. To build it, set JAVA25_HOME to a JDK 25.</message>
+                    </requireEnvironmentVariable>
+                  </rules>
+                </configuration>
               </execution>
             </executions>
           </plugin>

@@ -16,6 +16,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.ParameterContext;
 import org.junit.jupiter.api.extension.ParameterResolver;
@@ -48,7 +50,10 @@ final class Engines implements AutoCloseable {
     private final Path storeSettings = servers.writeSettings(dir);
     private final Stores stores = new Stores(StoreSettings.read(storeSettings));
     private final SparkEngine spark = new SparkEngine(cluster, storeSettings, dir.resolve("spark"));
-    private final List<Engine> all = List.of(new DuckDbEngine(client, stores), spark);
+    private final Optional<TrinoEngine> trino =
+            TrinoServer.JDK.map(jdk -> new TrinoEngine(cluster, storeSettings, dir.resolve("trino")));
+    private final List<Engine> all = Stream.concat(Stream.of(new DuckDbEngine(client, stores), spark), trino.stream())
+            .toList();
 
     private Engines() throws IOException {
         servers.start();
@@ -68,6 +73,10 @@ final class Engines implements AutoCloseable {
 
     SparkEngine spark() {
         return spark;
+    }
+
+    TrinoEngine trino() {
+        return trino.orElseThrow();
     }
 
     FedcatClient client() {

@@ -1,0 +1,116 @@
+package io.fedcat.engines.trino.read;
+
+import io.airlift.units.DataSize;
+import io.fedcat.engines.splits.TableScan;
+import io.fedcat.engines.trino.handles.Failures;
+import io.fedcat.engines.trino.handles.SplitHandle;
+import io.fedcat.model.schema.Column;
+import io.trino.memory.context.AggregatedMemoryContext;
+import io.trino.parquet.ParquetReaderOptions;
+import io.trino.parquet.reader.ParquetReader;
+import io.trino.spi.TrinoException;
+import io.trino.spi.connector.ColumnHandle;
+import io.trino.spi.connector.ConnectorPageSource;
+import io.trino.spi.connector.MemoryContext;
+import io.trino.spi.connector.SourcePage;
+import io.trino.spi.predicate.TupleDomain;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import org.joda.time.DateTimeZone;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a file with Trino's own decoder of Parquet, but from the file store's checked bytes. */
+final class FilePages implements ConnectorPageSource {
+    private static final ParquetReaderOptions OPTIONS = ParquetReaderOptions.builder()
+            // Only the footer's length and the magic number. A guess at more would read the last column too.
+            .withFooterReadSize(DataSize.ofBytes(8))
+            // They hash values as they were written, and a column may have been widened since.
+            .withBloomFilter(false)
+            .withUseColumnIndex(false)
+            .build();
+
+    private final ParquetBytes file;
+    private final ParquetReader decoder;
+    private final List<Column> columns;
+    private final int[] channels;
+    private boolean finished;
+
+    private FilePages(ParquetBytes file, ParquetReader decoder, List<Column> columns, List<Column> stored) {
+        this.file = file;
+        this.decoder = decoder;
+        this.columns = columns;
+        this.channels = columns.stream().mapToInt(stored::indexOf).toArray();
+    }
+
+    static FilePages open(
+            ParquetBytes file,
+            TableScan scan,
+            SplitHandle slice,
+            TupleDomain<ColumnHandle> wanted,
+            MemoryContext memory) {
+        try {
+            Footer footer = Footer.read(file, scan, OPTIONS);
+            ParquetReader decoder = new ParquetReader(
+                    Optional.ofNullable(footer.whole().getFileMetaData().getCreatedBy()),
+                    footer.decoded(),
+                    /* appendRowNumberColumn= */ false,
+                    footer.rowGroups(file, slice, wanted, OPTIONS),
+                    file,
+                    DateTimeZone.UTC,
+                    AggregatedMemoryContext.newAggregatedMemoryContext(memory),
+                    OPTIONS,
+                    failure -> unreadable(file, failure),
+                    Optional.empty(),
+                    Optional.empty(),
+                    Optional.empty());
+            return new FilePages(
+                    file, decoder, scan.columns(), List.copyOf(footer.fields().keySet()));
+        } catch (IOException | RuntimeException e) {
+            file.close();
+            throw unreadable(file, e);
+        }
+    }
+
+    @Override
+    public @Nullable SourcePage getNextSourcePage() {
+        try {
+            SourcePage page = decoder.nextPage();
+            finished = page == null;
+            return page == null || page.getChannelCount() == channels.length
+                    ? page
+                    : new PaddedPage(page, columns, channels);
+        } catch (IOException e) {
+            throw unreadable(file, e);
+        }
+    }
+
+    @Override
+    public boolean isFinished() {
+        return finished;
+    }
+
+    @Override
+    public long getCompletedBytes() {
+        return file.getReadBytes();
+    }
+
+    @Override
+    public long getReadTimeNanos() {
+        return file.getReadTimeNanos();
+    }
+
+    @Override
+    public void close() throws IOException {
+        decoder.close();
+    }
+
+    private static TrinoException unreadable(ParquetBytes file, Exception failure) {
+        return failure instanceof TrinoException coded
+                ? coded
+                : new TrinoException(
+                        Failures.FEDCAT_STORE_ERROR,
+                        "could not read %s: %s".formatted(file.split(), failure.getMessage()),
+                        failure);
+    }
+}

@@ -1,0 +1,234 @@
+package io.fedcat.harness.engines;
+
+import static io.fedcat.harness.engines.LiveTable.FILES;
+import static io.fedcat.harness.engines.LiveTable.LOG;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.fedcat.client.Credentials;
+import io.fedcat.client.FedcatClient;
+import io.fedcat.harness.engines.LiveTable.Locations;
+import io.fedcat.local.LocalCluster;
+import io.fedcat.local.Signals;
+import io.fedcat.model.access.Grant;
+import io.fedcat.model.access.Privilege;
+import io.fedcat.model.access.Scope;
+import io.fedcat.model.change.SchemaEdit;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.stores.Stores;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What only Trino's connector has to get right. */
+@EnabledIfEnvironmentVariable(named = "JAVA25_HOME", matches = ".+", disabledReason = "Trino needs a JDK 25")
+@ExtendWith(Engines.Shared.class)
+@Timeout(300)
+class TrinoLongIT {
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+    private final Engines engines;
+    private final TrinoEngine trino;
+
+    TrinoLongIT(Engines engines) {
+        this.engines = engines;
+        this.trino = engines.trino();
+    }
+
+    /** The large file is read in two slices, and has a flipped bit in the noise of its last row group. The other is gone. */
+    @Test
+    void onlyTheNeededFilesAndColumnsAreReadAndTheyAreChecked() throws IOException {
+        LiveTable table = engines.create("r.pushed", List.of("file int", "noise binary", "n long"));
+        Random random = new Random(1);
+        for (long from = 0; from < 300_000; from += 30_000) {
+            table.ingest(LongStream.range(from, from + 30_000)
+                    .mapToObj(n -> Map.of("file", 0, "noise", bytes(random, 300), "n", n))
+                    .toList());
+            table.moveAll(LOG, FILES);
+        }
+        table.folder().drain();
+        assertThat(table.files()).as("one file of 90 MB").hasSize(1);
+        Path large = table.files().get(0);
+        byte[] bytes = Files.readAllBytes(large);
+        bytes[bytes.length / 10 * 9] ^= 1;
+        Files.write(large, bytes);
+        table.ingest(List.of(Map.of("file", 1)));
+        table.moveAll(LOG, FILES);
+        Files.delete(table.files().get(1));
+
+        assertThat(trino.query("SELECT count(DISTINCT n), count(*) FROM [r.pushed] WHERE file = 0"))
+                .containsExactly(List.of("300000", "300000"));
+        assertThatThrownBy(() -> one("SELECT count(noise) FROM [r.pushed] WHERE file = 0"))
+                .hasMessageContaining("found it damaged");
+        assertThatThrownBy(() -> one("SELECT count(*) FROM [r.pushed]")).hasMessageContaining("found none");
+    }
+
+    /** One key keeps the rows in order, and the file has three row groups. */
+    @Test
+    void rowGroupsAreSkippedByTheirOwnColumnAfterItsNameHasPassedToAnother() {
+        LiveTable table = engines.create("r.grouped", List.of("lane int", "up long", "down long"));
+        table.ingest(LongStream.range(0, 300_000)
+                .mapToObj(n -> Map.of("lane", 0, "up", n, "down", -n))
+                .toList());
+        table.moveAll(LOG, FILES);
+        table.alter(new SchemaEdit.Rename("up", "was_up"), new SchemaEdit.Rename("down", "up"));
+
+        String query = "SELECT count(*) FROM [r.grouped] WHERE up > -1000";
+        assertThat(one(query)).isEqualTo("1000");
+        assertThat(one("EXPLAIN ANALYZE " + query)).contains("Input: 122880 rows");
+    }
+
+    /** Each constant is all that one file has. The other file is gone, so the query fails unless it is ruled out. */
+    @Test
+    void aConstantOfEachOrderedTypeRulesOutJustTheRightFiles() throws IOException {
+        List<List<String>> columns = List.of(
+                List.of("int", "-7", "-8", "-7"),
+                List.of("decimal(4,2)", "1.50", "1.49", "1.50"),
+                List.of("decimal(30,2)", "-1.50", "-1.51", "-1.50"),
+                List.of("date", "1969-12-31", "1969-12-30", "DATE '1969-12-31'"),
+                List.of("time", "10:00:00.000002", "10:00:00.000001", "TIME '10:00:00.000002'"),
+                List.of(
+                        "timestamp",
+                        "1969-01-01T00:00:00.000002",
+                        "1969-01-01T00:00:00.000001",
+                        "TIMESTAMP '1969-01-01 00:00:00.000002'"),
+                List.of(
+                        "timestamptz",
+                        "1969-01-01T00:00:00.000002Z",
+                        "1969-01-01T00:00:00.000001Z",
+                        "TIMESTAMP '1969-01-01 01:00:00.000002 +01:00'"),
+                List.of("string", "\ud83d\ude9a", "\uff21", "'\ud83d\ude9a'"));
+        List<String> declared = new ArrayList<>(List.of("id long"));
+        columns.forEach(column -> declared.add("c%d %s".formatted(columns.indexOf(column), column.get(0))));
+        LiveTable table = engines.create("r.ordered", declared);
+        for (int file : List.of(1, 2)) {
+            Map<String, Object> row = new HashMap<>(Map.of("id", file));
+            columns.forEach(column -> row.put("c" + columns.indexOf(column), column.get(file)));
+            table.ingest(List.of(row));
+            table.moveAll(LOG, FILES);
+        }
+        Files.delete(table.files().get(1));
+
+        for (List<String> column : columns) {
+            for (String operator : List.of("=", ">=")) {
+                String condition = "c%d %s %s".formatted(columns.indexOf(column), operator, column.get(3));
+                assertThat(one("SELECT sum(id) FROM [r.ordered] WHERE " + condition))
+                        .as(condition)
+                        .isEqualTo("1");
+            }
+        }
+    }
+
+    @Test
+    void filtersFindWhatWasWrittenBeforeAColumnWasAddedOrWidened() {
+        LiveTable table = engines.create("r.evolved", List.of("id long", "small int", "rough float"));
+        table.ingest(LongStream.range(0, 1000)
+                .mapToObj(id -> Map.of("id", id, "small", id % 10, "rough", 0.5f))
+                .toList());
+        table.moveAll(LOG, FILES);
+        long version = table.cut().version();
+        table.alter(
+                new SchemaEdit.Widen("small", ColumnType.parse("long")),
+                new SchemaEdit.Widen("rough", ColumnType.parse("double")),
+                new SchemaEdit.Add("added", ColumnType.parse("int")));
+        table.ingest(List.of(Map.of("id", 1000, "small", 3, "added", 1)));
+        table.moveAll(LOG, FILES);
+
+        assertThat(one("SELECT count(*) FROM [r.evolved] WHERE small = 3 AND rough = 0.5"))
+                .isEqualTo("100");
+        assertThat(one("SELECT count(*) FROM [r.evolved] WHERE added IS NULL OR added = 2"))
+                .isEqualTo("1000");
+        assertThat(one("SELECT id FROM [r.evolved] EXCEPT SELECT id FROM [r.evolved] FOR VERSION AS OF " + version))
+                .isEqualTo("1000");
+        await("the query's pin to be released")
+                .atMost(PATIENCE)
+                .until(() -> engines.client().pins().join().pins().isEmpty());
+    }
+
+    /** The catalog is secured, and Trino may read only one namespace. Its workers are frozen to make the query last. */
+    @Test
+    void aLongQueryTakesAPinAndThenNeedsNoCatalog(@TempDir Path dir) throws IOException {
+        try (LocalCluster cluster = LocalCluster.in(dir.resolve("cluster"))
+                        .nodes(1)
+                        .secured()
+                        .retention(Duration.ofSeconds(6))
+                        .start();
+                FedcatClient client = cluster.connect();
+                Stores stores = new Stores()) {
+            LiveTable table = new LiveTable(client, stores, Locations.under(dir), "r.slow", List.of("id long"));
+            table.ingest(List.of(Map.of("id", 1)));
+            table.moveAll(LOG, FILES);
+            table.ingest(List.of(Map.of("id", 2)));
+            Map<String, String> reader = cluster.addKey(new Grant("trino", Privilege.READ, new Scope("r")));
+            trino.query("""
+                    CREATE CATALOG brief USING fedcat
+                    WITH ("fedcat.url" = '%s', "fedcat.ca-file" = '%s', "fedcat.credential-file" = '%s')""".formatted(
+                            cluster.catalogUrl(),
+                            reader.get(Credentials.AUTHORITY_FILE),
+                            Files.writeString(dir.resolve("key"), reader.get(Credentials.CREDENTIAL))));
+            assertThatThrownBy(() -> one("SELECT * FROM brief.other.secret")).hasMessageContaining("forbidden");
+            assertThat(one("SHOW TABLES FROM brief.r")).isEqualTo("slow");
+
+            List<Process> workers = trino.server().workers();
+            workers.forEach(worker -> Signals.freeze(worker.pid()));
+            CompletableFuture<String> sum =
+                    CompletableFuture.supplyAsync(() -> one("SELECT sum(id) FROM brief.r.slow"));
+            try {
+                await("a named pin")
+                        .atMost(PATIENCE)
+                        .until(() ->
+                                sum.isDone() || !client.pins().join().pins().isEmpty());
+                assertThat(sum).isNotDone();
+                cluster.node(0).kill();
+            } finally {
+                workers.forEach(worker -> Signals.thaw(worker.pid()));
+            }
+            assertThat(sum).succeedsWithin(PATIENCE).isEqualTo("3");
+            trino.query("DROP CATALOG brief");
+        }
+    }
+
+    @Test
+    void tablesCanBeFoundInAnyCaseButNotChanged() {
+        engines.create("Listed.Crates", List.of("Id uuid", "seen timestamptz"));
+
+        assertThat(trino.query("SHOW SCHEMAS FROM fedcat")).contains(List.of("listed"));
+        assertThat(one("SHOW TABLES FROM fedcat.listed")).isEqualTo("crates");
+        assertThat(trino.query("SELECT column_name, data_type FROM fedcat.information_schema.columns"))
+                .containsSequence(List.of("id", "uuid"), List.of("seen", "timestamp(6) with time zone"));
+        assertThat(trino.query("SELECT table_name FROM system.metadata.table_comments WHERE catalog_name = 'fedcat'"))
+                .contains(List.of("crates"));
+        assertThat(one("SELECT count(id) FROM [listed.crates]")).isEqualTo("0");
+        assertThatThrownBy(() -> one("SELECT * FROM [listed.other]")).hasMessageContaining("does not exist");
+        assertThatThrownBy(() -> one("SELECT * FROM [listed.crates] FOR TIMESTAMP AS OF DATE '2020-01-01'"))
+                .hasMessageContaining("expected FOR VERSION AS OF");
+        assertThatThrownBy(() -> one("SELECT * FROM [listed.crates] FOR VERSION AS OF 999999999"))
+                .hasMessageContaining("future_version");
+        assertThatThrownBy(() -> one("DROP TABLE [listed.crates]")).hasMessageContaining("does not support");
+    }
+
+    private String one(String sql) {
+        return requireNonNull(trino.query(sql).get(0).get(0));
+    }
+
+    private static byte[] bytes(Random random, int count) {
+        byte[] bytes = new byte[count];
+        random.nextBytes(bytes);
+        return bytes;
+    }
+}
