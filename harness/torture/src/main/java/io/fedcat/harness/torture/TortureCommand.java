@@ -62,6 +62,9 @@ public final class TortureCommand implements Callable<Integer> {
             description = "3, 5 or 7. Default: ${DEFAULT-VALUE}.")
     int voters;
 
+    @Option(names = "--replicas", paramLabel = "N", description = "Read replicas, which get faults too. Default: none.")
+    int replicas;
+
     @Option(
             names = "--secured",
             description =
@@ -72,7 +75,8 @@ public final class TortureCommand implements Callable<Integer> {
             names = "--faults",
             paramLabel = "KIND",
             split = ",",
-            description = "Deal only these kinds, as reports name them.")
+            description =
+                    "Deal only these kinds, as reports name them. With all, also those that are dealt only on request.")
     Set<String> faults = new HashSet<>();
 
     @Option(
@@ -138,6 +142,7 @@ public final class TortureCommand implements Callable<Integer> {
                 seed,
                 Duration.ofSeconds(seconds),
                 voters,
+                replicas,
                 Duration.ofSeconds(retentionSeconds),
                 faults,
                 namedCatalog(),

@@ -7,8 +7,11 @@ import io.fedcat.harness.torture.history.Pace;
 import io.fedcat.harness.torture.history.Promise;
 import io.fedcat.local.Directories;
 import io.fedcat.local.LocalNode;
+import io.fedcat.local.Network;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +45,12 @@ final class DiskFaults {
                 new Fault("empty-disk-decides", Fault.Reach.ALONE, episode -> forgetfulMajority(episode, true)),
                 new Fault("crash-in-snapshot", Fault.Reach.MINORITY, this::crashInSnapshot),
                 new Fault("crash-in-snapshot-install", Fault.Reach.ALONE, this::crashInInstall));
+    }
+
+    List<Fault> whileVotersChange() {
+        return List.of(
+                new Fault("old-disk-while-adding", Fault.Reach.ALONE, episode -> forgetChange(episode, true)),
+                new Fault("old-disk-while-removing", Fault.Reach.ALONE, episode -> forgetChange(episode, false)));
     }
 
     Fault fullDisk() {
@@ -113,6 +122,56 @@ final class DiskFaults {
         awaitAnswer(forgetful);
         Pace.sleep(TIME_TO_ELECT);
         return Episode.Blow.stranding(operator.cluster().nodes(), detail);
+    }
+
+    /**
+     * As {@link #forgetfulMajority}, but what is forgotten includes a change of the voters, which may be half done. The
+     * outsider is added before a voter is removed, so that one bad disk is a minority of the old voters and the new.
+     */
+    private Optional<Episode.Blow> forgetChange(Episode episode, boolean adding) {
+        List<LocalNode> voters = victims.inOrder(episode);
+        LocalNode joining = operator.outsider();
+        // Any of them may be the leader.
+        List<LocalNode> roles = new ArrayList<>(voters.subList(0, 3));
+        Collections.shuffle(roles, episode.random());
+        LocalNode behind = roles.get(0);
+        LocalNode forgetful = roles.get(1);
+        LocalNode leaving = roles.get(2);
+        Path copy = copyDisk(forgetful);
+        if (adding) {
+            operator.afterRecovery(() -> operator.toggleVoter(leaving));
+        } else {
+            operator.toggleVoter(joining);
+            if (!operator.recover()) {
+                return Optional.empty();
+            }
+            copy = episode.random().nextBoolean() ? copy : copyDisk(forgetful);
+        }
+        Network network = operator.cluster().network();
+        network.isolate(behind);
+        progress.demandService(Promise.MAJORITY_SERVES, "without " + behind);
+        // Slow links stretch the change, so that the crash meets each of its steps.
+        operator.voters().stream()
+                .filter(other -> !other.equals(forgetful) && !other.equals(behind))
+                .forEach(other -> network.delay(other, forgetful, Duration.ofMillis(50)));
+        operator.toggleVoter(adding ? joining : leaving);
+        Pace.sleepUpTo(adding ? 1500 : 700, episode.random());
+
+        // Not one that is being removed: it may not be started again with its disk (A4).
+        List<LocalNode> dead = operator.voters().stream()
+                .filter(other -> !other.equals(forgetful) && !other.equals(behind))
+                .filter(other -> episode.random().nextInt(4) > 0)
+                .toList();
+        forgetful.kill();
+        dead.forEach(LocalNode::kill);
+        dead.forEach(node -> episode.onHealing(node::start));
+        forgetful.restoreDisk(copy);
+        network.heal();
+        String detail = "%s joins %s, as %s replaces %s; %s killed"
+                .formatted(restart(forgetful, episode), behind, joining, leaving, dead);
+        awaitAnswer(forgetful);
+        Pace.sleep(TIME_TO_ELECT);
+        return Episode.Blow.of(detail);
     }
 
     private Optional<Episode.Blow> crashInSnapshot(Episode episode) {

@@ -35,6 +35,9 @@ public final class Nemesis {
     private final Recorder recorder;
     private final Progress progress;
     private final List<Fault> faults;
+    /** Kept out of the usual deck, so that a seed deals what it always has. */
+    private final List<Fault> onRequest = new ArrayList<>();
+
     private final List<Fault> deck = new ArrayList<>();
     private final Random schedule;
     private final List<WorkerProcess> workers;
@@ -53,7 +56,8 @@ public final class Nemesis {
 
     /** Adds the faults of a proxied cluster whose last node is an outsider. */
     public void command(LocalCluster cluster) {
-        List<LocalNode> voters = cluster.nodes().subList(0, cluster.nodes().size() - 1);
+        List<LocalNode> voters = cluster.nodes()
+                .subList(0, cluster.nodes().size() - cluster.replicas().size() - 1);
         operator = new Operator(cluster, voters, progress, recorder);
         Victims victims = new Victims(operator, voters.size());
         ProcessFaults processes = new ProcessFaults(operator, victims, progress);
@@ -63,10 +67,19 @@ public final class Nemesis {
         faults.addAll(disks.all());
         addIf(WallClocks.library().isPresent(), processes.ofClocks(), "install libfaketime");
         addIf(Disks.canFill(), List.of(disks.fullDisk()), "install prlimit, of util-linux");
+        if (!cluster.replicas().isEmpty()) {
+            faults.addAll(new ReplicaFaults(operator, victims, progress).all());
+        }
+        onRequest.addAll(new Departures(operator, recorder).all());
+        onRequest.addAll(disks.whileVotersChange());
     }
 
-    /** Deals only these kinds of fault. */
+    /** Deals only these kinds of fault, or with "all" every kind that there is. */
     public void keepTo(Set<String> kinds) {
+        faults.addAll(onRequest);
+        if (kinds.equals(Set.of("all"))) {
+            return;
+        }
         List<String> known = faults.stream().map(Fault::kind).toList();
         if (!known.containsAll(kinds)) {
             throw new IllegalArgumentException("Expected faults among " + known + "; found " + kinds);
@@ -93,11 +106,13 @@ public final class Nemesis {
 
     private void play(Episode episode, List<Fault> hand, PrintWriter log) {
         List<LongFunction<FaultDealt>> dealt = new ArrayList<>();
+        List<LocalNode> cutOff = new ArrayList<>();
         for (Fault fault : hand) {
             fault.deal().apply(episode).ifPresent(blow -> {
                 long from = recorder.now();
                 List<String> stranded =
                         blow.stranded().stream().map(LocalNode::name).toList();
+                cutOff.addAll(blow.stranded());
                 dealt.add(to -> new FaultDealt(fault.kind(), blow.detail(), from, to, stranded));
                 log.printf("%14s  %s: %s%n", Call.at(from), fault.kind(), blow.detail());
             });
@@ -106,8 +121,13 @@ public final class Nemesis {
         Pace.sleep(SHORTEST_EPISODE);
         Pace.sleepUpTo(1000, episode.random());
         if (operator != null && hand.size() == 1 && hand.get(0).reach() == Fault.Reach.MINORITY) {
-            progress.demandService(
-                    Promise.MAJORITY_SERVES, "during " + hand.get(0).kind());
+            String when = "during " + hand.get(0).kind();
+            progress.demandService(Promise.MAJORITY_SERVES, when);
+            progress.demandCuts(
+                    operator.cluster().replicas().stream()
+                            .filter(replica -> episode.isFree(replica) && !cutOff.contains(replica))
+                            .toList(),
+                    when);
         }
         long to = recorder.now();
         dealt.forEach(fault -> recorder.record(fault.apply(to)));

@@ -8,6 +8,7 @@ import io.fedcat.local.LocalCluster;
 import io.fedcat.local.LocalNode;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeStatus;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Knows who the voters are, and after each episode does what an operator may: restart a node, or give it a new disk. */
 final class Operator {
+    /** The promise is of a few seconds. */
+    private static final Duration TIME_TO_LIST = Duration.ofSeconds(15);
+
     private final LocalCluster cluster;
     private final Progress progress;
     private final Recorder recorder;
@@ -47,7 +51,7 @@ final class Operator {
 
     LocalNode outsider() {
         return cluster.nodes().stream()
-                .filter(node -> !voters.contains(node))
+                .filter(node -> !voters.contains(node) && !node.isReplica())
                 .findFirst()
                 .orElseThrow();
     }
@@ -87,7 +91,7 @@ final class Operator {
         nextVoterChange = changeVoters;
     }
 
-    /** Demands that every voter serves again, with a sound disk. Says whether they do. */
+    /** Demands that every voter serves again, with a sound disk, and every read replica. Says whether they do. */
     boolean recover() {
         if (!awaitVoters()) {
             return false;
@@ -102,7 +106,34 @@ final class Operator {
             return recover();
         }
         leader = cluster.leader();
-        return true;
+        return cluster.replicas().isEmpty() || (awaitReplicas() && demandReplicasListed());
+    }
+
+    /** Demands that every voter lists the read replicas that run, and no others. */
+    boolean demandReplicasListed() {
+        Set<Member> running = cluster.replicas().stream()
+                .filter(LocalNode::isRunning)
+                .map(LocalNode::member)
+                .collect(Collectors.toSet());
+        return recorder.demand(
+                Promise.REPLICAS_LISTED,
+                () -> "each voter to list " + running + "; found " + states(),
+                TIME_TO_LIST,
+                () -> voters.stream()
+                        .allMatch(voter -> voter.status()
+                                .filter(status -> Set.copyOf(status.replicas()).equals(running))
+                                .isPresent()));
+    }
+
+    private boolean awaitReplicas() {
+        Set<String> names = cluster.replicas().stream().map(LocalNode::name).collect(Collectors.toSet());
+        return recorder.demand(
+                Promise.REPLICA_SERVES, () -> names + " to serve; found " + states(), Progress.PATIENCE, () -> {
+                    cluster.replicas().stream()
+                            .filter(node -> !node.isRunning())
+                            .forEach(this::repair);
+                    return progress.allServe(names);
+                });
     }
 
     private boolean awaitVoters() {

@@ -5,6 +5,7 @@ import io.fedcat.harness.torture.wire.Node;
 import io.fedcat.harness.torture.wire.Wire;
 import io.fedcat.harness.torture.wire.Writes;
 import io.fedcat.harness.torture.workload.Tables;
+import io.fedcat.local.LocalNode;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.table.TableName;
@@ -39,6 +40,22 @@ public final class Progress {
                     .thenRun(() -> any.complete(false));
             return any.join();
         });
+    }
+
+    /** Demands that each of these read replicas gives a cut. */
+    void demandCuts(List<LocalNode> replicas, String when) {
+        for (LocalNode replica : replicas) {
+            Node node = new Node(replica.name(), replica.url());
+            wire.recorder()
+                    .demand(
+                            Promise.REPLICA_SERVES,
+                            () -> replica + " to give a cut " + when,
+                            PATIENCE,
+                            () -> wire.reads()
+                                    .cut(NAME, node, List.of(tables.real()))
+                                    .join()
+                                    .isPresent());
+        }
     }
 
     boolean allServe(Set<String> names) {

@@ -99,6 +99,14 @@ public sealed interface Event {
      */
     record FaultDealt(String kind, String detail, long from, long to, List<String> stranded) implements Event {}
 
+    /**
+     * A node got SIGTERM while no fault was in force.
+     *
+     * @param others the voters and read replicas that stayed
+     * @param calmFrom since when all of them had served
+     */
+    record Departure(String node, List<String> others, long calmFrom, long signalled, long gone) implements Event {}
+
     record FaultSkipped(String kind, String reason) implements Event {}
 
     /** A time in which a node did not even answer its health check: it was down, frozen or starved of CPU. */

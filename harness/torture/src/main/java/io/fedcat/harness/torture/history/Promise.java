@@ -26,6 +26,7 @@ public enum Promise {
     HORIZON("5.4", "the horizon never goes back, nor passes the newest version or a named pin"),
     NAMED_PINS("5.5", "any version from the horizon on can be pinned and read"),
     DATA_IS_KEPT("5.6", "what a version from the horizon on uses is not collected"),
+    SPACE_IS_FREED("5.7", "what only unpinned versions used is freed"),
     SAME_OUTCOME("6.2", "a request takes effect once, and a retry gets its first outcome"),
     REMEMBERED("6.3", "an id is remembered for 15 minutes"),
     ID_REUSED("6.4", "another request under a used id is turned away"),
@@ -34,6 +35,10 @@ public enum Promise {
     NODES_STAY_UP("8.3", "no node stops without cause"),
     MAJORITY_SERVES("9.2", "a sound majority serves"),
     VOTERS_CHANGE("9.6", "voters can be added and removed"),
+    STOPS_GENTLY("9.7", "a node that gets SIGTERM makes no call fail"),
+    REPLICA_SERVES("10.5", "a read replica that reaches a serving voter serves"),
+    REPLICAS_LISTED("10.6", "the voters list the read replicas that run"),
+    ACCESS_IS_FRESH("security", "a read obeys every change of keys and grants saved before it"),
     PROGRESS("progress", "after healing, every voter serves and all work gets done"),
     SCENARIO("scenario", "the run did what it set out to do");
 

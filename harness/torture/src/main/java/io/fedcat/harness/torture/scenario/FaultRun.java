@@ -31,6 +31,9 @@ final class FaultRun {
                             () -> stage.recorder()
                                     .record(new FaultSkipped(
                                             "of nodes", "the cluster is not this run's; deal them from outside")));
+            if (plan.secured() && stage.cluster().isPresent()) {
+                workload.changeAccess();
+            }
             if (!plan.faults().isEmpty()) {
                 nemesis.keepTo(plan.faults());
             }

@@ -180,7 +180,7 @@ final class PinRun {
     private void awaitFreed(JavaClient.Held held, Set<Path> files, long bytesBefore) {
         stage.recorder()
                 .demand(
-                        Promise.PROGRESS,
+                        Promise.SPACE_IS_FREED,
                         () -> "the collector to delete the cut's files, and the stores to shrink from " + bytesBefore
                                 + " bytes",
                         Progress.PATIENCE.plusMillis(held.cut().pinnedForMs()),

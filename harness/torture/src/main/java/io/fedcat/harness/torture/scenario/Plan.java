@@ -12,7 +12,7 @@ import java.util.Set;
  * @param catalog the URLs of a running cluster; none to start one
  * @param secured whether the cluster that is started has TLS and credentials
  * @param retention of the cluster that is started; zero for the scenario's own
- * @param faults the kinds to deal; none for all
+ * @param faults the kinds to deal; none for the usual ones
  * @param realStores whether to start Kafka and PostgreSQL for the real table
  */
 public record Plan(
@@ -20,6 +20,7 @@ public record Plan(
         long seed,
         Duration length,
         int voters,
+        int replicas,
         Duration retention,
         Set<String> faults,
         List<URI> catalog,

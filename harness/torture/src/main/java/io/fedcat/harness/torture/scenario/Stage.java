@@ -141,6 +141,7 @@ record Stage(Plan plan, Optional<LocalCluster> cluster, Wire wire, Tables tables
     private static LocalCluster start(Plan plan) {
         ClusterBuilder builder = LocalCluster.in(plan.scratch().resolve("cluster"))
                 .nodes(plan.voters())
+                .replicas(plan.replicas())
                 .retention(plan.retention())
                 .jvmFlags("-Djava.io.tmpdir=" + plan.scratch());
         if (plan.secured()) {

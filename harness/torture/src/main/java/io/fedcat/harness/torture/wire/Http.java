@@ -130,10 +130,14 @@ public final class Http implements AutoCloseable {
     }
 
     private RequestOptions signed(RequestOptions request, Node node) {
-        if (node.isSecured()) {
+        if (node.isSecured() && !showsCredential(request)) {
             credentials.credential().get().ifPresent(shown -> request.putHeader("authorization", "Bearer " + shown));
         }
         return request;
+    }
+
+    private static boolean showsCredential(RequestOptions request) {
+        return request.getHeaders() != null && request.getHeaders().contains("authorization");
     }
 
     @Override

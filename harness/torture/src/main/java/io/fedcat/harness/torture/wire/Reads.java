@@ -12,6 +12,7 @@ import io.fedcat.harness.torture.history.Event.Stall;
 import io.fedcat.harness.torture.history.Event.TablesRead;
 import io.fedcat.harness.torture.history.Promise;
 import io.fedcat.harness.torture.history.Recorder;
+import io.fedcat.model.access.Secret;
 import io.fedcat.model.report.ClaimList;
 import io.fedcat.model.report.Clock;
 import io.fedcat.model.report.History;
@@ -20,6 +21,8 @@ import io.fedcat.model.report.TableList;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.Cut;
 import io.fedcat.model.table.TableName;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.RequestOptions;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -82,6 +85,14 @@ public final class Reads {
                 uri,
                 History.class,
                 (call, history) -> new HistoryRead(call, table, after, limit, history));
+    }
+
+    /** Asks for a cut with another key than the run's. It may be turned away, so it is not recorded. */
+    public CompletableFuture<Call> tryKey(String client, Node node, TableName table, Secret secret) {
+        RequestOptions request = new RequestOptions()
+                .setURI("/v1/cut?table=" + table)
+                .putHeader("authorization", "Bearer " + secret.text());
+        return http.send(client, node, request, Buffer.buffer()).thenApply(Http.Reply::call);
     }
 
     /** Asks a node for its health, and records a stall unless it answers promptly. */

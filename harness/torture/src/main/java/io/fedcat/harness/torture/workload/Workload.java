@@ -45,6 +45,12 @@ public final class Workload implements AutoCloseable {
         crew.hire("late scanner", Duration.ZERO, scanner::scanLate);
     }
 
+    /** Adds changes of keys and grants, for a secured cluster whose admin the run is. */
+    public void changeAccess() {
+        Doorkeeper doorkeeper = new Doorkeeper(wire, threads.connect(wire.direct()), tables.real());
+        crew.hire("doorkeeper", Duration.ofMillis(100), doorkeeper::turn);
+    }
+
     /** Stops the load, and demands that the workers then bring every row into the files, where it is scanned. */
     public void finish(Duration patience) {
         crew.close();
