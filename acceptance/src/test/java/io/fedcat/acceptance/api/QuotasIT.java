@@ -1,6 +1,7 @@
 package io.fedcat.acceptance.api;
 
 import static io.fedcat.acceptance.support.Checks.eventually;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,6 +10,7 @@ import io.fedcat.acceptance.support.Testbed;
 import io.fedcat.client.Credentials;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.local.LocalNode;
+import io.fedcat.model.Limits;
 import io.fedcat.model.access.Grant;
 import io.fedcat.model.access.Privilege;
 import io.fedcat.model.access.Scope;
@@ -17,9 +19,12 @@ import io.fedcat.model.request.RequestId;
 import io.fedcat.model.request.Submission;
 import io.fedcat.model.stream.StreamRequest;
 import java.io.IOException;
+import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Scanner;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -58,6 +63,51 @@ class QuotasIT {
                 })
                 .isInstanceOf(IOException.class)
                 .hasMessageNotContaining("HTTP/1.1");
+    }
+
+    @Test
+    void requestsThatAreNeverFinishedOrNeverReadDoNotFillANode() throws IOException {
+        LocalCluster cluster =
+                testbed.cluster(builder -> builder.nodes(1).heap("256m").secured());
+        LocalNode node = cluster.node(0);
+        String greedy = keyOf(cluster, "greedy");
+        int bytes = Limits.REQUEST_BYTES;
+
+        // Either kind would take more than the whole heap.
+        for (int i = 0; i < 70; i++) {
+            Socket http = testbed.closing(RawStream.connect(node));
+            http.getOutputStream().write(post(greedy, bytes));
+            http.getOutputStream().write(new byte[bytes - 1]);
+            RawStream stream = testbed.closing(RawStream.open(node, greedy));
+            try {
+                stream.send(ByteBuffer.allocate(bytes).putInt(bytes).array());
+            } catch (IOException closedForLackOfRoom) {
+                stream.close();
+            }
+        }
+        Socket modest = testbed.closing(RawStream.connect(node));
+        modest.getOutputStream().write(post(keyOf(cluster, "modest"), bytes));
+        modest.getOutputStream().write(new byte[bytes]);
+        assertThat(modest.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 400");
+
+        Socket stranger = testbed.closing(RawStream.connect(node));
+        int asked = 200;
+        stranger.getOutputStream()
+                .write("GET / HTTP/1.1\r\nHost: x\r\n\r\n".repeat(asked).getBytes(UTF_8));
+        assertThat(repliesUntilClosed(stranger)).isLessThan(asked);
+    }
+
+    private static byte[] post(String credential, int bytes) {
+        return "POST /v1/pins HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
+                .formatted(credential, bytes)
+                .getBytes(UTF_8);
+    }
+
+    /** A scanner takes a reset for the end. */
+    private static long repliesUntilClosed(Socket socket) throws IOException {
+        try (Scanner replies = new Scanner(socket.getInputStream(), UTF_8)) {
+            return replies.findAll("HTTP/1.1 200").count();
+        }
     }
 
     private static String keyOf(LocalCluster cluster, String principal) {

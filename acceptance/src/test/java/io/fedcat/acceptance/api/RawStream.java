@@ -31,13 +31,7 @@ final class RawStream implements AutoCloseable {
 
     /** @param credential not looked at by a node without security */
     static RawStream open(LocalNode node, String credential) throws IOException {
-        Path authority = node.clientOptions().credentials().authority();
-        SocketFactory sockets = authority == null
-                ? SocketFactory.getDefault()
-                : Probe.trusting(authority).getSocketFactory();
-        RawStream stream = new RawStream(
-                sockets.createSocket(node.member().host(), node.member().httpPort()));
-        stream.socket.setSoTimeout(60_000);
+        RawStream stream = new RawStream(connect(node));
         stream.send(("GET /v1/stream HTTP/1.1\r\nHost: x\r\nConnection: upgrade\r\nUpgrade: fedcat-stream-1\r\n"
                         + (credential.isEmpty() ? "" : "Authorization: Bearer " + credential + "\r\n") + "\r\n")
                 .getBytes(UTF_8));
@@ -50,6 +44,16 @@ final class RawStream implements AutoCloseable {
             throw new IOException(head.toString());
         }
         return stream;
+    }
+
+    static Socket connect(LocalNode node) throws IOException {
+        Path authority = node.clientOptions().credentials().authority();
+        SocketFactory sockets = authority == null
+                ? SocketFactory.getDefault()
+                : Probe.trusting(authority).getSocketFactory();
+        Socket socket = sockets.createSocket(node.member().host(), node.member().httpPort());
+        socket.setSoTimeout(60_000);
+        return socket;
     }
 
     void send(byte[] bytes) throws IOException {

@@ -46,6 +46,11 @@ public final class Frames {
                 : in.position() == 0 ? in.array() : Arrays.copyOfRange(in.array(), in.position(), in.limit());
     }
 
+    /** How much it holds of a frame that has not all arrived. */
+    public int unfinishedBytes() {
+        return partialBytes;
+    }
+
     private ByteBuffer afterPartial(byte[] bytes) {
         int total = partialBytes + bytes.length;
         byte[] joined = total <= partial.length ? partial : Arrays.copyOf(partial, 2 * total);

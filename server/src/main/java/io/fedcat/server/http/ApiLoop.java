@@ -41,6 +41,7 @@ final class ApiLoop extends VerticleBase {
     private final Metrics metrics;
     private final Drain drain;
     private final Backups backups;
+    private final Intake intake;
 
     private @Nullable HttpServer server;
 
@@ -50,13 +51,15 @@ final class ApiLoop extends VerticleBase {
             Services services,
             Metrics metrics,
             Drain drain,
-            Backups backups) {
+            Backups backups,
+            Intake intake) {
         this.security = security;
         this.config = config;
         this.services = services;
         this.metrics = metrics;
         this.drain = drain;
         this.backups = backups;
+        this.intake = intake;
     }
 
     @Override
@@ -67,7 +70,7 @@ final class ApiLoop extends VerticleBase {
         Cuts cuts = new Cuts(reads, metrics);
         Entrance entrance =
                 security == null ? Entrance.OPEN : new GuardedEntrance(context, security, services.machine(), reads);
-        Writes writes = new Writes(context, config, entrance, services, metrics);
+        Writes writes = new Writes(context, config, entrance, intake, services, metrics);
         Router router = router(
                 entrance, new CallStream.Endpoints(loop, reads, cuts, writes, drain, services.roster()::listings));
         HttpServerOptions options = new HttpServerOptions()
@@ -81,7 +84,10 @@ final class ApiLoop extends VerticleBase {
                 .invalidRequestHandler(Exchange::rejectInvalid)
                 // Clients hang up all the time, and their retries are the remedy.
                 .exceptionHandler(unused -> {})
-                .connectionHandler(connection -> entrance.connected(connection.exceptionHandler(unused -> {})))
+                .connectionHandler(connection -> {
+                    Pipelining.limit(connection);
+                    entrance.connected(connection.exceptionHandler(unused -> {}));
+                })
                 .listen(config.member().httpPort(), config.bindAddress())
                 .onSuccess(listening -> server = listening);
     }

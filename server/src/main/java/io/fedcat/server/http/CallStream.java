@@ -44,13 +44,15 @@ final class CallStream extends ChannelInboundHandlerAdapter {
     private final Endpoints endpoints;
     private final Outbox outbox;
     private final Frames frames = new Frames(StreamRequest.MOST_BYTES);
+    private final Intake.Share unfinished;
     private int unanswered;
 
     /** What the streams of one event loop are served by. */
     record Endpoints(Executor loop, Reads reads, Cuts cuts, Writes writes, Drain drain, Supplier<String> nodeUrls) {}
 
-    private CallStream(ChannelHandlerContext end, Visitor visitor, Endpoints endpoints) {
-        this.visitor = visitor;
+    private CallStream(ChannelHandlerContext end, Exchange upgraded, Endpoints endpoints) {
+        this.visitor = upgraded.visitor();
+        this.unfinished = endpoints.writes.shareFor(upgraded);
         this.channel = end.channel();
         this.endpoints = endpoints;
         this.outbox = new Outbox(endpoints.loop, out -> {
@@ -72,13 +74,14 @@ final class CallStream extends ChannelInboundHandlerAdapter {
                 .putHeader(HttpHeaders.CONNECTION, HttpHeaders.UPGRADE)
                 .putHeader(HttpHeaders.UPGRADE, Frames.PROTOCOL);
         request.toNetSocket()
-                .onSuccess(socket -> takeOver((NetSocketInternal) socket, exchange.visitor(), endpoints))
+                .onSuccess(socket -> takeOver((NetSocketInternal) socket, exchange, endpoints))
                 .onFailure(exchange::fail);
     }
 
-    private static void takeOver(NetSocketInternal socket, Visitor visitor, Endpoints endpoints) {
+    private static void takeOver(NetSocketInternal socket, Exchange upgraded, Endpoints endpoints) {
         ChannelHandlerContext end = socket.channelHandlerContext();
-        CallStream stream = new CallStream(end, visitor, endpoints);
+        CallStream stream = new CallStream(end, upgraded, endpoints);
+        end.channel().closeFuture().addListener(closed -> stream.unfinished.release());
         end.channel().config().setWriteBufferWaterMark(MOST_UNSENT);
         end.pipeline().addBefore(end.name(), null, stream);
         // Vert.x holds what came in the same packet as the upgrade.
@@ -114,7 +117,8 @@ final class CallStream extends ChannelInboundHandlerAdapter {
     private void receive(byte[] bytes) {
         try {
             frames.feed(bytes, frame -> serve(StreamRequest.read(frame)));
-        } catch (CatalogException unreadable) {
+            unfinished.hold(channel.isActive() ? frames.unfinishedBytes() : 0);
+        } catch (CatalogException unreadableOrTooMuch) {
             channel.close();
         }
     }

@@ -32,9 +32,10 @@ public final class HttpApi {
         Metrics metrics = new Metrics(services, security);
         Drain drain = new Drain();
         Backups backups = new Backups(config.cluster());
+        Intake intake = new Intake();
         try {
             vertx.deployVerticle(
-                            () -> new ApiLoop(config, security, services, metrics, drain, backups),
+                            () -> new ApiLoop(config, security, services, metrics, drain, backups, intake),
                             new DeploymentOptions().setInstances(loops))
                     .toCompletionStage()
                     .toCompletableFuture()

@@ -1,13 +1,10 @@
 package io.fedcat.server.http;
 
 import io.fedcat.model.Headers;
-import io.fedcat.model.Limits;
 import io.fedcat.model.access.Identity;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.codec.Json;
-import io.fedcat.model.error.CatalogException;
-import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.RequestId;
 import io.fedcat.model.request.RequestKind;
 import io.fedcat.model.request.Submission;
@@ -19,8 +16,6 @@ import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.HttpHeaders;
-import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -37,13 +32,15 @@ final class Writes {
     private final Executor onLoop;
     private final NodeConfig config;
     private final Entrance entrance;
+    private final Intake intake;
     private final Services services;
     private final Metrics metrics;
     private final Deadlines deadlines;
 
-    Writes(Context loop, NodeConfig config, Entrance entrance, Services services, Metrics metrics) {
+    Writes(Context loop, NodeConfig config, Entrance entrance, Intake intake, Services services, Metrics metrics) {
         this.config = config;
         this.entrance = entrance;
+        this.intake = intake;
         this.loop = loop;
         this.onLoop = task -> loop.runOnContext(unused -> task.run());
         this.services = services;
@@ -57,7 +54,7 @@ final class Writes {
                 ? RequestId.parse(given)
                 : RequestId.random(services.machine().catalog().clock().clockMs());
         exchange.request().response().putHeader(Headers.REQUEST_ID, id.toString());
-        body(exchange.request())
+        Body.of(exchange.request(), shareFor(exchange))
                 .compose(body ->
                         submit(exchange.visitor(), body.length, () -> Submission.of(id, Json.read(body, kind.type()))))
                 .onSuccess(verdict -> reply(exchange, verdict))
@@ -66,9 +63,17 @@ final class Writes {
 
     Future<Verdict> submit(Visitor visitor, int bytes, Supplier<Submission> parse) {
         Identity sender = entrance.senderOfWrite(visitor);
-        return bytes <= LARGEST_ON_LOOP
-                ? submit(sender, parse.get())
-                : loop.executeBlocking(parse::get, false).compose(parsed -> submit(sender, parsed));
+        Intake.Share share = intake.shareFor(sender);
+        share.hold(bytes);
+        Future<Submission> parsed = bytes <= LARGEST_ON_LOOP
+                ? Future.succeededFuture().map(unused -> parse.get())
+                : loop.executeBlocking(parse::get, false);
+        return parsed.compose(submission -> submit(sender, submission)).andThen(unused -> share.release());
+    }
+
+    /** Room for what is still arriving on its connection. */
+    Intake.Share shareFor(Exchange exchange) {
+        return intake.shareFor(exchange.rights().identity());
     }
 
     /** Empty if this node knows of no leader. */
@@ -112,35 +117,5 @@ final class Writes {
             response.putHeader(Headers.LEADER, leader);
         }
         exchange.send(verdict.httpStatus(), Exchange.JSON, Buffer.buffer(verdict.json()));
-    }
-
-    /**
-     * Fails as soon as the body is known to be too large, since it may never end. The rest is read and dropped, so that
-     * the client gets its error rather than a reset.
-     */
-    private static Future<byte[]> body(HttpServerRequest request) {
-        String announced = request.getHeader(HttpHeaders.CONTENT_LENGTH);
-        if (announced != null) {
-            checkSize(Exchange.parseNumber("a length", announced));
-        }
-        Buffer body = Buffer.buffer();
-        Promise<byte[]> whole = Promise.promise();
-        request.handler(chunk -> {
-            try {
-                checkSize(request.bytesRead());
-                body.appendBuffer(chunk);
-            } catch (CatalogException tooLarge) {
-                whole.tryFail(tooLarge);
-            }
-        });
-        request.end()
-                .onSuccess(unused -> whole.tryComplete(body.getBytes()))
-                .onFailure(broken -> whole.tryFail(
-                        ErrorCode.MALFORMED.exception("expected a whole request; %.200s", broken.getMessage())));
-        return whole.future();
-    }
-
-    private static void checkSize(long bytes) {
-        Limits.atMost("bytes in a request", bytes, Limits.REQUEST_BYTES);
     }
 }

@@ -1,0 +1,57 @@
+package io.fedcat.server.http;
+
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.ReferenceCountUtil;
+import io.vertx.core.http.HttpConnection;
+import io.vertx.core.net.impl.ConnectionBase;
+
+/**
+ * Closes an HTTP connection that keeps asking and does not read the replies. Vert.x would keep them all, so that a stranger
+ * could fill the node's memory within a second, with nothing but the console's files.
+ */
+final class Pipelining extends ChannelDuplexHandler {
+    private static final int MOST_UNANSWERED = 32;
+
+    private int unanswered;
+    private boolean exceeded;
+
+    private Pipelining() {}
+
+    static void limit(HttpConnection connection) {
+        ChannelHandlerContext end = ((ConnectionBase) connection).channelHandlerContext();
+        end.pipeline().addBefore(end.name(), null, new Pipelining());
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        if (!exceeded && message instanceof HttpRequest && ++unanswered > MOST_UNANSWERED) {
+            exceeded = true;
+            // Below TLS, which would first wait for the client to read.
+            context.pipeline().firstContext().close();
+        }
+        if (exceeded) {
+            ReferenceCountUtil.release(message);
+        } else {
+            context.fireChannelRead(message);
+        }
+    }
+
+    @Override
+    public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+        HttpResponseStatus status = message instanceof HttpResponse response ? response.status() : null;
+        if (HttpResponseStatus.SWITCHING_PROTOCOLS.equals(status)) {
+            context.write(message, promise);
+            context.pipeline().remove(this); // A call stream regulates itself.
+        } else if (message instanceof LastHttpContent && !HttpResponseStatus.CONTINUE.equals(status)) {
+            context.write(message, promise.unvoid()).addListener(sent -> unanswered--);
+        } else {
+            context.write(message, promise);
+        }
+    }
+}
