@@ -104,6 +104,17 @@ class RetryTest {
         assertThat(isForgotten(f.send(ID, request))).isTrue();
     }
 
+    @Test
+    void aFloodOfIdsFromAheadDoesNotMakeThePresentForgotten() {
+        Request<?> large = new RenewClaims(
+                LongStream.range(-RenewClaims.MOST_TOKENS, 0).boxed().toList());
+        IntStream.range(0, 2000).forEach(i -> f.send(new RequestId(60_000, "flood" + i), large));
+
+        assertThat(isForgotten(f.send(ID, pin("one")))).isFalse();
+        assertRejected(f.send(new RequestId(60_000, "more"), large), ErrorCode.OVERLOADED);
+        assertThat(f.send(new RequestId(60_000, "flood0"), large)).isInstanceOf(Answer.Decided.class);
+    }
+
     private static TakePin pin(String name) {
         return new TakePin(name, null, "tester", TTL_MS);
     }

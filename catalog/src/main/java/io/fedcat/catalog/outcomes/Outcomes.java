@@ -34,6 +34,9 @@ public final class Outcomes {
     /** An id from far ahead would stay for as long, and forgetting it would make every honest id look forgotten. */
     private static final long MOST_AHEAD_MS = Duration.ofMinutes(1).toMillis();
 
+    /** Nor may ids from ahead crowd out the present. No reading of the clock is ahead of it, so honest ids never are. */
+    private static final int MOST_BYTES_IN_COHORT_AHEAD = 32 << 10;
+
     /** By the time at which each ends. */
     private final TreePMap<Long, PackedMap> cohorts;
 
@@ -69,7 +72,10 @@ public final class Outcomes {
         PackedMap cohort = cohorts.get(cohortEnd(id));
         byte[] remembered = cohort == null ? null : cohort.get(key(id));
         if (remembered == null) {
-            return null;
+            return id.bornMs() > clockMs && cohort != null && cohort.length() > MOST_BYTES_IN_COHORT_AHEAD
+                    ? rejected(ErrorCode.OVERLOADED.exception(
+                            "too many ids are ahead of the catalog clock, now %d, as %s is", clockMs, id))
+                    : null;
         }
         ByteReader first = new ByteReader(remembered);
         return first.signed() == fingerprint
