@@ -36,4 +36,11 @@ We first held a write for 250 ms, thinking that far more than a hand-over needs.
 machine: the old leader took 317 ms to follow the new one, and answered a write with 503. It is now a second. That has a price.
 A node without a leader now takes a second to refuse a write, where it did so at once. The Java client asks another node sooner than that.
 
-The test allows a 503 that was held for that second, as promise 9.7 does.
+The test was then also made to accept any failure that had taken a second. An independent review took that back: it would have
+passed a hand-over that hangs. Every request must get a 200.
+
+## A hand-over that fails
+
+The library then leads on in the same term. The node began a new leadership, and forgot which commits it had told its followers of
+meanwhile. With a slow apply thread it could confirm a read below what a follower had served. The same review found that, and
+`FailedHandOverTest` shows it. The node now remembers what it has announced, whether or not it knows that it leads.

@@ -25,9 +25,6 @@ class RollingRestartIT {
     private static final Call CUT = Call.get("/v1/cut?table=" + Events.NAME);
     private static final Call WRITE = Call.post(new RenewClaims(List.of(Long.MAX_VALUE)));
 
-    /** On a machine so busy that a hand-over takes longer, the promise allows a 503. */
-    private static final Duration HELD_FOR = Duration.ofSeconds(1);
-
     @RegisterExtension
     final Testbed testbed = new Testbed();
 
@@ -64,10 +61,7 @@ class RollingRestartIT {
 
         assertThat(stopping.exitCode()).as("ended by SIGTERM").hasValue(128 + 15);
         for (CompletableFuture<List<Answer>> caller : callers) {
-            assertThat(caller.join())
-                    .filteredOn(
-                            answer -> answer.status() != 200 && answer.took().compareTo(HELD_FOR) < 0)
-                    .isEmpty();
+            assertThat(caller.join()).filteredOn(answer -> answer.status() != 200).isEmpty();
         }
         assertThat(stopping.logFile())
                 .content()

@@ -12,7 +12,6 @@ import io.fedcat.server.gate.Gate;
 import io.fedcat.server.gate.Recount;
 import io.fedcat.server.peer.Peers;
 import io.fedcat.server.peer.Verb;
-import io.fedcat.server.state.Leadership;
 import io.fedcat.server.state.Machine;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -66,10 +65,7 @@ final class RaftOutbox {
 
     private void note(AppendEntriesRequest append) {
         // A follower may apply and serve what it is told is committed before the leader has applied it.
-        Leadership leadership = machine.leadership();
-        if (leadership != null && leadership.term() == append.getTerm()) {
-            leadership.announcing(append.getCommittedIndex());
-        }
+        machine.announcing(append.getCommittedIndex());
         int count = append.getEntriesCount();
         if (count > 0) {
             disk.sending(new Position(append.getEntries(count - 1).getTerm(), append.getPrevLogIndex() + count));

@@ -11,12 +11,13 @@ public final class Leadership {
     private final long term;
     private final long clockAtStartMs;
     private final long startNanos = System.nanoTime();
-    private final AtomicLong visibleIndex = new AtomicLong();
+    private final AtomicLong visibleIndex;
     private volatile boolean established;
     private volatile List<Member> voters;
 
-    Leadership(long term, long clockAtStartMs, List<Member> voters) {
+    Leadership(long term, long clockAtStartMs, List<Member> voters, AtomicLong visibleIndex) {
         this.term = term;
+        this.visibleIndex = visibleIndex;
         this.clockAtStartMs = clockAtStartMs;
         this.voters = voters;
     }
@@ -49,13 +50,8 @@ public final class Leadership {
         voters = newVoters;
     }
 
-    /** Called before a follower is told that {@code index} is committed. */
-    public void announcing(long index) {
-        visibleIndex.accumulateAndGet(index, Math::max);
-    }
-
     void applying(long index) {
-        announcing(index);
+        visibleIndex.accumulateAndGet(index, Math::max);
         established = true;
     }
 }

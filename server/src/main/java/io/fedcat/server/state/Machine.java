@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +30,10 @@ public final class Machine {
     private final Watchers watchers = new Watchers();
     private final Refusals refusals = new Refusals();
     private final List<LeaderListener> leaderListeners = new CopyOnWriteArrayList<>();
+
+    /** It outlives a leadership, because a hand-over that fails ends one and begins another while entries commit. */
+    private final AtomicLong visibleIndex = new AtomicLong();
+
     private volatile Runnable applyListener = () -> {};
 
     private volatile Applied applied = new Applied(0, Catalog.EMPTY);
@@ -84,6 +89,11 @@ public final class Machine {
         applyListener = listener;
     }
 
+    /** Called, on any thread, before a follower is told that {@code index} is committed. */
+    public void announcing(long index) {
+        visibleIndex.accumulateAndGet(index, Math::max);
+    }
+
     /** Applies the commands of one entry. Readers see none of them, then all. */
     public List<Step> apply(long term, long index, List<Command> commands) {
         List<Step> steps = new ArrayList<>(commands.size());
@@ -111,7 +121,7 @@ public final class Machine {
 
     /** Every entry of earlier terms has been applied by now, so the catalog's clock is the last stamp in the log. */
     public void lead(long term, List<Member> voters) {
-        leadership = new Leadership(term, catalog().clock().clockMs(), voters);
+        leadership = new Leadership(term, catalog().clock().clockMs(), voters, visibleIndex);
         LOG.info("Leading in term {}", term);
         changeLeader(self);
     }

@@ -119,10 +119,7 @@ final class Raft {
         long term = term();
         Log sent = log.upTo(upTo);
         int news = Math.min(committed, upTo);
-        Leadership leadership = node.machine.leadership();
-        if (leadership != null) {
-            leadership.announcing(committed);
-        }
+        node.machine.announcing(committed);
         node.disk.sending(sent.end());
         send(Wire.Kind.APPEND, to, other -> other.append(term, sent, news), () -> countAcknowledgement(to, upTo));
     }

@@ -1,0 +1,64 @@
+package io.fedcat.server.raft;
+
+import static io.fedcat.server.raft.Group.eventually;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import io.fedcat.catalog.Command;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.server.state.Entries;
+import io.fedcat.server.state.Leadership;
+import io.fedcat.server.state.Machine;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FailedHandOverTest {
+    /** The library leads on in the same term, and commits while a slow apply thread has yet to hear that it does. */
+    @Test
+    void theLeaderConfirmsNoLessThanItsFollowersHaveServedMeanwhile(@TempDir Path directory) throws IOException {
+        try (Group group = new Group(directory, 3, 1000)) {
+            Voter leader = group.elect(3);
+            Machine machine = leader.replica.machine();
+            Leadership before = requireNonNull(machine.leadership());
+            leader.write(1);
+            long served = machine.appliedIndex() + 2;
+            group.voters.forEach(voter -> voter.tap =
+                    (request, deliver) -> request instanceof TimeoutNowRequest ? Voter.lost() : deliver.get());
+            CompletableFuture<Void> applyAgain = new CompletableFuture<>();
+            CompletableFuture<Long> firstConfirmed = new CompletableFuture<>();
+            machine.onLeaderChange((old, next) -> applyAgain.join());
+            machine.onApply(() ->
+                    firstConfirmed.complete(requireNonNull(machine.leadership()).visibleIndex()));
+
+            try {
+                var unused = leader.replica.handOverLeadership();
+                eventually("the library gives the hand-over up", () -> takesEntries(leader));
+                Command.Tick tick = new Command.Tick(0, 0, 1);
+                for (int i = 0; i < 2; i++) {
+                    var unusedSteps = leader.replica.propose(before, List.of(tick), Entries.tick(tick));
+                }
+                eventually(
+                        "a follower applies them",
+                        () -> group.voters.stream()
+                                .anyMatch(voter -> voter.replica.machine().appliedIndex() == served));
+            } finally {
+                applyAgain.complete(null);
+            }
+
+            assertThat(firstConfirmed.join()).isEqualTo(served);
+        }
+    }
+
+    private static boolean takesEntries(Voter leader) {
+        try {
+            return !leader.replica.liveVoters().isEmpty();
+        } catch (CatalogException handingOver) {
+            return false;
+        }
+    }
+}
