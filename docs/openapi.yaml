@@ -1208,7 +1208,7 @@ components:
       required: [version, last_token, table_id, source, kind, location]
       properties:
         version: {$ref: "#/components/schemas/Version"}
-        last_token: {$ref: "#/components/schemas/Token", description: The highest issued when it left.}
+        last_token: {$ref: "#/components/schemas/Token", description: Every claim on the table up to this one had ended when it left.}
         table_id: {$ref: "#/components/schemas/Number"}
         source: {type: string}
         kind: {$ref: "#/components/schemas/SourceKind"}

@@ -69,8 +69,15 @@ that they could be freed: when the horizon passed the drop.
 | The catalog lists departed sources until a collector reports them freed | It needs a new request, and still a cap for when no collector runs. |
 | The catalog lists them for a week, and at most 10,000 | Chosen. Freeing twice does no harm, so nobody has to report. |
 
-What is freed is told by table id, token and version, and never by comparing locations. So a source that was attached again, under
-the same name or another spelling, loses nothing. The catalog now also refuses to attach a snapshot that fedcat wrote.
+What is freed is told by table id, token and version. The catalog now also refuses to attach a snapshot that fedcat wrote.
+
+We thought that a source which was attached again could then lose nothing. An independent review showed two ways, each with a test:
+
+- A mover's claim is on the lanes that rows leave, so it outlives the detaching of a file store. If that was attached again, the
+  mover handed off files under its old token, and the collector was told to delete them. Now only tokens below every live claim
+  depart. The price is that an orphan with a later token may stay.
+- A table has one hold on a log, even if it names the log in two ways. Detaching one ended the hold until the collector's next
+  round, and another table could trim what this one showed. A log that the table still reads is now left alone.
 
 One case could not be closed in the store. A row store that is detached and attached again starts at revision 0, in the same
 place as rows that pinned cuts still read. The catalog therefore refuses to use a row store's name twice in one table.

@@ -132,6 +132,21 @@ class HorizonTest {
                 .containsExactly("rows");
     }
 
+    /** A mover's claim is on the lanes that rows leave, so it outlives the file store that they were to go to. */
+    @Test
+    void aDepartedFileStoreTakesNoFileOfItsSuccessorAlong() {
+        f.publish("log", 0, 10);
+        long mover = f.claim("log", ClaimKind.MOVE, 0);
+        f.save(new DetachSource(EVENTS, f.schemaId(), "files"));
+        f.save(new AttachSource(EVENTS, f.schemaId(), SourceSpec.files("files", "/files")));
+        f.save(f.handOff("log", mover, f.schemaId(), f.prefix("log", 0, 10)));
+        f.outwaitRetention();
+
+        assertThat(f.catalog.retention(EVENTS).departed())
+                .singleElement()
+                .satisfies(departed -> assertThat(departed.lastToken()).isLessThan(mover));
+    }
+
     @Test
     void aSnapshotThatFedcatWroteCannotBeAttached() {
         SourceSpec.ExistingSnapshot own =

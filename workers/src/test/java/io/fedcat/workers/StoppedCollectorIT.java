@@ -10,8 +10,11 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.awaitility.Awaitility.await;
 
 import io.fedcat.local.LocalCluster;
+import io.fedcat.model.change.AttachSource;
+import io.fedcat.model.change.DetachSource;
 import io.fedcat.model.change.DropTable;
 import io.fedcat.model.change.SchemaEdit;
+import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.request.ReleasePin;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Table;
@@ -151,6 +154,28 @@ class StoppedCollectorIT {
             }
         }
         assertThat(dir.resolve(LOG).resolve("holds")).isEmptyDirectory();
+    }
+
+    @Test
+    void aLogThatWasAttachedTwiceIsStillHeldAfterOneOfThemHasDeparted() {
+        shipments.client().submit(new ReleasePin("pin0")).join().orThrow();
+        String otherSpelling = dir.resolve(LOG) + "/";
+        int lanes = shipments.table().source(LOG).lanes().count();
+        shipments.commit(new AttachSource(
+                shipments.name(),
+                shipments.table().schema().id(),
+                SourceSpec.log("twin", otherSpelling, lanes)
+                        .startingAt(shipments.table().source(LOG).lanes().start())));
+        collect();
+        shipments.commit(
+                new DetachSource(shipments.name(), shipments.table().schema().id(), "twin"));
+        long detached = shipments.table().changedAt();
+        await().atMost(PATIENCE).until(() -> shipments.client().clock().join().horizon() >= detached);
+
+        collect();
+
+        assertThat(dir.resolve(LOG).resolve("holds"))
+                .isDirectoryContaining(note -> note.getFileName().toString().startsWith("hold-"));
     }
 
     private void whileFrozenAt(Step step, Runnable work) throws IOException {

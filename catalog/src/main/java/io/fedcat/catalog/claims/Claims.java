@@ -61,6 +61,11 @@ public final class Claims {
         return byLane.tokensOn(table).stream().map(this::live).toList();
     }
 
+    /** The highest token up to which no claim on the table is live, or ever will be. */
+    public long endedThrough(TableName table) {
+        return on(table).stream().mapToLong(claim -> claim.token() - 1).reduce(lastToken(), Math::min);
+    }
+
     public boolean isLive(long token) {
         return byToken.get(token) != null;
     }

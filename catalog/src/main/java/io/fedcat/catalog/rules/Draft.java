@@ -117,7 +117,9 @@ final class Draft {
             }
             if (before != null && (after == null || after.table().schema().id() == version)) {
                 Table left = after == null ? null : after.table();
-                tables = tables.with(tables.departures().plus(before, left, version, claims.lastToken(), clockMs));
+                // A mover whose claim lives on may yet write to a file store that is attached in the same place.
+                long lastToken = claims.endedThrough(name);
+                tables = tables.with(tables.departures().plus(before, left, version, lastToken, clockMs));
             }
             long previous = before == null ? base.lastChangeOfFree(name) : before.changedAt();
             effects.add(new VersionEntry.Effect(

@@ -2,6 +2,7 @@ package io.fedcat.catalog.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.fedcat.catalog.Catalog;
 import io.fedcat.model.Limits;
@@ -25,6 +26,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.assertj.core.groups.Tuple;
 import org.jspecify.annotations.Nullable;
 
 /** A full copy of every table at every version, and the pins, to hold the horizon and the catalog's history to. */
@@ -103,13 +105,7 @@ final class Past {
         NavigableMap<Long, Copy> all = copiesOf(name);
         Catalog catalog = replicas.catalog();
         if (all.isEmpty() || (catalog.find(name) == null && all.lastKey() < horizon)) {
-            assertThat(catalog)
-                    .satisfiesAnyOf(
-                            forgotten -> assertThatThrownBy(() -> forgotten.retention(name))
-                                    .hasMessageStartingWith("unknown_table"),
-                            remembering -> assertThat(remembering.retention(name))
-                                    .matches(left -> left.stores().isEmpty()
-                                            && !left.departed().isEmpty()));
+            assertOnlyDeparturesRemain(name, all);
             return;
         }
         Retention retention = catalog.retention(name);
@@ -138,6 +134,24 @@ final class Past {
             table.sources().forEach(source -> assertFieldsKept(retention, source));
         });
         assertHistory(name, all.navigableKeySet());
+    }
+
+    /** No run lasts the week for which they are listed. */
+    private void assertOnlyDeparturesRemain(TableName name, NavigableMap<Long, Copy> all) {
+        List<Tuple> had = all.values().stream()
+                .flatMap(copy -> Stream.ofNullable(copy.table))
+                .flatMap(table -> table.sources().stream()
+                        .map(source -> tuple(table.id(), source.name(), source.kind(), source.location())))
+                .toList();
+        if (had.isEmpty()) {
+            assertThatThrownBy(() -> replicas.catalog().retention(name)).hasMessageStartingWith("unknown_table");
+            return;
+        }
+        Retention left = replicas.catalog().retention(name);
+        assertThat(left.stores()).isEmpty();
+        assertThat(left.departed())
+                .extracting(gone -> tuple(gone.tableId(), gone.source(), gone.kind(), gone.location()))
+                .hasSameElementsAs(had);
     }
 
     private static void assertFieldsKept(Retention retention, Source source) {

@@ -31,7 +31,7 @@ public record Retention(
      * A source that was detached, or dropped with its table.
      *
      * @param version of the commit that did it
-     * @param lastToken the highest issued by then. All its files have this one or a lower.
+     * @param lastToken every claim on the table up to this one had ended by then, so no later source has their files
      */
     public record Departed(
             long version, long lastToken, long tableId, String source, SourceKind kind, String location) {}

@@ -1,7 +1,9 @@
 package io.fedcat.workers.collect;
 
 import io.fedcat.model.retention.Retention;
+import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
@@ -46,11 +48,18 @@ public final class Collector extends Worker {
         vacated.retainAll(Set.copyOf(retention.departed()));
         for (Retention.Departed source : retention.departed()) {
             if (!vacated.contains(source)
+                    && !isLogStillRead(source, retention)
                     && free(source.source(), retention, () -> context.stores().vacate(context.table(), source))) {
                 vacated.add(source);
             }
         }
         return false;
+    }
+
+    /** A table has one hold on a log, under however many spellings it is attached. */
+    private boolean isLogStillRead(Retention.Departed source, Retention retention) {
+        return source.kind() == SourceKind.LOG
+                && !Tenancy.of(context.table(), source).retainedBy(retention).isEmpty();
     }
 
     /** Returns whether the store did it. */
