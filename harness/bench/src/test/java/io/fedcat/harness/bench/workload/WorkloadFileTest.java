@@ -55,7 +55,7 @@ class WorkloadFileTest {
 
     @Test
     void readsEveryPublishedWorkload() throws IOException {
-        try (Stream<Path> files = Files.list(Path.of("../../workloads"))) {
+        try (Stream<Path> files = Files.walk(Path.of("../../workloads"))) {
             List<Path> published =
                     files.filter(file -> file.toString().endsWith(".json")).toList();
             assertThat(published).isNotEmpty();
