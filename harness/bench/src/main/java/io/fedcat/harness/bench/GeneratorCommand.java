@@ -32,7 +32,7 @@ public final class GeneratorCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         long heap = heapGib == null ? GeneratorProcess.mostBytes() : (long) heapGib << 30;
-        return GeneratorProcess.launch(List.of(), cores, heap, heap, addressOf(coordinator), Map.of())
+        return GeneratorProcess.launch(List.of(), cores, heap, addressOf(coordinator), Map.of())
                 .waitFor();
     }
 

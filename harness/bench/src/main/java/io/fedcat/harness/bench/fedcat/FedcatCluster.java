@@ -4,6 +4,7 @@ import io.fedcat.harness.bench.subject.Cluster;
 import io.fedcat.harness.bench.subject.ClusterPlan;
 import io.fedcat.local.ClusterBuilder;
 import io.fedcat.local.LocalCluster;
+import io.fedcat.local.LocalNode;
 import io.fedcat.model.access.Grant;
 import io.fedcat.model.access.Privilege;
 import io.fedcat.model.access.Scope;
@@ -16,6 +17,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A {@link LocalCluster}, with the server's default settings. */
 final class FedcatCluster implements Cluster {
@@ -54,6 +56,12 @@ final class FedcatCluster implements Cluster {
     @Override
     public List<URI> urls() {
         return cluster.urls();
+    }
+
+    @Override
+    public List<URI> bootstrapUrls() {
+        return Stream.concat(urls().stream(), cluster.replicas().stream().map(LocalNode::url))
+                .toList();
     }
 
     @Override

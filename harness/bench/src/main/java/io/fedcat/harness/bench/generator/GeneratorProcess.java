@@ -17,22 +17,18 @@ import java.util.Map;
 public final class GeneratorProcess {
     private static final long GIB = 1L << 30;
 
-    /** In a larger heap, references take twice the room. */
-    private static final long SHORT_REFERENCES_BYTES = 31 * GIB;
-
     private static final int SECONDS_OF_GARBAGE = 5;
 
     private GeneratorProcess() {}
 
     /**
      * @param prefix words that keep it to its cores
-     * @param heapBytes the heap that it should need, which is touched before the run. It may grow, within {@code mostBytes}.
+     * @param heapBytes its heap, which is touched before the run. It never grows, since clients would wait for the pages.
      */
     public static Process launch(
             List<String> prefix,
             int cores,
             long heapBytes,
-            long mostBytes,
             InetSocketAddress coordinator,
             Map<String, String> environment)
             throws IOException {
@@ -45,9 +41,8 @@ public final class GeneratorProcess {
                         "-Dsun.misc.unsafe.memory.access=allow",
                         collector(),
                         "-XX:+UseTransparentHugePages",
-                        "-Xms" + Math.min(heapBytes, mostBytes),
-                        "-Xmx" + Math.min(mostBytes, roomToGrow(heapBytes)),
-                        "-XX:SoftMaxHeapSize=" + Math.min(heapBytes, mostBytes),
+                        "-Xms" + heapBytes,
+                        "-Xmx" + heapBytes,
                         "-XX:+AlwaysPreTouch",
                         "-XX:ActiveProcessorCount=" + cores,
                         // It warns that the limit on mappings might be too low for a full heap, which it never is here.
@@ -59,11 +54,6 @@ public final class GeneratorProcess {
         ProcessBuilder generator = new ProcessBuilder(command).inheritIO();
         generator.environment().putAll(environment);
         return generator.start();
-    }
-
-    /** Shenandoah reserves a part of the most that it may have. Were that much more than it should use, it would never rest. */
-    private static long roomToGrow(long heapBytes) {
-        return heapBytes < SHORT_REFERENCES_BYTES ? Math.min(3 * heapBytes, SHORT_REFERENCES_BYTES) : 2 * heapBytes;
     }
 
     /** Shenandoah keeps references short and can use huge pages, which ZGC seldom may. Not every JDK has it. */
@@ -85,6 +75,7 @@ public final class GeneratorProcess {
     public static long heapFor(Workload workload) {
         Readers readers = workload.readers();
         double weights = workload.tables().stream().mapToDouble(Group::weight).sum();
+        double seconds = workload.warmupS() + workload.durationS();
         double live = 30_000.0 * readers.clients();
         double garbagePerCut = 4000 + 100_000 * readers.oneShotFraction();
         for (Group group : workload.tables()) {
@@ -93,10 +84,21 @@ public final class GeneratorProcess {
             double layoutBytes = 1000 + 70.0 * group.columns();
             double held = Math.min(group.count(), Math.ceil(Session.HELD_TABLES * share));
             live += (boundsBytes + layoutBytes) * (readers.clients() * held + 3.0 * group.count());
+            // An added column notes a position in every lane, until the movers have passed them.
+            double noted = group.movers().perTable() == 0
+                    ? seconds
+                    : Math.min(seconds, 2 * group.movers().everyS());
+            double added = workload.schemaChanges().perS() * share * noted;
+            live += 5.0 * group.partitions() * added * readers.clients();
+            double holdsPerS =
+                    Math.min(readers.cutsPerS() * share * readers.hold().fraction(), 30.0 * group.count());
+            live += (boundsBytes + 2000)
+                    * holdsPerS
+                    * Math.min(seconds, readers.hold().forS());
             double cold = held < group.count() ? 1 : Math.min(1, readers.coldFraction() + readers.oneShotFraction());
             garbagePerCut += 4 * share * (boundsBytes + cold * layoutBytes);
         }
         double garbage = SECONDS_OF_GARBAGE * garbagePerCut * readers.cutsPerS();
-        return GIB / 2 + (long) (3 * live + Math.min(24 * GIB, garbage));
+        return GIB + (long) (3 * live + Math.min(24 * GIB, garbage));
     }
 }

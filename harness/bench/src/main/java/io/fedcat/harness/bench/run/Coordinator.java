@@ -14,6 +14,7 @@ import io.fedcat.harness.bench.workload.Workload;
 import io.fedcat.local.Probe;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -89,8 +90,10 @@ public final class Coordinator {
         }
         String runId = UUID.randomUUID().toString().substring(0, 6);
         progress.accept("creating " + tableCount() + (tableCount() == 1 ? " table" : " tables"));
-        generators.orderEach(share -> new Message.Prepare(
-                share, stage.subject().name(), stage.urls(), workload, runId, mode == Mode.COMMITS));
+        List<URI> urls =
+                stage.cluster() == null ? stage.urls() : stage.cluster().bootstrapUrls();
+        generators.orderEach(share ->
+                new Message.Prepare(share, stage.subject().name(), urls, workload, runId, mode == Mode.COMMITS));
         progress.accept("connecting " + workload.readers().clients() + " clients");
         generators.order(new Message.Connect());
     }

@@ -40,8 +40,7 @@ final class Generators implements AutoCloseable {
                 processes.add(GeneratorProcess.launch(
                         cores.prefix(cores.generators()),
                         Math.max(1, cores.generators().size() / count),
-                        heapBytes / count,
-                        GeneratorProcess.mostBytes() / count,
+                        Math.min(heapBytes, GeneratorProcess.mostBytes()) / count,
                         (InetSocketAddress) listener.getLocalSocketAddress(),
                         environment));
             }

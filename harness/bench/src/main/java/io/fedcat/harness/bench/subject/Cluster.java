@@ -12,6 +12,11 @@ import java.util.Set;
 public interface Cluster extends AutoCloseable {
     List<URI> urls();
 
+    /** Where clients start. With its read replicas among them, no node has to greet more clients than it can hold. */
+    default List<URI> bootstrapUrls() {
+        return urls();
+    }
+
     /** The node that orders commits, if one of {@code candidates} does now. */
     Optional<Integer> leader(Set<Integer> candidates);
 
