@@ -1,0 +1,57 @@
+package io.fedcat.acceptance.api;
+
+import static io.fedcat.acceptance.support.Checks.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fedcat.acceptance.support.Events;
+import io.fedcat.acceptance.support.Testbed;
+import io.fedcat.client.FedcatClient;
+import io.fedcat.model.Limits;
+import io.fedcat.model.claim.ClaimKind;
+import io.fedcat.model.request.Commit;
+import io.fedcat.model.request.TakePin;
+import io.fedcat.model.retention.Pin;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** The limit of promise 5.4: a pin that nobody releases cannot fill a node with history. */
+class ForgottenPinIT {
+    /** With the longest author, these leave a quarter of the heap in history. */
+    private static final int COMMITS = 32_000;
+
+    private static final int AT_ONCE = 500;
+
+    @RegisterExtension
+    final Testbed testbed = new Testbed();
+
+    @Test
+    void theLeaderEndsThePinThatHoldsTooMuchAndKeepsTheOther() {
+        FedcatClient client = testbed.client(
+                testbed.cluster(builder -> builder.nodes(1).heap("128m").retention(Duration.ofSeconds(1))));
+        Events events = Events.create(client, 1);
+        long token = events.claim(Events.LOG, ClaimKind.WRITE);
+        Commit commit = Commit.of("a".repeat(Limits.TEXT_LENGTH), events.publish(token, 0, 0, 0));
+        pin(client, "forgotten");
+
+        for (int sent = 0; sent < COMMITS; sent += AT_ONCE) {
+            IntStream.range(0, AT_ONCE)
+                    .mapToObj(i -> client.submit(commit))
+                    .toList()
+                    .forEach(outcome -> outcome.join().orThrow());
+        }
+        Pin recent = pin(client, "recent");
+        client.submit(commit).join().orThrow();
+
+        eventually("the horizon moves on").until(() -> client.clock().join().horizon() == recent.version());
+        assertThat(client.pins().join().pins()).containsExactly(recent);
+    }
+
+    private static Pin pin(FedcatClient client, String name) {
+        return client.submit(new TakePin(name, null, "job", Limits.TTL_MS))
+                .join()
+                .orThrow()
+                .pin();
+    }
+}
