@@ -39,3 +39,12 @@ backwards, so forgetting the oldest needs no new base.
 - At 113 bytes, the Fleet's history is 0.7 GB on each node, and 3.6 GB if its peak lasts for 10 minutes. Most of such an
   entry is the author, the table's name and the note, so compressing chunks is the next thing to try.
 - A hand-off copies and scans the list of manifests. That is why it is ten times slower when the folder falls far behind.
+
+## Shorter entries
+
+We did not compress chunks after all. The collector walks a table's whole history once a minute, and each step would have had
+to unpack a chunk to read one entry. Instead the usual entry says less. It names its table by id. Its note keeps numbers, and is
+put into words when it is read. If only bounds moved, it lists only the sources whose bounds did.
+
+`CommitCost` now measures 49 bytes for the first row above, where it was 113, and 125 for a hand-off, where it was 201. Most of
+that is the manifest's path. The list of manifests is no longer copied: see [commit-speed.md](commit-speed.md).

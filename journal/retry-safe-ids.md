@@ -18,7 +18,7 @@ The verdicts are by reasoning. Only the last option was built.
 | Random ids, dropped after a time | A dropped id looks like a new one, so a late retry applies again |
 | Ids that begin with a reading of the catalog clock, forgotten in order | One remembered id tells the possibly forgotten from the surely new |
 
-## How it works
+## How it first worked
 
 Outcomes are kept in the order of their ids, and looked at before anything else. The lowest is forgotten once it is 15
 minutes old, or there are over 1,000,000, or their messages and receipts pass 64 MiB. An id at or below the highest
@@ -40,3 +40,13 @@ no majority, so an outage forgets nothing.
 
 A client that sent a million ids from almost a minute ahead would make others' requests `unknown` for up to that minute.
 None would be answered wrongly.
+
+## Packed cohorts
+
+The tree above cost each commit twenty new nodes, and gave the collector millions of objects to copy. Now the ids born in one
+quarter of a second share one array of bytes and one index, and are forgotten together. `CommitCost` measures 45 to 90 bytes for
+a commit, id included, and all of them may take 64 MiB. The catalog is still an immutable value: a later value only writes
+behind the part of the array that an earlier one owns.
+
+The index's hash has no secret seed, because the state machine may draw nothing at random. So a writer who crafts colliding ids
+can slow look-ups in a cohort. It can do as much with the largest commits.
