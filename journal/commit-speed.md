@@ -22,7 +22,24 @@ measured. Unless they are called quiet, they come from single runs on a machine 
 Batching has no timer. Two entries may be under way, and what arrives meanwhile makes the next. So an idle catalog adds no
 wait. We did not try other numbers than two.
 
-RESULTS
+## The result
+
+`bench workloads/commits.json --mode commits --node-cores 2`, on a quiet machine, alternating with ZooKeeper. Each run had 15 s of
+warm-up. The first three were timed for 10 s, and the last three for 15 s.
+
+| | Hand-offs/s | Cut p99 beside them, ms | Largest node, MiB |
+|---|---|---|---|
+| After the first four changes | 49,026 / 50,567 / 36,519 | 134 / 97 / 148 | 2,932 / 2,812 / 3,346 |
+| ZooKeeper, between those | 30,632 / 34,190 / 39,696 | 50 / 47 / 39 | 595 / 552 / 379 |
+| **After all of them** | **62,014 / 60,903 / 59,211** | 50 / 84 / 46 | 1,291 / 1,290 / 1,289 |
+| ZooKeeper, between those | 32,041 / 38,814 / 39,717 | 52 / 41 / 39 | 587 / 451 / 471 |
+
+That is 1.57 times ZooKeeper by the medians, and 1.49 by our worst against its best. Against the 42,700 that ZooKeeper reached on
+another day it is 1.43. All our runs, and one of ZooKeeper's, are void, because the generator sent cuts 1 to 2 ms late. That
+does not raise a rate of hand-offs. None of ours had a wrong answer.
+
+Cuts beside this load still wait longer than ZooKeeper's. The leader's two cores are nearly full, and on the shared machine the
+collector stopped it for 10 ms ten times a second.
 
 ## No table slows another
 
@@ -54,6 +71,6 @@ against every field. And a commit is never interrupted, so one of 131,072 ranges
 - That comparing hashes would make the search for a manifest's path cheap. It was still 4% of the leader, since each hash is
   in a string elsewhere in memory. The hashes had to move into the list.
 - That promoting after one collection would shorten the pauses. The median stayed at 10 ms: nearly all that is copied is new.
-  We kept the setting, since at the Fleet's rate about half of what survived was being copied again, but we have not shown a gain.
+  We kept the setting, since at this rate about half of what survived was being copied again, but we have not shown a gain.
 - That zero-filled log segments and `fdatasync` were worth having. A small write took 0.30 ms at the median against 0.47 to
   0.61. That is too little to change how the log syncs without repeating the runs with real power loss.
