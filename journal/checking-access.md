@@ -62,3 +62,17 @@ from 6 to 36 ms. We suspect the compiler, which shares the one core and has more
 
 We broke the code in three ways to try the tests: a route with too weak a need, rights that are never worked out again, and
 a peer's name left unchecked. Each failed the test that is meant for it.
+
+## What an independent review broke
+
+It got past no grant, but it did harm within the limits. We had limited each request and each connection, and not their product.
+These figures are of one run each, on nodes with heaps of 1 GiB.
+
+| Attack | Before | After |
+|---|---|---|
+| With a grant to monitor, send all but the end of a frame of 4 MiB on each stream | The node ran out of memory at the 158th | It outlasted 400, and as many unfinished HTTP bodies |
+| With no credential, ask for a console file on four connections and never read | Resident memory went from 0.25 to 1.46 GB in two seconds | From 0.22 to 0.23 GB |
+
+Large requests now share a budget. It counts the bytes that have arrived, since counting those announced would let a client take
+it all for nothing. Ids from ahead of the clock, which could make every honest id look forgotten for a minute, now get 32 KiB in
+each cohort. Rejecting them all would be simpler, but a minute's allowance had been promised.

@@ -73,8 +73,8 @@ class QuotasIT {
         String greedy = keyOf(cluster, "greedy");
         int bytes = Limits.REQUEST_BYTES;
 
-        // Either kind would take more than the whole heap.
-        for (int i = 0; i < 70; i++) {
+        // Together they would take more than the whole heap.
+        for (int i = 0; i < 32; i++) {
             Socket http = testbed.closing(RawStream.connect(node));
             http.getOutputStream().write(post(greedy, bytes));
             http.getOutputStream().write(new byte[bytes - 1]);
