@@ -7,7 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fedcat.catalog.snapshot.FrameWriter;
 import io.fedcat.catalog.tables.Tables;
+import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.report.Clock;
+import io.fedcat.model.request.Commit;
+import io.fedcat.model.request.RequestId;
 import io.fedcat.model.request.TakePin;
 import io.fedcat.model.retention.Pin;
 import io.fedcat.model.table.LaneBounds;
@@ -41,6 +44,24 @@ class CatalogSnapshotTest {
         assertThat(snapshot.length).isGreaterThan(500_000);
         assertThat(Snapshots.of(Snapshots.restore(snapshot))).isEqualTo(snapshot);
         assertThat(Snapshots.restore(Snapshots.of(Catalog.EMPTY)).clock()).isEqualTo(new Clock(0, 0, 0, 0));
+    }
+
+    /** Its lists are cut into other chunks than those of a node that has edited them, and history must not show that. */
+    @Test
+    void aRestoredCatalogWritesTheSameHistoryOfAWideTable() {
+        IntStream.range(0, 900).forEach(i -> f.save(f.alter(Fixture.add("wide_column_" + i))));
+        for (int i = 0; i < 900; i += 37) {
+            Fixture restored = new Fixture();
+            restored.catalog = Snapshots.restore(Snapshots.of(f.catalog));
+            RequestId id = new RequestId(f.now(), "drop" + i);
+            Commit drop = Commit.of("tester", f.alter(new SchemaEdit.Drop("wide_column_" + i)));
+
+            f.send(id, drop);
+            restored.send(id, drop);
+
+            assertThat(Snapshots.of(restored.catalog)).isEqualTo(Snapshots.of(f.catalog));
+        }
+        assertThat(f.table().schema().columns()).hasSizeLessThan(900);
     }
 
     @Test

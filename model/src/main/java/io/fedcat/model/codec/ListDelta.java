@@ -54,8 +54,16 @@ final class ListDelta<T> {
         int head = 0;
         int tail = 0;
         if (base instanceof PackedList<T> was && target instanceof PackedList<T> is) {
+            // Item by item after the whole chunks. Nodes cut equal lists differently, and must write the same history.
+            int both = Math.min(was.size(), is.size());
             head = is.sameChunksAtStart(was);
-            tail = Math.min(is.sameChunksAtEnd(was), Math.min(was.size(), is.size()) - head);
+            while (head < both && was.get(head).equals(is.get(head))) {
+                head++;
+            }
+            tail = Math.min(is.sameChunksAtEnd(was), both - head);
+            while (tail < both - head && was.get(was.size() - 1 - tail).equals(is.get(is.size() - 1 - tail))) {
+                tail++;
+            }
         } else if (base instanceof ManifestList was && target instanceof ManifestList is) {
             head = is.sameAtStart(was);
         }
