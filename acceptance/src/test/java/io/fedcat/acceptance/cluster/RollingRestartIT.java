@@ -61,7 +61,9 @@ class RollingRestartIT {
 
         assertThat(stopping.exitCode()).as("ended by SIGTERM").hasValue(128 + 15);
         for (CompletableFuture<List<Answer>> caller : callers) {
-            assertThat(caller.join()).filteredOn(answer -> answer.status() != 200).isEmpty();
+            assertThat(caller.join())
+                    .filteredOn(answer -> answer.status() != 200)
+                    .isEmpty();
         }
         assertThat(stopping.logFile())
                 .content()
