@@ -65,6 +65,11 @@ final class FedcatCluster implements Cluster {
     }
 
     @Override
+    public int voters() {
+        return cluster.nodes().size() - cluster.replicas().size();
+    }
+
+    @Override
     public Optional<Integer> leader(Set<Integer> candidates) {
         return candidates.stream()
                 .flatMap(node -> cluster.node(node).status().stream()

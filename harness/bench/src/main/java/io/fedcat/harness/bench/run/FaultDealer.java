@@ -118,6 +118,7 @@ final class FaultDealer {
     /** Empty if there is nobody to aim at yet. A node that is dead or frozen is not up; one that is isolated is. */
     private List<Integer> victims(Fault.Victim target) {
         Set<Integer> up = allNodes()
+                .filter(node -> node < cluster.voters())
                 .filter(node -> !held(node, Fault.Action.KILL, Fault.Action.WIPE, Fault.Action.PAUSE))
                 .collect(Collectors.toCollection(TreeSet::new));
         Optional<Integer> leader = cluster.leader(
@@ -125,7 +126,7 @@ final class FaultDealer {
         List<Integer> others = new ArrayList<>(up);
         leader.ifPresent(others::remove);
         Collections.shuffle(others, new Random(random.nextLong()));
-        int majority = cluster.urls().size() / 2 + 1;
+        int majority = cluster.voters() / 2 + 1;
         return switch (target) {
             case LEADER -> leader.stream().toList();
             case FOLLOWER -> others.stream().limit(1).toList();

@@ -17,6 +17,11 @@ public interface Cluster extends AutoCloseable {
         return urls();
     }
 
+    /** How many of the nodes vote. They come first, and the rest are read replicas. */
+    default int voters() {
+        return urls().size();
+    }
+
     /** The node that orders commits, if one of {@code candidates} does now. */
     Optional<Integer> leader(Set<Integer> candidates);
 
