@@ -26,10 +26,7 @@ public final class Barrier {
 
     private static final long RETRY_NANOS = MILLISECONDS.toNanos(3);
 
-    /** On a fast network, rounds run back to back would take a quarter of a busy node, to release a request or two each. */
-    private static final long SPACING_NANOS = 250_000;
-
-    /** On a slower one, this many rounds are spread over the time of one, so that no request waits out the round before. */
+    /** On a slow network, this many rounds are spread over the time of one, so that no request waits out the round before. */
     private static final int OVERLAP = 4;
 
     private record Confirmed(long round, long index) {}
@@ -53,6 +50,7 @@ public final class Barrier {
     private long newestConfirmed;
     private long newestFailed = -1;
     private long usualNanos;
+    private final Spacing spacing = new Spacing();
     private long lastStartNanos = System.nanoTime();
     private long lastWantedNanos = System.nanoTime();
 
@@ -90,11 +88,11 @@ public final class Barrier {
         if (newestFailed == started) {
             retryAfter(RETRY_NANOS);
         } else if (wanted.get() && unconfirmed == 0) {
-            startAfter(SPACING_NANOS, false);
+            startAfter(spacing.nanos(), false);
         } else if (wanted.get() && unconfirmed <= OVERLAP) {
             // A leader that is two rounds late may be collecting garbage, and the other voters can often answer without
             // it.
-            startAfter(Math.max(2 * SPACING_NANOS, usualNanos / OVERLAP), unconfirmed > 1);
+            startAfter(Math.max(2 * spacing.nanos(), usualNanos / OVERLAP), unconfirmed > 1);
         } else if (unconfirmed > 0) {
             retryAfter(STALL_NANOS);
         }
