@@ -52,6 +52,24 @@ ceiling gained nothing from the call stream. With 19 client threads in place of 
 That machine has AMD processors. On a shared one with Intel's, the same nodes served 260,000 cuts/s at a p99 of 8 to 14 ms.
 So the gap that [first-tuning.md](first-tuning.md) could not explain lies between the machines, and not in the search for capacity.
 
+## Fewer rounds on a busy node
+
+A round costs the same whether it releases one request or a hundred, and the peer loop took 13% of the busy nodes' time.
+`barrier/Spacing` widens the gap between rounds from 0.25 ms to 1 ms as a node's use of its cores rises from 50% to 80%.
+
+On the shared Intel machine that gained nothing, and we removed it (`560ef4f`, `702f77d`). That was a wrong guess from the
+wrong machine. On the quiet AMD one, at 141,000 cuts/s on 2-core nodes († marks a void run):
+
+| | Cut p99, ms | Nodes, cores in all |
+|---|---|---|
+| Fixed gap | 22.4† / 16.6 / 27.3† | 4.8 / 4.8 / 4.9 |
+| Fixed gap, and a late leader is waited for (see below) | 18.9 / 12.0 / 25.2 | 4.7 / 4.7 / 4.8 |
+| **Widening gap** | 13.1 / 13.8 / 13.3 | 4.3 / 4.4 / 4.5 |
+| Widening gap, and a young generation of 400 MiB in place of 192 | 26.2 / 22.9 / 36.9 | 4.5 / 4.6 / 4.6 |
+
+We had expected fewer collections to shorten the tail, and it doubled. We suspect the first touch of fresh memory, which a
+virtual machine pays dearly for, but did not confirm that. A smaller young generation is the next thing to try.
+
 ## Hedging against short timeouts
 
 When a node is silent for 20 ms, a client can ask a second one as well, or give up on the first. Nodes of 2 cores, with a
@@ -71,6 +89,9 @@ connection, which makes the nodes slower still.
 A follower's round asks only the leader, so the leader's every collection stopped the cuts on all three nodes. A follower
 now asks the other voters once two rounds are unanswered, which on loopback is after a millisecond. Unless an entry is
 under way, their equal logs confirm the cut.
+
+This is by reasoning: we have not shown a gain. Near capacity, where the leader is often late, it cost a little (the first two
+rows above), and we did not measure it apart from the widening gap, which makes it rarer.
 
 ## Overload
 
