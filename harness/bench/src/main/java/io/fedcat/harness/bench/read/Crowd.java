@@ -21,7 +21,8 @@ import java.util.stream.IntStream;
 
 /** One generator's reading clients. Cuts go out at their intended times, whatever has become of earlier ones. */
 public final class Crowd {
-    private static final int CONNECT_AT_ONCE = 128;
+    /** Over all generators. A client that is kept waiting tries a second node, and both then hold a file for it. */
+    private static final int CONNECT_AT_ONCE = 64;
 
     /**
      * The most cuts that may wait for the clients' threads. Any more wait in the schedule, where they are as late. On a
@@ -67,7 +68,7 @@ public final class Crowd {
                 .filter(client -> share.owns(client % streams))
                 .toArray();
         TablePlan table = room.tables().get(0);
-        InTurn.all(own.length, CONNECT_AT_ONCE, i -> {
+        InTurn.all(own.length, Math.max(4, CONNECT_AT_ONCE / share.count()), i -> {
             Reader reader = newReader();
             readers[own[i]] = reader;
             long floor = room.checker().floor(table.number());
