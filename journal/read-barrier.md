@@ -8,8 +8,8 @@ it arrived. At 50,000 cuts a second that round must be shared, and the wait that
 
 ## Sharing a round
 
-A request takes the number of the next round as its ticket. One round is under way at a time, and the next starts when it
-ends. An event loop is woken once for each round, however many of its requests that releases. A request therefore waits
+A request takes the number of the next round as its ticket. On a quick network one round is under way at a time, and the
+next starts when it ends; on a slow one [they overlap](read-replicas.md#overlapping-rounds). An event loop is woken once for each round, however many of its requests that releases. A request therefore waits
 between one and two rounds, and the cost of consensus does not depend on the rate of reads.
 
 ## Who runs it
