@@ -98,3 +98,18 @@ rows above), and we did not measure it apart from the widening gap, which makes 
 We had planned to shed load at the nodes, and found that clients do it better. Each has one request under way, and gathers
 the cuts that are asked for meanwhile into the next. So the busier the nodes are, the more cuts a request carries, and the
 queue can never be longer than the number of clients. Refusing a request would cost a node as much as answering it.
+
+## A cache that fed the collector
+
+`workloads/range/churn.json` had a p99 of 20 ms in every second, and its nodes promoted 28 MB a second. Each event loop kept
+up to 48 MB of encoded tables, and admitted any that it saw twice in about 500 misses. Among 5,000 tables, those lived just
+long enough to be copied twice. A loop now remembers seven misses, and keeps 128 tables at most. On a shared machine, every
+run void:
+
+| | Before | After |
+|---|---|---|
+| `churn`: p99, ms | 21.0 / 20.1 | 10.4 (remembering one miss) / 11.2 |
+| `churn`: MiB resident | 1,073 / 850 | 705 / 643 |
+| 300 tables of 256 lanes: p99, ms | 7.2 | 6.9 |
+
+The nodes' use of their cores did not change. A table that is not kept is sent as whole bounds, where it might have been a delta.

@@ -22,6 +22,7 @@ final class EncodedTables {
     private static final byte[] UNCHANGED = CutPart.UNCHANGED.encode(NOTHING, NOTHING);
 
     private static final long MOST_BYTES = 48 << 20;
+    private static final int MOST_TABLES = 128;
 
     /** A table that takes less memory than this is encoded in about a microsecond. */
     private static final long LEAST_TABLE_BYTES = 4096;
@@ -31,8 +32,11 @@ final class EncodedTables {
 
     private final Map<Long, EncodedTable> byId = new LinkedHashMap<>(64, 0.75f, true);
 
-    /** The ids of tables that were asked for lately and not kept, each in a place that others share. */
-    private final long[] seenOnce = new long[509];
+    /**
+     * The ids of the last few tables that were asked for and not kept, each in a place that others share. A longer memory
+     * would admit tables that soon go again, having lived just long enough to be copied by the collector.
+     */
+    private final long[] seenOnce = new long[7];
 
     private final ByteWriter scratch = new ByteWriter();
     private long bytes;
@@ -75,7 +79,7 @@ final class EncodedTables {
         EncodedTable encoded = new EncodedTable(lineage, grown -> bytes += grown);
         byId.put(lineage.table().id(), encoded);
         for (Iterator<EncodedTable> oldest = byId.values().iterator();
-                bytes > MOST_BYTES && byId.size() > 1;
+                byId.size() > (bytes > MOST_BYTES ? 1 : MOST_TABLES);
                 oldest.remove()) {
             bytes -= oldest.next().bytes();
         }
