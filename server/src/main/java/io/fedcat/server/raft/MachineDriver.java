@@ -128,7 +128,7 @@ final class MachineDriver extends StateMachineAdapter {
     public boolean onSnapshotLoad(SnapshotReader reader) {
         Path file = SnapshotFile.in(reader);
         try {
-            SnapshotMeta meta = reader.load();
+            SnapshotMeta meta = SnapshotStore.checkedMeta(reader);
             snapshotBytes = Files.size(file);
             tail.restartAfter(meta.getLastIncludedIndex());
             machine.restore(meta.getLastIncludedIndex(), SnapshotFile.read(reader));

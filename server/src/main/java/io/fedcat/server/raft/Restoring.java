@@ -4,7 +4,6 @@ import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.SnapshotStorage;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
-import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
 import io.fedcat.catalog.Backup;
 import io.fedcat.catalog.Catalog;
 import io.fedcat.model.cluster.NodeConfig;
@@ -46,7 +45,7 @@ public final class Restoring {
     }
 
     private static void writeSnapshot(Catalog catalog, NodeConfig config, Path directory) throws IOException {
-        SnapshotStorage snapshots = new LocalSnapshotStorage(directory.toString(), null, new RaftOptions());
+        SnapshotStorage snapshots = new SnapshotStore(directory.toString(), new RaftOptions());
         SnapshotWriter writer = snapshots.init(null) ? snapshots.create() : null;
         if (writer == null) {
             throw new IOException("Cannot write to " + directory);

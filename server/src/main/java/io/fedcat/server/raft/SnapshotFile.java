@@ -17,7 +17,7 @@ import java.nio.file.Path;
 
 /** The catalog, as the one file in a snapshot of the library's. */
 final class SnapshotFile {
-    private static final String NAME = "catalog";
+    static final String NAME = "catalog";
     private static final int BUFFER_BYTES = 1 << 16;
 
     private SnapshotFile() {}
@@ -31,7 +31,6 @@ final class SnapshotFile {
             CatalogSnapshot.write(catalog, out);
         }
         DataDirectory.sync(in(writer));
-        writer.addFile(NAME);
     }
 
     static Catalog read(SnapshotReader reader) throws IOException {

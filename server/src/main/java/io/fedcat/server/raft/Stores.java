@@ -1,9 +1,11 @@
 package io.fedcat.server.raft;
 
 import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
+import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import com.alipay.sofa.jraft.storage.SnapshotStorage;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.server.Halt;
 import io.fedcat.server.disk.DiskState;
@@ -34,6 +36,11 @@ final class Stores extends DefaultJRaftServiceFactory {
         } catch (IOException e) {
             throw Halt.because("the log cannot be opened", e);
         }
+    }
+
+    @Override
+    public SnapshotStorage createSnapshotStorage(NodeOptions options) {
+        return new SnapshotStore(options.getSnapshotUri(), options.getRaftOptions());
     }
 
     @Override
