@@ -12,6 +12,7 @@ import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
 import io.fedcat.acceptance.support.Answer;
 import io.fedcat.acceptance.support.Call;
+import io.fedcat.acceptance.support.Checks;
 import io.fedcat.acceptance.support.Events;
 import io.fedcat.acceptance.support.Http;
 import io.fedcat.acceptance.support.Provider;
@@ -51,6 +52,7 @@ import java.time.Instant;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -107,6 +109,14 @@ class EveryRouteGuardedIT {
     @Test
     void withoutACredential() {
         walk("", 401);
+    }
+
+    @Test
+    void aStrangerIsAskedToGoBeforeItsConnectionIsCut() {
+        Http probe = new Http(secured.cluster().node(0), Credentials.NONE);
+
+        Checks.eventually("it is asked to close")
+                .until(() -> probe.ask(Call.get("/healthz")).header("connection"), Optional.of("close")::equals);
     }
 
     @Test

@@ -38,6 +38,9 @@ final class GuardedEntrance implements Entrance {
     /** How long a connection may stay without showing a good credential. */
     private static final long STRANGERS_STAY_S = 10;
 
+    /** After this it is asked to go, or a probe that keeps its connection would be cut off in mid-request. */
+    private static final long STRANGERS_WELCOME_NANOS = SECONDS.toNanos(2);
+
     private static final AttributeKey<Guest> GUEST = AttributeKey.valueOf(Guest.class, "guest");
 
     private final Context loop;
@@ -47,6 +50,7 @@ final class GuardedEntrance implements Entrance {
 
     /** What is known of one connection. Behind a proxy, its requests may be from many. */
     private static final class Guest {
+        private final long sinceNanos = System.nanoTime();
         private @Nullable String authorization;
         private Visitor visitor = Visitor.STRANGER;
         private @Nullable Identity counted;
@@ -101,14 +105,18 @@ final class GuardedEntrance implements Entrance {
 
     @Override
     public void admit(Exchange exchange, Need need, Consumer<Exchange> endpoint) {
+        Channel channel = channelOf(exchange.request().connection());
+        Guest guest = channel.attr(GUEST).get();
+        if (guest.counted == null && System.nanoTime() - guest.sinceNanos > STRANGERS_WELCOME_NANOS) {
+            exchange.request().response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
+        }
         if (need == Need.NOTHING) {
             exchange.handleWith(endpoint);
             return;
         }
         // A body that arrived while its sender is being checked would be dropped.
         HttpServerRequest request = exchange.request().pause();
-        Channel channel = channelOf(request.connection());
-        visitorOf(channel.attr(GUEST).get(), request.getHeader(HttpHeaders.AUTHORIZATION))
+        visitorOf(guest, request.getHeader(HttpHeaders.AUTHORIZATION))
                 .compose(visitor -> {
                     exchange.comesFrom(visitor, need);
                     return authorize(exchange, need);
