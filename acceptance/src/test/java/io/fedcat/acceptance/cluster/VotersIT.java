@@ -11,6 +11,7 @@ import io.fedcat.acceptance.support.Http;
 import io.fedcat.acceptance.support.Testbed;
 import io.fedcat.acceptance.support.Traffic;
 import io.fedcat.client.ClusterAdmin;
+import io.fedcat.client.FedcatClient;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.local.LocalNode;
 import io.fedcat.model.cluster.Member;
@@ -144,6 +145,20 @@ class VotersIT {
         assertFails(admin.removeVoter(cluster.node(1).name()), ErrorCode.BAD_MEMBERSHIP);
 
         assertVoters(admin.voters().join(), cluster.nodes().subList(0, 3));
+    }
+
+    @Test
+    void aLeaderThatHasJustTakenOverDoesNotCountADeadVoterAsLive() {
+        LocalCluster cluster = testbed.cluster(3);
+        FedcatClient client = testbed.client(cluster);
+        LocalNode leader = cluster.leader();
+        cluster.followers().get(0).kill();
+        // A commit leaves the dead voter behind, so that the live one is handed the leadership.
+        Events.create(client, 1);
+
+        assertFails(client.cluster().removeVoter(leader.name()), ErrorCode.BAD_MEMBERSHIP);
+
+        assertVoters(client.cluster().voters().join(), cluster.nodes());
     }
 
     @Test

@@ -29,6 +29,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -114,6 +115,12 @@ public final class Replica {
         Proposal proposal = new Proposal(commands, new CompletableFuture<>());
         node.apply(new Task(ByteBuffer.wrap(entry), proposal, leadership.term()));
         return proposal.steps();
+    }
+
+    /** Runs tasks once {@link #liveVoters} can be believed. For an election timeout, a new leader takes all for live. */
+    public Executor onceTheDeadAreKnownTo(Leadership leadership) {
+        long leftMs = node.getOptions().getElectionTimeoutMs() - leadership.ageMs();
+        return CompletableFuture.delayedExecutor(Math.max(0, leftMs), TimeUnit.MILLISECONDS);
     }
 
     /** The voters that have answered this leader lately, itself included. */

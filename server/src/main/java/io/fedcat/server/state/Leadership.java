@@ -28,7 +28,11 @@ public final class Leadership {
 
     /** The catalog clock. Time between leaders is not counted, so it may run slow but never fast. */
     public long stampMs() {
-        return clockAtStartMs + NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+        return clockAtStartMs + ageMs();
+    }
+
+    public long ageMs() {
+        return NANOSECONDS.toMillis(System.nanoTime() - startNanos);
     }
 
     /** Whether an entry of its own has been applied. Until then {@link #visibleIndex} means nothing. */

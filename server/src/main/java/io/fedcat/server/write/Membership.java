@@ -50,11 +50,18 @@ public final class Membership {
         // The tick proves that this node still leads, also when there turns out to be nothing to change.
         return proposer.tick()
                 .orTimeout(Barrier.PATIENCE_NANOS, NANOSECONDS)
-                .thenComposeAsync(unused -> {
-                    List<Member> before = leadership.voters();
-                    List<Member> after = change.applyTo(before);
-                    return after.equals(before) ? CompletableFuture.completedFuture(before) : replace(before, after);
-                })
+                .thenComposeAsync(
+                        unused -> {
+                            if (!leadership.equals(replica.machine().leadership())) {
+                                throw ErrorCode.UNAVAILABLE.exception("the leader has changed");
+                            }
+                            List<Member> before = leadership.voters();
+                            List<Member> after = change.applyTo(before);
+                            return after.equals(before)
+                                    ? CompletableFuture.completedFuture(before)
+                                    : replace(before, after);
+                        },
+                        replica.onceTheDeadAreKnownTo(leadership))
                 .thenCompose(voters -> awaitNewcomer(change).thenApply(unused -> voters));
     }
 
