@@ -6,6 +6,7 @@ import io.fedcat.server.Halt;
 import io.fedcat.server.disk.Position;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,6 +58,17 @@ public final class Witness {
                 new Witness(path, Files.readString(BOOT_ID).strip(), new RandomAccessFile(path.toFile(), "rw"));
         witness.promises = witness.decode(Files.readAllBytes(path));
         return witness;
+    }
+
+    /** What the end of a process does. Only a test, whose nodes share one, needs to call it. */
+    public void close() {
+        try {
+            if (file != null) {
+                file.close();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Empty after a reboot, and until this node has opened once. */

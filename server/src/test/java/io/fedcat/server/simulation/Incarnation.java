@@ -45,6 +45,7 @@ final class Incarnation implements Network {
     }
 
     final Member self;
+    final Witness witness;
     final Gate gate;
     final DiskState disk;
     final Machine machine;
@@ -65,7 +66,8 @@ final class Incarnation implements Network {
         this.wire = wire;
         this.ledger = ledger;
         loop.freezeTime();
-        gate = new Gate(Witness.at(config.witnessFile()));
+        witness = Witness.at(config.witnessFile());
+        gate = new Gate(witness);
         disk = new DiskState(disks.get(disks.size() - 1).founders(), gate);
         machine = new Machine(config);
         recount = new Recount(self, this, disk);

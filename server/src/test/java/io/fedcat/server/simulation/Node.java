@@ -74,6 +74,9 @@ final class Node {
     /** Ends the process. What it had not synced is lost, and the witness stays. */
     Node kill() {
         wentBack = hasBadDisk();
+        if (running != null) {
+            running.witness.close();
+        }
         running = null;
         return this;
     }

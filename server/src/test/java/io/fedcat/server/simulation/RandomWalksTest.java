@@ -34,6 +34,8 @@ class RandomWalksTest {
                     .count();
             badDisks += walk.badDisks;
             voterChanges += walk.voterChanges;
+            // Left to the collector, their open witnesses could use up the process's files.
+            walk.cluster.nodes.forEach(Node::kill);
         }
         // Walks in which nothing happens would prove nothing.
         assertThat(new long[] {reads, leaderlessReads, badDisks, voterChanges}).doesNotContain(0);
