@@ -18,7 +18,7 @@ import io.fedcat.server.http.Services;
 import io.fedcat.server.peer.Peers;
 import io.fedcat.server.peer.Verb;
 import io.fedcat.server.raft.RaftCandidacy;
-import io.fedcat.server.raft.Replica;
+import io.fedcat.server.raft.RaftNode;
 import io.fedcat.server.roster.Roster;
 import io.fedcat.server.watch.Watch;
 import io.fedcat.server.write.Forwarder;
@@ -39,12 +39,12 @@ final class Server {
     @SuppressWarnings("unused")
     private final DataDirectory directory;
 
-    private final Replica replica;
+    private final RaftNode raft;
     private final HttpApi api;
 
-    private Server(DataDirectory directory, Replica replica, HttpApi api) {
+    private Server(DataDirectory directory, RaftNode raft, HttpApi api) {
         this.directory = directory;
-        this.replica = replica;
+        this.raft = raft;
         this.api = api;
     }
 
@@ -55,27 +55,27 @@ final class Server {
         DiskState disk = new DiskState(directory.founders(), gate);
 
         Tail tail = new Tail();
-        Replica replica = Replica.start(config, directory, disk, gate, peers, tail);
-        Confirmer confirmer = new Confirmer(config.member(), peers, gate, disk, replica.machine());
+        RaftNode raft = RaftNode.start(config, directory, disk, gate, peers, tail);
+        Confirmer confirmer = new Confirmer(config.member(), peers, gate, disk, raft.machine());
         Recovery recovery = new Recovery(config, peers, gate, disk, confirmer);
-        VoterRounds rounds = new VoterRounds(config.member(), confirmer, replica);
-        Barrier barrier = new Barrier(peers.loop(), rounds, replica.machine());
+        VoterRounds rounds = new VoterRounds(config.member(), confirmer, raft);
+        Barrier barrier = new Barrier(peers.loop(), rounds, raft.machine());
         Roster roster = Roster.ofVoter(config, peers, disk::voters);
-        Operator operator = new VoterOperator(config, gate, disk, recovery, replica, rounds, roster);
-        Feed feed = new Feed(peers, barrier, replica.machine(), tail, operator);
-        Lookout lookout = new Lookout(config, peers, disk, new RaftCandidacy(replica, gate, config.member()));
-        Proposer proposer = new Proposer(config, replica);
+        Operator operator = new VoterOperator(config, gate, disk, recovery, raft, rounds, roster);
+        Feed feed = new Feed(peers, barrier, raft.machine(), tail, operator);
+        Lookout lookout = new Lookout(config, peers, disk, new RaftCandidacy(raft, gate, config.member()));
+        Proposer proposer = new Proposer(config, raft);
         Forwarder forwarder = new Forwarder(
                 config.member(),
                 peers,
-                replica.machine(),
-                new Office(proposer, new Membership(configFile, replica, proposer, recovery)));
-        Watch watch = Watch.start(config, peers, operator::status, replica.machine());
+                raft.machine(),
+                new Office(proposer, new Membership(configFile, raft, proposer, recovery)));
+        Watch watch = Watch.start(config, peers, operator::status, raft.machine());
 
         gate.start(disk.term(), disk.position(), disk.voters().isEmpty());
         peers.listen(Map.of(
                 Verb.RAFT,
-                replica.inbox()::receive,
+                raft.inbox()::receive,
                 Verb.CONFIRM,
                 confirmer::answer,
                 Verb.LOOK,
@@ -102,7 +102,7 @@ final class Server {
         HttpApi api = HttpApi.start(
                 config,
                 new Services(
-                        replica.machine(),
+                        raft.machine(),
                         barrier,
                         forwarder,
                         operator,
@@ -116,14 +116,14 @@ final class Server {
                 config.urlOf(config.member()),
                 disk.term(),
                 disk.position());
-        return new Server(directory, replica, api);
+        return new Server(directory, raft, api);
     }
 
     /** It goes on voting while it drains, and nothing is closed: the disk must be right after a kill anyway. */
     void leave() {
-        replica.handOverLeadership().join();
+        raft.handOverLeadership().join();
         api.drain();
         // Another node that is stopping may have handed over to this one meanwhile.
-        replica.handOverLeadership().join();
+        raft.handOverLeadership().join();
     }
 }

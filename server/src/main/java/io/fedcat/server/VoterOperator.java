@@ -7,7 +7,7 @@ import io.fedcat.server.barrier.VoterRounds;
 import io.fedcat.server.disk.DiskState;
 import io.fedcat.server.gate.Gate;
 import io.fedcat.server.gate.Recovery;
-import io.fedcat.server.raft.Replica;
+import io.fedcat.server.raft.RaftNode;
 import io.fedcat.server.roster.Roster;
 import java.util.concurrent.CompletableFuture;
 
@@ -17,7 +17,7 @@ final class VoterOperator implements Operator {
     private final Gate gate;
     private final DiskState disk;
     private final Recovery recovery;
-    private final Replica replica;
+    private final RaftNode raft;
     private final VoterRounds rounds;
     private final Roster roster;
 
@@ -26,7 +26,7 @@ final class VoterOperator implements Operator {
             Gate gate,
             DiskState disk,
             Recovery recovery,
-            Replica replica,
+            RaftNode raft,
             VoterRounds rounds,
             Roster roster) {
         this.rounds = rounds;
@@ -35,7 +35,7 @@ final class VoterOperator implements Operator {
         this.gate = gate;
         this.disk = disk;
         this.recovery = recovery;
-        this.replica = replica;
+        this.raft = raft;
     }
 
     @Override
@@ -45,11 +45,11 @@ final class VoterOperator implements Operator {
                 config.member(),
                 role(),
                 disk.term(),
-                replica.machine().leader(),
+                raft.machine().leader(),
                 disk.voters(),
                 roster.replicas(),
                 isOutsider() ? "to be made a voter: fedcat voter add " + config.member() : recovery.waitingFor(),
-                replica.machine().catalog().version(),
+                raft.machine().catalog().version(),
                 disk.firstIndex(),
                 disk.position().index());
     }
@@ -70,18 +70,18 @@ final class VoterOperator implements Operator {
     @Override
     public CompletableFuture<NodeStatus> vouch() {
         return recovery.vouch().thenApplyAsync(voters -> {
-            replica.assumeVoters(voters);
+            raft.assumeVoters(voters);
             return status();
         });
     }
 
     @Override
     public CompletableFuture<NodeStatus> snapshot() {
-        return replica.snapshot().thenApply(unused -> status());
+        return raft.snapshot().thenApply(unused -> status());
     }
 
     private boolean isOutsider() {
-        return recovery.isOutsider() || (rounds.isLeftOut() && replica.machine().leader() == null);
+        return recovery.isOutsider() || (rounds.isLeftOut() && raft.machine().leader() == null);
     }
 
     private NodeStatus.Role role() {
@@ -91,6 +91,6 @@ final class VoterOperator implements Operator {
         if (isOutsider()) {
             return NodeStatus.Role.OUTSIDER;
         }
-        return gate.isCleared() ? replica.role() : NodeStatus.Role.CATCHING_UP;
+        return gate.isCleared() ? raft.role() : NodeStatus.Role.CATCHING_UP;
     }
 }

@@ -3,7 +3,7 @@ package io.fedcat.server.barrier;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.server.raft.RaftInbox;
-import io.fedcat.server.raft.Replica;
+import io.fedcat.server.raft.RaftNode;
 import io.fedcat.server.state.Machine;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -18,11 +18,11 @@ public final class VoterRounds implements Rounds {
     private volatile boolean leftOut;
     private @Nullable Confirmation last;
 
-    public VoterRounds(Member self, Confirmer confirmer, Replica replica) {
+    public VoterRounds(Member self, Confirmer confirmer, RaftNode raft) {
         this.self = self;
         this.confirmer = confirmer;
-        this.machine = replica.machine();
-        this.inbox = replica.inbox();
+        this.machine = raft.machine();
+        this.inbox = raft.inbox();
     }
 
     @Override

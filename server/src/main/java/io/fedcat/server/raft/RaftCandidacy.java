@@ -7,26 +7,26 @@ import io.fedcat.server.election.Candidacy;
 import io.fedcat.server.gate.Gate;
 
 /** Lets the lookout start an election, by handing the library what a leader sends to its chosen successor. */
-public record RaftCandidacy(Replica replica, Gate gate, Member self) implements Candidacy {
+public record RaftCandidacy(RaftNode raft, Gate gate, Member self) implements Candidacy {
     @Override
     public NodeStatus.Role role() {
-        return replica.role();
+        return raft.role();
     }
 
     @Override
     public boolean isFit() {
-        return gate.isCleared() && !replica.inbox().isInstallingSnapshot();
+        return gate.isCleared() && !raft.inbox().isInstallingSnapshot();
     }
 
     @Override
     public void stand(long term) {
         String id = PeerIds.of(self).toString();
         TimeoutNowRequest request = TimeoutNowRequest.newBuilder()
-                .setGroupId(Replica.GROUP)
+                .setGroupId(RaftNode.GROUP)
                 .setServerId(id)
                 .setPeerId(id)
                 .setTerm(term)
                 .build();
-        replica.inbox().receive(self, RaftCodec.encode(request));
+        raft.inbox().receive(self, RaftCodec.encode(request));
     }
 }

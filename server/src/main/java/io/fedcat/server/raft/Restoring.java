@@ -40,7 +40,7 @@ public final class Restoring {
         } catch (IllegalArgumentException e) {
             throw new IOException(e.getMessage(), e);
         }
-        DataDirectory.found(config, directory -> writeSnapshot(catalog, config, directory.resolve(Replica.SNAPSHOTS)));
+        DataDirectory.found(config, directory -> writeSnapshot(catalog, config, directory.resolve(RaftNode.SNAPSHOTS)));
         return catalog.version();
     }
 

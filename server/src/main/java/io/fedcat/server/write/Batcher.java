@@ -7,7 +7,7 @@ import io.fedcat.model.request.AcquireClaim;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.Request;
 import io.fedcat.model.table.TableName;
-import io.fedcat.server.raft.Replica;
+import io.fedcat.server.raft.RaftNode;
 import io.fedcat.server.state.Entries;
 import io.fedcat.server.state.Leadership;
 import io.fedcat.server.state.Sent;
@@ -27,12 +27,12 @@ final class Batcher {
 
     private record Awaited(Sent sent, CompletableFuture<Step> step) {}
 
-    private final Replica replica;
+    private final RaftNode raft;
     private final Backlog<Awaited> backlog = new Backlog<>();
     private int underWay;
 
-    Batcher(Replica replica) {
-        this.replica = replica;
+    Batcher(RaftNode raft) {
+        this.raft = raft;
     }
 
     /** @param bytes what the request weighs, with what it may add to the state */
@@ -50,7 +50,7 @@ final class Batcher {
         while (backlog.count() > 0
                 && underWay < (backlog.count() >= Backlog.MOST_IN_ENTRY ? MOST_FULL_UNDER_WAY : MOST_UNDER_WAY)) {
             List<Awaited> batch = backlog.take();
-            Leadership leadership = replica.machine().leadership();
+            Leadership leadership = raft.machine().leadership();
             if (leadership == null) {
                 fail(batch, ErrorCode.UNAVAILABLE.exception("the leader has changed"));
             } else {
@@ -65,7 +65,7 @@ final class Batcher {
         List<Command> commands =
                 requests.stream().map(sent -> sent.stamped(stampMs)).toList();
         underWay++;
-        var unused = replica.propose(leadership, commands, Entries.submit(stampMs, requests))
+        var unused = raft.propose(leadership, commands, Entries.submit(stampMs, requests))
                 .whenComplete((steps, failure) -> {
                     entryEnded();
                     if (failure != null) {

@@ -22,7 +22,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the catalog from outgrowing the heap. Every replica holds the same state and replays the same log, so running out
+ * Keeps the catalog from outgrowing the heap. Every node holds the same state and replays the same log, so running out
  * of memory would stop them all, and again on each restart. The leader therefore turns commits away in good time.
  */
 final class Headroom {

@@ -7,7 +7,7 @@ import io.fedcat.model.error.ErrorCode;
 import io.fedcat.server.ConfigFile;
 import io.fedcat.server.barrier.Barrier;
 import io.fedcat.server.gate.Recovery;
-import io.fedcat.server.raft.Replica;
+import io.fedcat.server.raft.RaftNode;
 import io.fedcat.server.state.Leadership;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -18,13 +18,13 @@ import java.util.stream.Stream;
 /** Changes the voters, on the leader, one at a time. */
 public final class Membership {
     private final Path configFile;
-    private final Replica replica;
+    private final RaftNode raft;
     private final Proposer proposer;
     private final Recovery recovery;
 
-    public Membership(Path configFile, Replica replica, Proposer proposer, Recovery recovery) {
+    public Membership(Path configFile, RaftNode raft, Proposer proposer, Recovery recovery) {
         this.configFile = configFile;
-        this.replica = replica;
+        this.raft = raft;
         this.proposer = proposer;
         this.recovery = recovery;
     }
@@ -37,13 +37,12 @@ public final class Membership {
      */
     CompletableFuture<Boolean> stepAsideFor(VoterChange change, Member self) {
         return self.name().equals(change.remove())
-                ? replica.handOverLeadership()
-                        .thenApply(unused -> replica.machine().leadership() == null)
+                ? raft.handOverLeadership().thenApply(unused -> raft.machine().leadership() == null)
                 : CompletableFuture.completedFuture(false);
     }
 
     CompletableFuture<List<Member>> change(VoterChange change) {
-        Leadership leadership = replica.machine().leadership();
+        Leadership leadership = raft.machine().leadership();
         if (leadership == null) {
             return CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.exception("the leader has changed"));
         }
@@ -52,7 +51,7 @@ public final class Membership {
                 .orTimeout(Barrier.PATIENCE_NANOS, NANOSECONDS)
                 .thenComposeAsync(
                         unused -> {
-                            if (!leadership.equals(replica.machine().leadership())) {
+                            if (!leadership.equals(raft.machine().leadership())) {
                                 throw ErrorCode.UNAVAILABLE.exception("the leader has changed");
                             }
                             List<Member> before = leadership.voters();
@@ -61,7 +60,7 @@ public final class Membership {
                                     ? CompletableFuture.completedFuture(before)
                                     : replace(before, after);
                         },
-                        replica.onceTheDeadAreKnownTo(leadership))
+                        raft.onceTheDeadAreKnownTo(leadership))
                 .thenCompose(voters -> awaitNewcomer(change).thenApply(unused -> voters));
     }
 
@@ -93,7 +92,7 @@ public final class Membership {
             requireConfigured(
                     after.stream().filter(voter -> !before.contains(voter)).toList());
         }
-        List<Member> live = replica.liveVoters();
+        List<Member> live = raft.liveVoters();
         // A new voter counts as live, because it is not added until it has caught up.
         long liveAfter = after.stream()
                 .filter(voter -> live.contains(voter) || !before.contains(voter))
@@ -106,14 +105,13 @@ public final class Membership {
                 .filter(voter -> before.contains(voter) != after.contains(voter))
                 .findFirst()
                 .orElseThrow();
-        if (changed.equals(replica.machine().leader())) {
+        if (changed.equals(raft.machine().leader())) {
             throw ErrorCode.UNAVAILABLE.exception("%s could not hand its leadership over", changed.name());
         }
         // Readers wait for entries that hold commands, so one must follow the configuration entries promptly.
-        return (after.contains(changed) ? replica.addVoter(changed) : replica.removeVoter(changed))
-                .thenApply(unused -> {
-                    proposer.tick();
-                    return after;
-                });
+        return (after.contains(changed) ? raft.addVoter(changed) : raft.removeVoter(changed)).thenApply(unused -> {
+            proposer.tick();
+            return after;
+        });
     }
 }

@@ -10,7 +10,7 @@ import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.Submission;
 import io.fedcat.model.retention.Pin;
-import io.fedcat.server.raft.Replica;
+import io.fedcat.server.raft.RaftNode;
 import io.fedcat.server.state.Entries;
 import io.fedcat.server.state.Leadership;
 import io.fedcat.server.state.Machine;
@@ -30,16 +30,16 @@ public final class Proposer {
     private static final long TICK_MS = 250;
 
     private final long retentionMs;
-    private final Replica replica;
+    private final RaftNode raft;
     private final Machine machine;
     private final Headroom headroom = new Headroom();
     private final Batcher batcher;
 
-    public Proposer(NodeConfig config, Replica replica) {
+    public Proposer(NodeConfig config, RaftNode raft) {
         this.retentionMs = config.retentionMs();
-        this.replica = replica;
-        this.machine = replica.machine();
-        this.batcher = new Batcher(replica);
+        this.raft = raft;
+        this.machine = raft.machine();
+        this.batcher = new Batcher(raft);
     }
 
     public void startTicking() {
@@ -71,7 +71,7 @@ public final class Proposer {
         // The version first: the tick says that the versions before it were superseded by the time of its stamp.
         long version = machine.catalog().version();
         Command.Tick tick = new Command.Tick(leadership.stampMs(), version, retentionMs);
-        return replica.propose(leadership, List.of(tick), Entries.tick(tick)).thenApply(steps -> steps.get(0));
+        return raft.propose(leadership, List.of(tick), Entries.tick(tick)).thenApply(steps -> steps.get(0));
     }
 
     /** A pin keeps all history since its version. One that was forgotten must not fill the heap and stop every commit. */
@@ -83,7 +83,7 @@ public final class Proposer {
                     LOG.warn("Ending {}, which holds over {} MiB of history", pin, headroom.mostPinnedBytes() >> 20));
             Command.EndPins end = new Command.EndPins(
                     leadership.stampMs(), costly.get(costly.size() - 1).version() + 1);
-            var unused = replica.propose(leadership, List.of(end), Entries.endPins(end));
+            var unused = raft.propose(leadership, List.of(end), Entries.endPins(end));
         }
     }
 

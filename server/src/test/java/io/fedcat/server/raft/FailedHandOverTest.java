@@ -23,7 +23,7 @@ class FailedHandOverTest {
     void theLeaderConfirmsNoLessThanItsFollowersHaveServedMeanwhile(@TempDir Path directory) throws IOException {
         try (Group group = new Group(directory, 3, 1000)) {
             Voter leader = group.elect(3);
-            Machine machine = leader.replica.machine();
+            Machine machine = leader.raft.machine();
             Leadership before = requireNonNull(machine.leadership());
             leader.write(1);
             long served = machine.appliedIndex() + 2;
@@ -36,16 +36,16 @@ class FailedHandOverTest {
                     firstConfirmed.complete(requireNonNull(machine.leadership()).visibleIndex()));
 
             try {
-                var unused = leader.replica.handOverLeadership();
+                var unused = leader.raft.handOverLeadership();
                 eventually("the library gives the hand-over up", () -> takesEntries(leader));
                 Command.Tick tick = new Command.Tick(0, 0, 1);
                 for (int i = 0; i < 2; i++) {
-                    var unusedSteps = leader.replica.propose(before, List.of(tick), Entries.tick(tick));
+                    var unusedSteps = leader.raft.propose(before, List.of(tick), Entries.tick(tick));
                 }
                 eventually(
                         "a follower applies them",
                         () -> group.voters.stream()
-                                .anyMatch(voter -> voter.replica.machine().appliedIndex() == served));
+                                .anyMatch(voter -> voter.raft.machine().appliedIndex() == served));
             } finally {
                 applyAgain.complete(null);
             }
@@ -56,7 +56,7 @@ class FailedHandOverTest {
 
     private static boolean takesEntries(Voter leader) {
         try {
-            return !leader.replica.liveVoters().isEmpty();
+            return !leader.raft.liveVoters().isEmpty();
         } catch (CatalogException handingOver) {
             return false;
         }

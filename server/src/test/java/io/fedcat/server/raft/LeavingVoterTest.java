@@ -31,7 +31,7 @@ class LeavingVoterTest {
             // The second half stays on the disk of the voter that is leaving.
             staying.tap =
                     (request, deliver) -> isAlone(leaving, staying) || endsTheChange(request) ? lost() : deliver.get();
-            staying.replica.removeVoter(leaving.config.member());
+            staying.raft.removeVoter(leaving.config.member());
             eventually("the voter that is leaving ends the change", () -> isAlone(leaving, staying));
             assertThat(staying.reportsGiven).as("queries of the recount").hasPositiveValue();
             assertThat(staying.disk.lineup().isJoint()).isTrue();

@@ -47,7 +47,7 @@ final class Voter {
     volatile Tap tap = Tap.NONE;
     Gate gate;
     DiskState disk;
-    Replica replica;
+    RaftNode raft;
     private DataDirectory directory;
     private Peers peers;
     private VoterRounds rounds;
@@ -73,10 +73,10 @@ final class Voter {
         peers = new Peers(config);
         gate = new Gate(Witness.at(config.witnessFile()));
         disk = new DiskState(directory.founders(), gate);
-        replica = Replica.start(config, directory, disk, gate, peers, new Tail());
-        Confirmer confirmer = new Confirmer(config.member(), peers, gate, disk, replica.machine());
+        raft = RaftNode.start(config, directory, disk, gate, peers, new Tail());
+        Confirmer confirmer = new Confirmer(config.member(), peers, gate, disk, raft.machine());
         Recovery recovery = new Recovery(config, peers, gate, disk, confirmer);
-        rounds = new VoterRounds(config.member(), confirmer, replica);
+        rounds = new VoterRounds(config.member(), confirmer, raft);
         gate.start(disk.term(), disk.position(), false);
         gate.learn(leastTerm, Position.NONE);
         peers.listen(Map.of(Verb.RAFT, this::receive, Verb.CONFIRM, confirmer::answer, Verb.REPORT, (asker, query) -> {
@@ -91,15 +91,15 @@ final class Voter {
     }
 
     boolean leads() {
-        return running && replica.machine().leadership() != null;
+        return running && raft.machine().leadership() != null;
     }
 
     /** Commits entries one by one, so that each is an append of its own. */
     void write(int entries) {
-        Leadership leadership = requireNonNull(replica.machine().leadership(), "it no longer leads");
+        Leadership leadership = requireNonNull(raft.machine().leadership(), "it no longer leads");
         Command.Tick tick = new Command.Tick(0, 0, 1);
         for (int i = 0; i < entries; i++) {
-            replica.propose(leadership, List.of(tick), Entries.tick(tick)).join();
+            raft.propose(leadership, List.of(tick), Entries.tick(tick)).join();
         }
     }
 
@@ -110,7 +110,7 @@ final class Voter {
             write(2);
             Group.eventually(
                     "a snapshot, after any that is under way",
-                    () -> replica.snapshot()
+                    () -> raft.snapshot()
                             .handle((unused, failure) -> failure == null)
                             .join());
         }
@@ -133,7 +133,7 @@ final class Voter {
     void stop() throws IOException {
         if (running) {
             running = false;
-            replica.close();
+            raft.close();
             peers.close();
             directory.close();
         }
@@ -142,7 +142,7 @@ final class Voter {
     private CompletableFuture<byte[]> receive(Member sender, byte[] request) {
         return tap.receive(
                         RaftCodec.decode(request),
-                        () -> replica.inbox().receive(sender, request).thenApply(RaftCodec::decode))
+                        () -> raft.inbox().receive(sender, request).thenApply(RaftCodec::decode))
                 .thenApply(RaftCodec::encode);
     }
 }

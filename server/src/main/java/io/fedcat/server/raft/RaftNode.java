@@ -34,7 +34,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** This node's part in the Raft group. */
-public final class Replica {
+public final class RaftNode {
     static final String GROUP = "catalog";
     static final String SNAPSHOTS = "snapshots";
 
@@ -47,14 +47,14 @@ public final class Replica {
     private final Machine machine;
     private final RaftInbox inbox;
 
-    private Replica(Node node, Machine machine, RaftInbox inbox) {
+    private RaftNode(Node node, Machine machine, RaftInbox inbox) {
         this.node = node;
         this.machine = machine;
         this.inbox = inbox;
     }
 
     /** Loads the disk. No message passes until the gate opens. */
-    public static Replica start(
+    public static RaftNode start(
             NodeConfig config, DataDirectory directory, DiskState disk, Gate gate, Peers peers, Tail tail)
             throws IOException {
         System.setProperty("jraft.available_processors", Integer.toString(LIBRARY_THREADS));
@@ -77,7 +77,7 @@ public final class Replica {
             throw new IOException("The log or the snapshot in " + config.dataDir()
                     + " is damaged. Empty the directory; the node will catch up from the others.");
         }
-        return new Replica(
+        return new RaftNode(
                 node, machine, new RaftInbox((RaftServerService) node, gate, disk, machine, config.member()));
     }
 
@@ -86,12 +86,12 @@ public final class Replica {
         options.setSnapshotIntervalSecs(0); // MachineDriver goes by the log's growth instead.
         options.setTimerPoolSize(2);
         options.setRpcProcessorThreadPoolSize(3 * LIBRARY_THREADS);
-        RaftOptions raft = options.getRaftOptions();
-        raft.setSyncMeta(true); // By default the term and the vote are not synced.
-        raft.setEnableLogEntryChecksum(true);
-        raft.setMaxElectionDelayMs(electionTimeoutMs / 2);
-        raft.setMaxByteCountPerRpc(BYTES_PER_MESSAGE);
-        raft.setApplyBatch(256);
+        RaftOptions tuning = options.getRaftOptions();
+        tuning.setSyncMeta(true); // By default the term and the vote are not synced.
+        tuning.setEnableLogEntryChecksum(true);
+        tuning.setMaxElectionDelayMs(electionTimeoutMs / 2);
+        tuning.setMaxByteCountPerRpc(BYTES_PER_MESSAGE);
+        tuning.setApplyBatch(256);
     }
 
     public Machine machine() {
