@@ -4,16 +4,16 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.fedcat.model.cluster.Member;
-import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.cluster.NodeStatus;
 import io.fedcat.server.roster.Presence;
-import io.fedcat.server.roster.Roster;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +32,8 @@ final class Feeders {
 
     private record Pace(long usualNanos, long atNanos) {}
 
-    private final Roster roster;
+    private final Supplier<List<Presence>> roster;
+    private final LongSupplier clockNanos;
     private final Comparator<Presence> preference;
     private final Map<Member, Long> shunnedAtNanos = new HashMap<>();
     private final Map<Member, Pace> paces = new HashMap<>();
@@ -40,11 +41,12 @@ final class Feeders {
     private List<Presence> present = List.of();
     private List<Presence> ranked = List.of();
 
-    Feeders(NodeConfig config, Roster roster) {
+    Feeders(String zone, Supplier<List<Presence>> roster, LongSupplier clockNanos) {
         this.roster = roster;
+        this.clockNanos = clockNanos;
         long seed = ThreadLocalRandom.current().nextLong();
         this.preference = Comparator.<Presence, Boolean>comparing(
-                        voter -> !voter.zone().equals(config.zoneName()))
+                        voter -> !voter.zone().equals(zone))
                 .thenComparing(voter -> voter.role() == NodeStatus.Role.LEADER)
                 .thenComparingLong(
                         voter -> new SplittableRandom(seed + voter.member().hashCode()).nextLong());
@@ -53,8 +55,8 @@ final class Feeders {
     /** Null until a voter has been heard from. */
     @Nullable
     Member best() {
-        if (!roster.present().equals(present)) {
-            present = roster.present();
+        if (!roster.get().equals(present)) {
+            present = roster.get();
             List<Presence> able = present.stream()
                     .filter(Presence::canFeed)
                     .sorted(preference)
@@ -62,7 +64,7 @@ final class Feeders {
             // After a partition, the voters of before are worth a try ahead of the next announcement.
             ranked = able.isEmpty() ? ranked : able;
         }
-        shunnedAtNanos.values().removeIf(since -> System.nanoTime() - since > SHUN_NANOS);
+        shunnedAtNanos.values().removeIf(since -> clockNanos.getAsLong() - since > SHUN_NANOS);
         if (ranked.stream().allMatch(this::isShunned)) {
             shunnedAtNanos.clear();
         }
@@ -79,11 +81,13 @@ final class Feeders {
         // Capped, so that one pause does not make a voter look slow.
         paces.put(
                 voter,
-                new Pace(usual + (Math.min(nanos, 2 * Math.max(usual, GOOD_NANOS)) - usual) / 64, System.nanoTime()));
+                new Pace(
+                        usual + (Math.min(nanos, 2 * Math.max(usual, GOOD_NANOS)) - usual) / 64,
+                        clockNanos.getAsLong()));
     }
 
     void shun(Member voter) {
-        shunnedAtNanos.put(voter, System.nanoTime());
+        shunnedAtNanos.put(voter, clockNanos.getAsLong());
     }
 
     private boolean isShunned(Presence voter) {
@@ -102,6 +106,6 @@ final class Feeders {
     /** 0 for a voter that has not been tried lately. */
     private long usualNanos(Member voter) {
         Pace pace = paces.get(voter);
-        return pace == null || System.nanoTime() - pace.atNanos > PACE_LASTS_NANOS ? 0 : pace.usualNanos;
+        return pace == null || clockNanos.getAsLong() - pace.atNanos > PACE_LASTS_NANOS ? 0 : pace.usualNanos;
     }
 }

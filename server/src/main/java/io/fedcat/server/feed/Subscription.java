@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * began after the pull arrived, so the answer covers all that was saved or served before the pull was sent.
  */
 public final class Subscription implements Rounds {
-    private static final long TIMEOUT_MS = 1500;
+    static final long TIMEOUT_MS = 1500;
 
     /** Without readers it pulls this often, to keep up and to wake those who wait for a table's next change. */
     private static final long IDLE_MS = 50;
@@ -63,7 +63,7 @@ public final class Subscription implements Rounds {
     public Subscription(NodeConfig config, Network peers, Roster roster, Machine machine) {
         this.peers = peers;
         this.machine = machine;
-        this.feeders = new Feeders(config, roster);
+        this.feeders = new Feeders(config.zoneName(), roster::present, System::nanoTime);
     }
 
     public void start() {

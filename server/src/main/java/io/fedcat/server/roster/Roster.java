@@ -116,7 +116,7 @@ public final class Roster {
                 .toArray());
     }
 
-    private CompletableFuture<Void> announce(NodeStatus.Role role) {
+    CompletableFuture<Void> announce(NodeStatus.Role role) {
         announcementsAsReplica = role == NodeStatus.Role.REPLICA ? announcementsAsReplica + 1 : 0;
         int share = Math.min(10, 1 + announcementsAsReplica / ANNOUNCEMENTS_PER_TENTH) * Listing.FULL_SHARE / 10;
         own = new Presence(config.member(), config.zoneName(), left ? NodeStatus.Role.OUTSIDER : role, share);

@@ -1,0 +1,36 @@
+package io.fedcat.server.feed;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fedcat.model.cluster.Member;
+import io.fedcat.model.cluster.NodeStatus;
+import io.fedcat.server.roster.Presence;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class FeedersTest {
+    @Test
+    void aReplicaGetsPastThreeVotersOfSevenThatEachTakeItsWholeTimeoutToFail() {
+        List<Presence> voters = IntStream.range(0, 7)
+                .mapToObj(i ->
+                        new Presence(Member.parse("n%d@127.0.0.1:1:2".formatted(i)), "", NodeStatus.Role.FOLLOWER, 100))
+                .toList();
+        AtomicLong nowNanos = new AtomicLong();
+        Feeders feeders = new Feeders("", () -> voters, nowNanos::get);
+
+        List<Member> failed = new ArrayList<>();
+        while (failed.size() < 3) {
+            Member voter = requireNonNull(feeders.best());
+            nowNanos.addAndGet(MILLISECONDS.toNanos(Subscription.TIMEOUT_MS));
+            feeders.shun(voter);
+            failed.add(voter);
+        }
+
+        assertThat(feeders.best()).isNotNull().isNotIn(failed);
+    }
+}
