@@ -149,11 +149,13 @@ public final class FedcatClient implements AutoCloseable {
      * follow a table without missing a change, ask again after {@link History#through}.
      */
     public CompletableFuture<History> changesAfter(TableName table, long version, int limit, Duration wait) {
-        Query query = Query.of(table, "history")
-                .with("after", version)
-                .with("limit", limit)
-                .with("wait_ms", wait.toMillis());
-        return caller.json(Call.read(query).taking(wait), History.class);
+        Call call = Call.await(
+                wait,
+                leftMs -> Query.of(table, "history")
+                        .with("after", version)
+                        .with("limit", limit)
+                        .with("wait_ms", leftMs));
+        return caller.json(call, History.class);
     }
 
     /** What the collector must keep of a table. */

@@ -9,14 +9,17 @@ import io.fedcat.acceptance.support.Events;
 import io.fedcat.acceptance.support.Http;
 import io.fedcat.acceptance.support.Testbed;
 import io.fedcat.acceptance.support.Traffic;
+import io.fedcat.client.FedcatClient;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.local.LocalNode;
+import io.fedcat.model.report.History;
 import io.fedcat.model.request.RenewClaims;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -44,6 +47,27 @@ class RollingRestartIT {
         }
 
         traffic.finish();
+    }
+
+    /** The clients differ in the node that they ask first, so some are all but sure to wait on the one that stops. */
+    @Test
+    void aWaitForAChangeThatHasOutlastedTheClientsTimeoutEndsOnAnotherNode() {
+        LocalCluster cluster = testbed.cluster(3);
+        FedcatClient patient = testbed.client(cluster);
+        Events events = Events.create(patient, 1);
+        LocalNode stopping = cluster.followers().get(0);
+        Duration timeout = Duration.ofSeconds(2);
+        List<CompletableFuture<History>> waiters = Stream.generate(
+                        () -> testbed.client(cluster.clientOptions().withTimeout(timeout)))
+                .limit(12)
+                .map(client -> client.changesAfter(events.name(), events.firstSchemaId(), 1, timeout.multipliedBy(2)))
+                .toList();
+        patient.changesAfter(events.name(), events.firstSchemaId(), 1, timeout).join();
+
+        stopping.stop();
+
+        assertThat(waiters)
+                .allSatisfy(waiter -> assertThat(waiter.join().entries()).isEmpty());
     }
 
     private static void restartUnderLoad(LocalNode stopping, LocalCluster cluster) {

@@ -1,5 +1,7 @@
 package io.fedcat.client.transport;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.fedcat.model.request.Submission;
 import io.fedcat.model.stream.StreamRequest;
 import io.fedcat.model.stream.Wanted;
@@ -7,6 +9,8 @@ import io.vertx.core.http.HttpMethod;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +30,8 @@ public record Call(
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
     record Streamed(StreamRequest.Kind kind, byte[] body) implements Message {}
 
-    record Http(HttpMethod method, String uri) implements Message {}
+    /** @param uri asked anew for each node that is tried */
+    record Http(HttpMethod method, Supplier<String> uri) implements Message {}
 
     /** A node answers within 2 s even without a majority, so a longer silence means that the connection is dead. */
     static final long SILENCE_MS = 3000;
@@ -40,11 +45,20 @@ public record Call(
     }
 
     public static Call read(Query query) {
-        return new Call(new Http(HttpMethod.GET, query.toString()), false, 0, null);
+        return new Call(new Http(HttpMethod.GET, query::toString), false, 0, null);
+    }
+
+    /** A read that its node may hold for so long. A node that is asked later is given only the milliseconds that are left. */
+    public static Call await(Duration wait, LongFunction<Query> query) {
+        long startNanos = System.nanoTime();
+        Supplier<String> uri =
+                () -> query.apply(Math.max(0, wait.toMillis() - NANOSECONDS.toMillis(System.nanoTime() - startNanos)))
+                        .toString();
+        return new Call(new Http(HttpMethod.GET, uri), false, 0, null).taking(wait);
     }
 
     public static Call write(HttpMethod method, String path) {
-        return new Call(new Http(method, path), true, 0, null);
+        return new Call(new Http(method, () -> path), true, 0, null);
     }
 
     public Call taking(Duration extra) {

@@ -34,8 +34,9 @@ final class HttpCalls {
     }
 
     Future<Reply> send(Call.Http message, boolean askForNodes, long silenceMs) {
-        RequestOptions request =
-                new RequestOptions().setMethod(message.method()).setURI(message.uri());
+        RequestOptions request = new RequestOptions()
+                .setMethod(message.method())
+                .setURI(message.uri().get());
         if (askForNodes) {
             request.putHeader(Headers.NODES, "?");
         }
