@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * What a node has promised its peers, kept in memory-backed storage outside the data directory. It outlives the process
  * and anything done to the disk, and dies with the boot, so it is never older than the truth: it is right, or absent.
  */
-public final class Witness {
+public final class Witness implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Witness.class);
     private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
     private static final int SIZE = 128;
@@ -60,7 +60,8 @@ public final class Witness {
         return witness;
     }
 
-    /** What the end of a process does. Only a test, whose nodes share one, needs to call it. */
+    /** Lets go of the file, whose contents stay. */
+    @Override
     public void close() {
         try {
             if (file != null) {

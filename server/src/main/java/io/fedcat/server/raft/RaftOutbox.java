@@ -1,6 +1,7 @@
 package io.fedcat.server.raft;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.util.Endpoint;
 import com.google.protobuf.Message;
@@ -39,6 +40,9 @@ final class RaftOutbox {
         }
         if (request instanceof AppendEntriesRequest append) {
             note(append);
+        } else if (request instanceof InstallSnapshotRequest install) {
+            // It may end on a change of the voters, which this leader has committed but will never apply.
+            machine.announcing(install.getMeta().getLastIncludedIndex());
         }
         byte[] bytes = RaftCodec.encode(request);
         Supplier<CompletableFuture<Message>> call =

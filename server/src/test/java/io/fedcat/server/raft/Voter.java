@@ -49,6 +49,7 @@ final class Voter {
     DiskState disk;
     RaftNode raft;
     private DataDirectory directory;
+    private Witness witness;
     private Peers peers;
     private VoterRounds rounds;
     private volatile boolean running;
@@ -71,7 +72,8 @@ final class Voter {
     void start(long leastTerm) throws IOException {
         directory = DataDirectory.open(config);
         peers = new Peers(config);
-        gate = new Gate(Witness.at(config.witnessFile()));
+        witness = Witness.at(config.witnessFile());
+        gate = new Gate(witness);
         disk = new DiskState(directory.founders(), gate);
         raft = RaftNode.start(config, directory, disk, gate, peers, new Tail());
         Confirmer confirmer = new Confirmer(config.member(), peers, gate, disk, raft.machine());
@@ -122,6 +124,12 @@ final class Voter {
         peers.loop().execute(() -> rounds.begin(true));
     }
 
+    /** Sends a request as if its library had. */
+    void send(Voter to, Message request) {
+        var unused = new RaftOutbox(config.member(), peers, gate, disk, raft.machine())
+                .send(PeerIds.of(to.config.member()).getEndpoint(), request, ELECTION_TIMEOUT_MS);
+    }
+
     void cutOff() {
         peers.close();
     }
@@ -135,6 +143,7 @@ final class Voter {
             running = false;
             raft.close();
             peers.close();
+            witness.close();
             directory.close();
         }
     }
