@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.codec.Json;
+import io.fedcat.model.codec.Omittable;
 import io.fedcat.model.error.CatalogException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -16,19 +17,29 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** A node's directory, locked for one process, and marked with whose it is. */
 public final class DataDirectory implements AutoCloseable {
     /** Raise it with the format of the log or of a snapshot, so that a node says at its start what is wrong. */
-    private static final int FORMAT = 4;
+    private static final int FORMAT = 5;
 
     private static final String IDENTITY = "identity.json";
     private static final String IDENTITY_DRAFT = "identity.tmp";
     private static final String LOCK = "lock";
     private static final Set<String> NOT_DATA = Set.of(LOCK, IDENTITY_DRAFT, "lost+found");
 
-    /** @param founders the first voters, if this directory was made by founding */
-    record Identity(int format, String cluster, Member member, List<Member> founders) {}
+    /**
+     * @param founders the first voters, if this directory was made by founding
+     * @param checksum of the founders. The rest is compared with the configuration
+     */
+    record Identity(
+            int format,
+            String cluster,
+            Member member,
+            List<Member> founders,
+            @Omittable long checksum) {}
 
     /** Puts a new directory's first contents in it. */
     public interface Contents {
@@ -49,7 +60,7 @@ public final class DataDirectory implements AutoCloseable {
                 throw new IOException("Another process is using " + path + ". Stop it first.");
             }
             if (!Files.exists(path.resolve(IDENTITY))) {
-                mark(new Identity(FORMAT, config.cluster(), config.member(), founders), contents);
+                mark(new Identity(FORMAT, config.cluster(), config.member(), founders, checksum(founders)), contents);
             } else if (!founders.isEmpty()) {
                 throw new IOException(
                         path + " belongs to a cluster already. Founding happens once; just start the node.");
@@ -129,14 +140,14 @@ public final class DataDirectory implements AutoCloseable {
         try {
             found = Json.readReply(Files.readAllBytes(path.resolve(IDENTITY)), Identity.class);
         } catch (CatalogException e) {
-            throw new IOException(
-                    path.resolve(IDENTITY)
-                            + " is damaged. Empty the directory; the node will catch up from the others.",
-                    e);
+            throw damaged(e);
         }
         if (found.format() != FORMAT) {
             throw new IOException("Expected disk format %d in %s; found %d. Run the release that wrote it."
                     .formatted(FORMAT, path, found.format()));
+        }
+        if (found.checksum() != checksum(found.founders())) {
+            throw damaged(null);
         }
         if (!found.cluster().equals(config.cluster()) || !found.member().equals(config.member())) {
             throw new IOException(
@@ -144,5 +155,17 @@ public final class DataDirectory implements AutoCloseable {
                             .formatted(path, config.member(), config.cluster(), found.member(), found.cluster()));
         }
         return found;
+    }
+
+    private IOException damaged(@Nullable Throwable cause) {
+        return new IOException(
+                path.resolve(IDENTITY) + " is damaged. Empty the directory; the node will catch up from the others.",
+                cause);
+    }
+
+    private static long checksum(List<Member> founders) {
+        CRC32C crc = new CRC32C();
+        crc.update(Json.write(founders));
+        return crc.getValue();
     }
 }
