@@ -3,6 +3,7 @@
 <included>
   <appender name="stderr" class="ch.qos.logback.core.ConsoleAppender">
     <target>System.err</target>
+    <filter class="io.fedcat.local.FalseAlarms"/>
     <encoder class="ch.qos.logback.classic.encoder.JsonEncoder">
       <withFormattedMessage>true</withFormattedMessage>
       <withSequenceNumber>false</withSequenceNumber>

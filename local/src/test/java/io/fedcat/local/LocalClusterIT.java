@@ -48,7 +48,7 @@ class LocalClusterIT {
             node = cluster.node(0);
             node.runUnder(List.of("sh", "-c", "echo $GREETING; \"$@\"; exit 42", "prefix"), Map.of("GREETING", "ahoy"));
             cluster.start();
-            assertThat(node.logFile()).content().startsWith("ahoy");
+            assertThat(node.logFile()).content().startsWith("ahoy").doesNotContain(" ERROR ");
 
             // Not node.freeze(), after which the node is not even asked.
             Signals.freeze(node.pid());

@@ -64,9 +64,7 @@ final class TermStore implements RaftMetaStorage {
         store(term, candidate);
         boolean allowed = !candidate.equals(self) || gate.passesVote(term, disk.position());
         if (!allowed) {
-            LOG.info(
-                    "Not standing in term {} while recovering. The library logs that as a failure to persist, which it is not.",
-                    term);
+            LOG.info("Not standing in term {} while recovering", term);
         }
         return allowed;
     }
