@@ -36,12 +36,13 @@ import java.util.function.Consumer;
 /** This node's part in the Raft group. */
 public final class RaftNode {
     static final String GROUP = "catalog";
+    static final String LOG = "log";
     static final String SNAPSHOTS = "snapshots";
 
     /** The library sizes its pools by the machine, but one group keeps only a few threads busy. */
     private static final int LIBRARY_THREADS = 4;
 
-    private static final int BYTES_PER_MESSAGE = 1 << 20;
+    static final int BYTES_PER_MESSAGE = 1 << 20;
 
     private final Node node;
     private final Machine machine;
@@ -68,7 +69,7 @@ public final class RaftNode {
         options.setFsm(new MachineDriver(machine, tail, node, disk, outbox, config.snapshotEvery()));
         options.setServiceFactory(new Stores(config.member(), disk, gate));
         options.setInitialConf(PeerIds.configuration(directory.founders()));
-        options.setLogUri(directory.subdirectory("log").toString());
+        options.setLogUri(directory.subdirectory(LOG).toString());
         options.setRaftMetaUri(directory.subdirectory("term").toString());
         options.setSnapshotUri(directory.subdirectory(SNAPSHOTS).toString());
         tune(options, config.electionTimeoutMs());
