@@ -51,6 +51,12 @@ case, so it stays, and lifting the quarantine now rewinds each lane. The rewind 
 the new one's, so a repeated or late one does nothing. Reading that code showed a second trap. A column that was added after
 the backup would be collected as unused, and adding it again would then fail every scan. The rewind forgets such fields.
 
+## Keys that were revoked
+
+A backup cannot know which of its keys were revoked later, and at first a restore revived them with only a line in the
+guide. Always dropping them would lock out every job on the worst day. So a backup with keys is restored only with
+`--keys keep` or `--keys drop`. Grants are always kept, and the command says that revoked ones are back.
+
 ## What is left out
 
 There is no recovery to a point in time, and nothing adopts the files that were written after the backup. A row-store lane or

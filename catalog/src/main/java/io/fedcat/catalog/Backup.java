@@ -64,6 +64,15 @@ public final class Backup {
         return tables.size();
     }
 
+    public int keyCount() {
+        return access.keyCount();
+    }
+
+    /** The grants stay, so a new key gives a principal all that it had. */
+    public Backup withoutKeys() {
+        return new Backup(label, tables, access.withoutKeys(), restores);
+    }
+
     /**
      * The catalog with which a new cluster begins. Nobody knows how far the old one got after the backup, nor how far an
      * earlier restore of it did. But no catalog gives out a million numbers a second. So versions, tokens and table ids go

@@ -4,19 +4,24 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fedcat.catalog.CatalogSnapshot;
+import io.fedcat.catalog.access.Access;
 import io.fedcat.cli.support.ExitCode;
 import io.fedcat.local.Jvm;
 import io.fedcat.local.net.Port;
+import io.fedcat.model.access.Identity;
 import io.fedcat.model.change.ColumnSpec;
 import io.fedcat.model.change.CreateTable;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.codec.Json;
+import io.fedcat.model.report.AccessList;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.TableName;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
@@ -112,6 +117,22 @@ class SecurityCommandsIT {
     }
 
     @Test
+    void aRestoreRevivesKeysOnlyIfItIsToldTo() throws IOException {
+        key("leaver", "read", "reports");
+        Path backup = dir.resolve("backup");
+        as(operator, "backup create", backup).text();
+
+        Run.of("backup restore", backup, "--config", configOf("unsaid")).assertFailed(ExitCode.USAGE, "--keys drop");
+
+        assertThat(dir.resolve("unsaid")).doesNotExist();
+        assertThat(restoredAccess(backup, "keep").keys())
+                .anyMatch(key -> key.principal().equals("leaver"));
+        AccessList dropped = restoredAccess(backup, "drop");
+        assertThat(dropped.keys()).isEmpty();
+        assertThat(dropped.grants()).anyMatch(grant -> grant.to().equals("leaver"));
+    }
+
+    @Test
     void aClientSendsNothingToANodeThatItCannotVerify() throws IOException {
         Run.of("clock --timeout 3s --catalog " + url + " --credential-file", operator)
                 .assertFailed(ExitCode.UNAVAILABLE, "TLS failed");
@@ -179,6 +200,24 @@ class SecurityCommandsIT {
         as(operator, "grant add ana read", name).assertFailed(ExitCode.USAGE, "letters, digits and underscores");
         Run.of("security certify --cluster cli-test --dir", dir.resolve("secrets"), name + "@a:1:2")
                 .assertFailed(ExitCode.USAGE, "expected a member");
+    }
+
+    private static Path configOf(String cluster) throws IOException {
+        return Files.writeString(
+                dir.resolve(cluster + ".yaml"),
+                "cluster: %s\nmember: n1@localhost:1:2\ndata_dir: %s".formatted(cluster, dir.resolve(cluster)));
+    }
+
+    /** The keys and grants with which a restored node would start. */
+    private static AccessList restoredAccess(Path backup, String keys) throws IOException {
+        long version = Run.of("backup restore --json --keys " + keys, backup, "--config", configOf(keys))
+                .json()
+                .get("version")
+                .asLong();
+        try (InputStream in = Files.newInputStream(dir.resolve(keys + "/snapshots/snapshot_" + version + "/catalog"))) {
+            Access access = CatalogSnapshot.read(in).access();
+            return access.listFor(access.rightsOf(Identity.OPERATOR));
+        }
     }
 
     private static Path key(String principal, String privilege, String scope) throws IOException {

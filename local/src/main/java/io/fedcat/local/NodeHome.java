@@ -59,7 +59,7 @@ record NodeHome(Path root) {
     void found(NodeConfig config, List<String> jvmFlags, @Nullable Path backup) {
         try {
             if (backup != null) {
-                Restoring.found(config, backup);
+                Restoring.found(config, backup, Restoring.Keys.KEEP);
             } else if (!config.replica()) {
                 DataDirectory.found(config);
             }

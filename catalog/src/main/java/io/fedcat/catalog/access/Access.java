@@ -68,6 +68,14 @@ public final class Access {
                         .toList());
     }
 
+    public int keyCount() {
+        return keysById.size();
+    }
+
+    public Access withoutKeys() {
+        return new Access(TreePMap.empty(), byGrantee, grantCount);
+    }
+
     public Access change(ChangeAccess change) {
         Access next = this;
         for (String id : change.removeKeys()) {

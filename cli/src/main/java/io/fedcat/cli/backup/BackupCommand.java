@@ -53,14 +53,22 @@ public final class BackupCommand extends CatalogCommand {
     void restore(
             @Parameters(paramLabel = "FILE") Path file,
             @Option(names = "--config", required = true, paramLabel = "FILE", description = "With a new cluster id.")
-                    Path configFile)
+                    Path configFile,
+            @Option(
+                            names = "--keys",
+                            paramLabel = "keep|drop",
+                            description = "What becomes of its access keys. Needed if it has any.")
+                    Restoring.@Nullable Keys keys)
             throws IOException {
+        if (keys == null) {
+            requireNoKeys(BackupFile.read(file));
+        }
         NodeConfig config = ConfigFile.read(configFile);
-        long version = Restoring.found(config, file);
+        long version = Restoring.found(config, file, keys == null ? Restoring.Keys.KEEP : keys);
         print(
                 Map.of("version", version),
                 ("Founded %s in cluster %s, at version %d. Found the other voters, start them all, and then run:"
-                                + "\n\nfedcat backup check")
+                                + "\n\nfedcat backup check\n\nAny grant or kept key that was revoked after the backup works again. Revoke it anew.")
                         .formatted(config.member().name(), config.cluster(), version));
     }
 
@@ -99,6 +107,17 @@ public final class BackupCommand extends CatalogCommand {
                     boolean unusedYes) {
         new Quarantine(catalog()).lift(table);
         print(Map.of("table", table), "Lifted the quarantine of " + table);
+    }
+
+    private static void requireNoKeys(Backup backup) {
+        if (backup.keyCount() > 0) {
+            throw ExitCode.USAGE.failure(
+                    ("expected --keys keep or --keys drop; found neither. The backup holds %s, and any that was revoked after %s"
+                                    + " would work again. The operator's key works either way.")
+                            .formatted(
+                                    Text.count(backup.keyCount(), "access key"),
+                                    Instant.ofEpochMilli(backup.label().takenAtMs())));
+        }
     }
 
     private static String text(StoreCheck check) {

@@ -8,6 +8,7 @@ import io.fedcat.catalog.Backup;
 import io.fedcat.catalog.Catalog;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.server.disk.DataDirectory;
+import io.fedcat.server.disk.SegmentLog;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,6 +17,12 @@ import java.nio.file.Path;
 
 /** Founds a voter of a new cluster with a catalog from a backup. */
 public final class Restoring {
+    /** What becomes of a backup's access keys. It cannot know which of them were revoked after it was taken. */
+    public enum Keys {
+        KEEP,
+        DROP
+    }
+
     private Restoring() {}
 
     /**
@@ -24,7 +31,7 @@ public final class Restoring {
      *
      * @return the version at which the catalog begins
      */
-    public static long found(NodeConfig config, Path backupFile) throws IOException {
+    public static long found(NodeConfig config, Path backupFile, Keys keys) throws IOException {
         Backup backup;
         try (InputStream in = new BufferedInputStream(Files.newInputStream(backupFile))) {
             backup = Backup.read(in);
@@ -36,12 +43,22 @@ public final class Restoring {
         }
         Catalog catalog;
         try {
-            catalog = backup.restore(System.currentTimeMillis());
+            catalog = (keys == Keys.KEEP ? backup : backup.withoutKeys()).restore(System.currentTimeMillis());
         } catch (IllegalArgumentException e) {
             throw new IOException(e.getMessage(), e);
         }
-        DataDirectory.found(config, directory -> writeSnapshot(catalog, config, directory.resolve(RaftNode.SNAPSHOTS)));
+        DataDirectory.found(config, directory -> {
+            writeSnapshot(catalog, config, directory.resolve(RaftNode.SNAPSHOTS));
+            beginLogAt(catalog.version() + 1, directory.resolve(RaftNode.LOG));
+        });
         return catalog.version();
+    }
+
+    /** The library passes over a snapshot that it cannot read. Only a log that needs one makes it stop. */
+    private static void beginLogAt(long index, Path directory) throws IOException {
+        try (SegmentLog log = new SegmentLog(Files.createDirectories(directory), Stores.SEGMENT_BYTES)) {
+            log.restartAt(index);
+        }
     }
 
     private static void writeSnapshot(Catalog catalog, NodeConfig config, Path directory) throws IOException {

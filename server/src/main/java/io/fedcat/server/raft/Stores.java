@@ -17,7 +17,7 @@ import java.nio.file.Path;
 
 /** Gives the library stores that report to {@link DiskState}. */
 final class Stores extends DefaultJRaftServiceFactory {
-    private static final int SEGMENT_BYTES = 32 << 20;
+    static final int SEGMENT_BYTES = 32 << 20;
 
     private final Member self;
     private final DiskState disk;
