@@ -8,7 +8,6 @@ import io.fedcat.client.transport.Loop;
 import io.fedcat.client.transport.Reply;
 import io.fedcat.model.Limits;
 import io.fedcat.model.codec.ByteReader;
-import io.fedcat.model.codec.CutPart;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.stream.Wanted;
@@ -155,10 +154,9 @@ final class CutReader {
         highestVersion = version;
         Map<TableName, Table> found = new HashMap<>(4);
         bases.forEach((name, base) -> {
-            Table table = CutPart.decode(in, base);
+            Table table = held.receive(in, base);
             if (table != null) {
                 found.put(name, table);
-                held.put(table);
             }
         });
         for (Ask ask : batch) {

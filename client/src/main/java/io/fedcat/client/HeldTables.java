@@ -1,31 +1,30 @@
 package io.fedcat.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fedcat.model.codec.ByteReader;
-import io.fedcat.model.codec.ByteWriter;
-import io.fedcat.model.codec.Lineage;
+import io.fedcat.model.codec.CutPart;
 import io.fedcat.model.codec.TableDelta;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The last cut of each table that a client has used lately, for the next to be a delta from. A client with many tables
- * keeps each small one as a single array. Decoding that takes microseconds, while a table's fifty objects would cost the
- * process something at every collection.
+ * The last cut of each table that a client has used lately, for the next to be a delta from. Among many tables, most are
+ * not used again before they must make room. So a small one is kept as the bytes that it came as until its second use: a
+ * table's fifty objects would cost the process something at every collection.
  */
 final class HeldTables {
     private static final int FEW = 8;
-    private static final long SMALL_BYTES = 16 << 10;
-    private static final ThreadLocal<ByteWriter> SCRATCH = ThreadLocal.withInitial(ByteWriter::new);
+    private static final int SMALL_BYTES = 16 << 10;
 
     private sealed interface Held {
-        long changedAt();
-
         Table table(TableName name);
     }
 
-    private record Decoded(long changedAt, Table table) implements Held {
+    private record Decoded(Table table) implements Held {
         @Override
         public Table table(TableName name) {
             return table;
@@ -33,10 +32,10 @@ final class HeldTables {
     }
 
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    private record Encoded(long changedAt, byte[] whole) implements Held {
+    private record AsSent(byte[] part) implements Held {
         @Override
         public Table table(TableName name) {
-            return TableDelta.read(new ByteReader(whole), TableDelta.blank(name));
+            return requireNonNull(CutPart.decode(new ByteReader(part), TableDelta.blank(name)));
         }
     }
 
@@ -55,14 +54,24 @@ final class HeldTables {
         return found == null ? TableDelta.blank(name) : found.table(name);
     }
 
-    void put(Table table) {
-        Held before = held.get(table.name());
-        if (before == null || before.changedAt() != table.changedAt()) {
-            held.put(table.name(), formOf(table));
+    /**
+     * Reads the next table of a reply, and holds it. Null if it is absent.
+     *
+     * @param base what {@link #get} gave for the request
+     */
+    @Nullable
+    Table receive(ByteReader reply, Table base) {
+        int before = reply.remaining();
+        Table table = CutPart.decode(reply, base);
+        if (table != null) {
+            int bytes = before - reply.remaining();
+            boolean asSent = base.changedAt() == 0 && bytes <= SMALL_BYTES && held.size() >= FEW;
+            held.put(table.name(), asSent ? new AsSent(reply.last(bytes)) : new Decoded(table));
+            if (held.size() > most) {
+                held.remove(held.keySet().iterator().next());
+            }
         }
-        if (held.size() > most) {
-            held.remove(held.keySet().iterator().next());
-        }
+        return table;
     }
 
     void remove(TableName name) {
@@ -71,13 +80,5 @@ final class HeldTables {
 
     void clear() {
         held.clear();
-    }
-
-    private Held formOf(Table table) {
-        if (held.size() <= FEW || Lineage.bytesOf(table) > SMALL_BYTES) {
-            return new Decoded(table.changedAt(), table);
-        }
-        byte[] whole = SCRATCH.get().refill(out -> TableDelta.write(out, TableDelta.blank(table.name()), table));
-        return new Encoded(table.changedAt(), whole);
     }
 }

@@ -2,6 +2,9 @@ package io.fedcat.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fedcat.model.codec.ByteReader;
+import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.codec.CutPart;
 import io.fedcat.model.codec.TableDelta;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
@@ -16,9 +19,9 @@ class HeldTablesTest {
     private final HeldTables held = new HeldTables(20);
 
     @Test
-    void eachTableComesBackAsItWasLastPutAmongFewOrMany() {
-        IntStream.range(0, 20).forEach(number -> held.put(table(number, 1)));
-        IntStream.range(0, 20).filter(number -> number % 2 == 0).forEach(number -> held.put(table(number, 2)));
+    void eachTableComesBackAsItWasLastReceivedAmongFewOrMany() {
+        IntStream.range(0, 20).forEach(number -> receive(table(number, 1)));
+        IntStream.range(0, 20).filter(number -> number % 2 == 0).forEach(number -> receive(table(number, 2)));
 
         for (int number = 0; number < 20; number++) {
             assertThat(held.get(name(number))).isEqualTo(table(number, number % 2 == 0 ? 2 : 1));
@@ -27,12 +30,21 @@ class HeldTablesTest {
 
     @Test
     void theLeastRecentlyUsedMakesRoom() {
-        IntStream.range(0, 20).forEach(number -> held.put(table(number, 1)));
-        held.put(table(0, 1));
-        held.put(table(20, 1));
+        IntStream.range(0, 20).forEach(number -> receive(table(number, 1)));
+        receive(table(0, 1));
+        receive(table(20, 1));
 
         assertThat(held.get(name(0))).isEqualTo(table(0, 1));
         assertThat(held.get(name(1))).isEqualTo(TableDelta.blank(name(1)));
+    }
+
+    private void receive(Table table) {
+        Table base = held.get(table.name());
+        byte[] part = (base.changedAt() == 0 ? CutPart.WHOLE : CutPart.DELTA).encode(base, table);
+        // Other tables of the same reply lie before and after it.
+        ByteReader reply =
+                new ByteReader(new ByteWriter().number(7).raw(part).number(7).toArray(), 1);
+        assertThat(held.receive(reply, base)).isEqualTo(table);
     }
 
     private static Table table(int number, long version) {

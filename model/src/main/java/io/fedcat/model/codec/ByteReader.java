@@ -87,7 +87,7 @@ public final class ByteReader {
     }
 
     /** The last {@code count} bytes that were read. */
-    byte[] last(int count) {
+    public byte[] last(int count) {
         return Arrays.copyOfRange(bytes, position - count, position);
     }
 

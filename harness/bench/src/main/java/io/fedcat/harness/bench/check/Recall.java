@@ -31,7 +31,8 @@ final class Recall {
         int place = placeOf(table);
         Fingerprint last = place < size ? fingerprints[place] : null;
         Fingerprint content = last == null ? Fingerprint.of(copy) : last.next(copy);
-        if (place == size) {
+        boolean again = place < size;
+        if (!again) {
             place = makeRoom();
         }
         System.arraycopy(tables, 0, tables, 1, place);
@@ -39,8 +40,8 @@ final class Recall {
         System.arraycopy(fingerprints, 0, fingerprints, 1, place);
         tables[0] = table;
         changedAt[0] = copy.changedAt();
-        // A fingerprint keeps its table in memory, which among many pays only for a large one.
-        fingerprints[0] = size <= FEW || Lineage.bytesOf(copy) > SMALL_BYTES ? content : null;
+        // A fingerprint keeps its table in memory, which among many pays only for one that is used again, or is large.
+        fingerprints[0] = again || size <= FEW || Lineage.bytesOf(copy) > SMALL_BYTES ? content : null;
         return content;
     }
 
