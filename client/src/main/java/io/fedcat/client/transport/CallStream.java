@@ -12,9 +12,10 @@ import io.fedcat.model.stream.Outbox;
 import io.fedcat.model.stream.StreamReply;
 import io.fedcat.model.stream.StreamRequest;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.RecvByteBufAllocator;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.http.HttpClientConnection;
@@ -32,6 +33,14 @@ import java.util.Map;
  * <p>Vert.x connects and upgrades. The frames then go past its HTTP layer, which would double their cost.
  */
 final class CallStream extends ChannelInboundHandlerAdapter {
+    private static final int TRUSTED_BYTES = 8 << 20;
+    private static final int MOST_READ_BYTES = 64 << 10;
+    private static final ThreadLocal<byte[]> SCRATCH = ThreadLocal.withInitial(() -> new byte[MOST_READ_BYTES]);
+
+    /** Left to itself, it shrinks to fit the deltas, and then a whole table takes three system calls to read. */
+    private static final RecvByteBufAllocator READS =
+            new AdaptiveRecvByteBufAllocator(16 << 10, 16 << 10, MOST_READ_BYTES);
+
     private record Pending(Promise<Reply> reply, long sentAtNanos) {}
 
     private final Loop loop;
@@ -39,7 +48,7 @@ final class CallStream extends ChannelInboundHandlerAdapter {
     private final Future<ChannelHandlerContext> socket;
 
     private final Outbox outbox;
-    private final Frames frames = new Frames(StreamReply.MOST_BYTES);
+    private final Frames frames = new Frames(StreamReply.MOST_BYTES, TRUSTED_BYTES);
 
     /** Oldest first. */
     private final Map<Long, Pending> pending = new LinkedHashMap<>(4);
@@ -52,7 +61,12 @@ final class CallStream extends ChannelInboundHandlerAdapter {
         this.loop = loop;
         this.connection = connection;
 
-        this.socket = connection.compose(open -> upgrade(dialler, open).map(unused -> takeOver(open)));
+        this.socket = connection.compose(open -> {
+            ChannelHandlerContext end =
+                    ((UnpooledHttpClientConnection) open).unwrap().channelHandlerContext();
+            end.channel().config().setRecvByteBufAllocator(READS);
+            return upgrade(dialler, open).map(unused -> takeOver(end));
+        });
         this.outbox = new Outbox(loop::later, out -> write(out.toArray()));
     }
 
@@ -112,9 +126,7 @@ final class CallStream extends ChannelInboundHandlerAdapter {
                 });
     }
 
-    private ChannelHandlerContext takeOver(HttpClientConnection open) {
-        ChannelHandlerContext end =
-                ((UnpooledHttpClientConnection) open).unwrap().channelHandlerContext();
+    private ChannelHandlerContext takeOver(ChannelHandlerContext end) {
         end.pipeline().addBefore(end.name(), null, this);
         return end;
     }
@@ -128,9 +140,7 @@ final class CallStream extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         if (message instanceof ByteBuf buffer) {
-            byte[] bytes = ByteBufUtil.getBytes(buffer);
-            buffer.release();
-            loop.execute(() -> receive(bytes));
+            loop.execute(() -> receive(buffer));
         } else {
             context.fireChannelRead(message); // The end of the upgrade.
         }
@@ -151,17 +161,25 @@ final class CallStream extends ChannelInboundHandlerAdapter {
         loop.execute(() -> end(cause));
     }
 
-    private void receive(byte[] bytes) {
+    private void receive(ByteBuf buffer) {
+        byte[] bytes = SCRATCH.get();
         try {
-            frames.feed(bytes, frame -> {
-                StreamReply reply = StreamReply.read(frame);
-                Pending call = pending.remove(reply.id());
-                if (call != null) {
-                    call.reply.complete(new Reply(reply.status(), reply.hints(), reply.body()));
-                }
-            });
+            while (buffer.isReadable()) {
+                int count = Math.min(buffer.readableBytes(), bytes.length);
+                buffer.readBytes(bytes, 0, count);
+                frames.feed(bytes, count, frame -> deliver(StreamReply.read(frame)));
+            }
         } catch (CatalogException e) {
             end(e);
+        } finally {
+            buffer.release();
+        }
+    }
+
+    private void deliver(StreamReply reply) {
+        Pending call = pending.remove(reply.id());
+        if (call != null) {
+            call.reply.complete(new Reply(reply.status(), reply.hints(), reply.body()));
         }
     }
 

@@ -14,14 +14,21 @@ public final class Frames {
     private static final byte[] NOTHING = {};
 
     private final int mostBytes;
+    private final int trustedBytes;
 
-    /** The start of a frame that has not all arrived. It grows with what arrives, not with what the length claims. */
+    /** The start of a frame that has not all arrived. Beyond what is trusted, it grows only with what arrives. */
     private byte[] partial = NOTHING;
 
     private int partialBytes;
 
     public Frames(int mostBytes) {
+        this(mostBytes, 0);
+    }
+
+    /** @param trustedBytes the room that a frame gets on the word of its length alone, which spares copying it as it grows */
+    public Frames(int mostBytes, int trustedBytes) {
         this.mostBytes = mostBytes;
+        this.trustedBytes = trustedBytes;
     }
 
     /**
@@ -30,7 +37,13 @@ public final class Frames {
      * @throws CatalogException if a frame is too long, after which the stream is of no more use
      */
     public void feed(byte[] bytes, Consumer<ByteReader> frames) {
-        ByteBuffer in = partialBytes == 0 ? ByteBuffer.wrap(bytes) : afterPartial(bytes);
+        feed(bytes, bytes.length, frames);
+    }
+
+    /** Likewise, for the first {@code count} bytes of an array, which the caller may then use again. */
+    public void feed(byte[] bytes, int count, Consumer<ByteReader> frames) {
+        boolean joined = partialBytes > 0;
+        ByteBuffer in = joined ? afterPartial(bytes, count) : ByteBuffer.wrap(bytes, 0, count);
         while (in.remaining() >= Integer.BYTES) {
             int length = (int) Limits.between("the length of a frame", in.getInt(in.position()), 0, mostBytes);
             int start = in.position() + Integer.BYTES;
@@ -43,7 +56,7 @@ public final class Frames {
         partialBytes = in.remaining();
         partial = partialBytes == 0
                 ? NOTHING
-                : in.position() == 0 ? in.array() : Arrays.copyOfRange(in.array(), in.position(), in.limit());
+                : joined && in.position() == 0 ? in.array() : Arrays.copyOfRange(in.array(), in.position(), in.limit());
     }
 
     /** How much it holds of a frame that has not all arrived. */
@@ -51,10 +64,17 @@ public final class Frames {
         return partialBytes;
     }
 
-    private ByteBuffer afterPartial(byte[] bytes) {
-        int total = partialBytes + bytes.length;
-        byte[] joined = total <= partial.length ? partial : Arrays.copyOf(partial, 2 * total);
-        System.arraycopy(bytes, 0, joined, partialBytes, bytes.length);
+    private ByteBuffer afterPartial(byte[] bytes, int count) {
+        int total = partialBytes + count;
+        byte[] joined = total <= partial.length ? partial : Arrays.copyOf(partial, roomFor(total));
+        System.arraycopy(bytes, 0, joined, partialBytes, count);
         return ByteBuffer.wrap(joined, 0, total);
+    }
+
+    private int roomFor(int arrived) {
+        long claimed = partialBytes < Integer.BYTES
+                ? 0
+                : Integer.BYTES + (long) ByteBuffer.wrap(partial).getInt();
+        return (int) Math.max(arrived, Math.min(claimed, Math.max(2L * arrived, trustedBytes)));
     }
 }

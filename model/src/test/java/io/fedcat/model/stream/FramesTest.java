@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.model.codec.ByteWriter;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -24,12 +23,15 @@ class FramesTest {
         byte[] stream = out.toArray();
 
         List<String> received = new ArrayList<>();
-        Frames frames = new Frames(1000);
+        Frames frames = new Frames(1000, random.nextInt(300));
+        byte[] piece = new byte[300];
         int longestPiece = 1 + random.nextInt(300);
         for (int from = 0, to; from < stream.length; from = to) {
             to = Math.min(stream.length, from + 1 + random.nextInt(longestPiece));
+            System.arraycopy(stream, from, piece, 0, to - from);
             frames.feed(
-                    Arrays.copyOfRange(stream, from, to),
+                    piece,
+                    to - from,
                     frame -> received.add(new String(StreamRequest.read(frame).body(), UTF_8)));
         }
 
