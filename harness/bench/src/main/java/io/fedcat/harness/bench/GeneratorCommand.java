@@ -1,14 +1,19 @@
 package io.fedcat.harness.bench;
 
+import io.fedcat.harness.bench.generator.Affinity;
 import io.fedcat.harness.bench.generator.GeneratorProcess;
+import io.fedcat.harness.bench.generator.Seats;
+import io.fedcat.harness.bench.schedule.Share;
 import io.fedcat.model.error.ErrorCode;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -32,7 +37,11 @@ public final class GeneratorCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         long heap = heapGib == null ? GeneratorProcess.mostBytes() : (long) heapGib << 30;
-        return GeneratorProcess.launch(List.of(), cores, heap, addressOf(coordinator), Map.of())
+        // With fewer cores than it may use, other processes may want the rest, and there is no telling which.
+        Optional<List<Integer>> own = Affinity.allowed().filter(allowed -> allowed.size() == cores);
+        Seats seats = Seats.of(
+                own.orElse(IntStream.range(0, cores).boxed().toList()), own.isPresent(), new Share(0, 1), false);
+        return GeneratorProcess.launch(seats, heap, addressOf(coordinator), Map.of())
                 .waitFor();
     }
 

@@ -6,7 +6,6 @@ import io.fedcat.harness.bench.subject.Target;
 import io.fedcat.model.error.CatalogException;
 import java.time.Duration;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.atomic.LongAdder;
@@ -18,13 +17,20 @@ public final class Checker {
     private final long leastPinMs;
     private final Findings findings;
     private final Consumer<Sighting> outlet;
-    private final AtomicLong highestKnown = new AtomicLong();
+    private final HighestVersion highestKnown;
     private final AtomicLongArray highestSaved;
     private final AtomicReferenceArray<Sighting> lastSent;
     private final LongAdder checked = new LongAdder();
 
-    public Checker(Target.Order order, int tables, Duration leastPin, Findings findings, Consumer<Sighting> outlet) {
+    public Checker(
+            Target.Order order,
+            HighestVersion highestKnown,
+            int tables,
+            Duration leastPin,
+            Findings findings,
+            Consumer<Sighting> outlet) {
         this.order = order;
+        this.highestKnown = highestKnown;
         this.leastPinMs = leastPin.toMillis();
         this.findings = findings;
         this.outlet = outlet;
@@ -43,18 +49,7 @@ public final class Checker {
 
     public void saved(int table, long version) {
         highestSaved.accumulateAndGet(table, version, Math::max);
-        heardOf(version);
-    }
-
-    /** Notes a version that was acknowledged or served to anyone, in any generator. */
-    public void heardOf(long version) {
-        if (version > highestKnown.get()) {
-            highestKnown.accumulateAndGet(version, Math::max);
-        }
-    }
-
-    public long highestKnown() {
-        return highestKnown.get();
+        highestKnown.raiseTo(version);
     }
 
     public long checked() {
@@ -87,7 +82,7 @@ public final class Checker {
             findings.add("%s: a cut is pinned for %d ms, but needs %d"
                     .formatted(plan.name(), answer.pinnedForMs(), leastPinMs));
         }
-        heardOf(answer.version());
+        highestKnown.raiseTo(answer.version());
         Sighting sighting =
                 new Sighting(plan.number(), answer.version(), answer.table().changedAt(), content.value());
         Sighting last = lastSent.get(plan.number());

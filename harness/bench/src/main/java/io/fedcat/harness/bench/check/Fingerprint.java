@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class Fingerprint {
     private static final long[] LANE_FACTORS = factors(Limits.LANES_PER_SOURCE);
     private static final long[] VECTOR_FACTORS = factors(3 * Limits.SOURCES_PER_TABLE);
+    private static final ThreadLocal<long[]> SCRATCH = ThreadLocal.withInitial(() -> new long[LaneVector.CHUNK]);
 
     private final Table table;
     private final long layout;
@@ -102,22 +103,22 @@ public final class Fingerprint {
 
     /** How much the weighted sum of all bounds grows from one table, or none, to another with the same sources. */
     private static long laneChange(@Nullable Table from, Table to) {
+        long[] scratch = SCRATCH.get();
         long sum = 0;
         for (int i = 0; i < to.sources().size(); i++) {
             if (to.sources().get(i).bounds() instanceof LaneBounds is) {
                 LaneBounds was =
                         from == null ? LaneBounds.NONE : from.sources().get(i).lanes();
-                sum += VECTOR_FACTORS[3 * i] * change(was.start(), is.start())
-                        + VECTOR_FACTORS[3 * i + 1] * change(was.end(), is.end())
-                        + VECTOR_FACTORS[3 * i + 2] * change(was.revision(), is.revision());
+                sum += VECTOR_FACTORS[3 * i] * change(was.start(), is.start(), scratch)
+                        + VECTOR_FACTORS[3 * i + 1] * change(was.end(), is.end(), scratch)
+                        + VECTOR_FACTORS[3 * i + 2] * change(was.revision(), is.revision(), scratch);
             }
         }
         return sum;
     }
 
-    private static long change(LaneVector from, LaneVector to) {
+    private static long change(LaneVector from, LaneVector to, long[] differences) {
         long sum = 0;
-        long[] differences = new long[from == to ? 0 : Math.min(LaneVector.CHUNK, to.size())];
         for (int lane = to.nextDifference(from, 0); lane < to.size(); lane = to.nextDifference(from, lane)) {
             int count = to.subtract(from, lane, differences);
             for (int i = 0; i < count; i++) {

@@ -6,15 +6,18 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.fedcat.harness.bench.check.Checker;
 import io.fedcat.harness.bench.check.Findings;
+import io.fedcat.harness.bench.check.HighestVersion;
 import io.fedcat.harness.bench.measure.Meter;
 import io.fedcat.harness.bench.measure.Usage;
 import io.fedcat.harness.bench.measure.Watch;
 import io.fedcat.harness.bench.read.Crowd;
+import io.fedcat.harness.bench.read.ReaderThread;
 import io.fedcat.harness.bench.read.ReadingRoom;
 import io.fedcat.harness.bench.schedule.Draws;
 import io.fedcat.harness.bench.schedule.Popularity;
 import io.fedcat.harness.bench.schedule.TablePlan;
 import io.fedcat.harness.bench.schedule.Timeline;
+import io.fedcat.harness.bench.subject.InTurn;
 import io.fedcat.harness.bench.subject.Session;
 import io.fedcat.harness.bench.subject.Subject;
 import io.fedcat.harness.bench.subject.Target;
@@ -22,14 +25,17 @@ import io.fedcat.harness.bench.workload.Readers;
 import io.fedcat.harness.bench.workload.Workload;
 import io.fedcat.harness.bench.write.Workshop;
 import io.fedcat.harness.bench.write.Writers;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 final class Generator {
     private static final long BOOKKEEPING_MS = 20;
 
-    /** How often the others are told the highest version known here. A staler cut than that, plus the trip, is caught. */
+    /** How often other machines are told the highest version known here. A staler cut than that, plus the trip, is caught. */
     private static final long ANNOUNCE_EVERY_NANOS = 200_000;
 
     /** A client has at most 256 writes under way at a node, which is too few to find a commit rate. */
@@ -51,16 +57,19 @@ final class Generator {
     private final Map<Integer, Watch> watches;
     private final Meter meter = new Meter();
     private final Courier courier;
+    private final HighestVersion highestKnown;
     private final Checker checker;
     private final Writers writers;
     private final Crowd crowd;
     private final ScheduledExecutorService books = Threads.single("books");
-    private final int pacers;
+    private final Seats seats;
+    private final List<ReaderThread> readerThreads;
     private @Nullable Timeline timeline;
 
-    Generator(Message.Prepare plan, int cores, Link link, Consumer<Throwable> alarm) {
+    Generator(Message.Prepare plan, Seats seats, Link link, Consumer<Throwable> alarm) {
         Workload workload = plan.workload();
         this.plan = plan;
+        this.seats = seats;
         this.link = link;
         this.alarm = alarm;
         tables = TablePlan.of(workload, plan.runId());
@@ -69,19 +78,20 @@ final class Generator {
         courier = new Courier(plan.share(), tables, link);
 
         // Writers have threads of their own, so that a flood of cuts cannot delay them inside the generator.
-        // Some cores are left over for the collector and the compiler, which would otherwise make cuts late.
-        pacers = Math.max(1, cores / 6);
-        int writerThreads = Math.max(1, plan.tireless() ? cores / 2 : cores / 6);
-        int readerThreads = Math.max(1, plan.tireless() ? cores / 6 : (cores + 1) / 2);
+        int writerThreads = Math.max(1, plan.tireless() ? 2 * seats.otherThreads() / 3 : seats.otherThreads() / 2);
         Subject subject = Subject.named(plan.system());
         Target forWriters = subject.connect(plan.nodes(), writerThreads);
-        Target forReaders = subject.connect(plan.nodes(), readerThreads);
+        readerThreads = seats.readers().stream()
+                .map(unused -> ReaderThread.of(subject.connect(plan.nodes(), 1)))
+                .toList();
 
         Readers readers = workload.readers();
         Duration hold = Duration.ofNanos(
                 readers.hold().fraction() > 0 ? Timeline.seconds(readers.hold().forS()) : 0);
         Duration leastPin = Collections.max(List.of(hold, Session.PATIENCE));
-        checker = new Checker(forReaders.order(), tables.size(), leastPin, new Findings(), courier::post);
+        String shared = plan.sharedFile();
+        highestKnown = shared == null ? HighestVersion.ofThisProcess() : HighestVersion.sharedThrough(Path.of(shared));
+        checker = new Checker(forWriters.order(), highestKnown, tables.size(), leastPin, new Findings(), courier::post);
         Draws draws = new Draws(workload.seed());
         writers = new Writers(
                 new Workshop(draws, meter, checker, watches, Threads.single("writers' timer"), alarm),
@@ -99,12 +109,12 @@ final class Generator {
                         watches,
                         Threads.single("readers' timer"),
                         courier::post),
-                forReaders,
+                readerThreads,
                 plan.share());
     }
 
     void hear(Message.Known known) {
-        checker.heardOf(known.version());
+        highestKnown.raiseTo(known.version());
     }
 
     void hear(Message.Evidence evidence) {
@@ -118,11 +128,16 @@ final class Generator {
         } else if (order instanceof Message.Connect) {
             books.scheduleWithFixedDelay(alarmed(this::keepBooks), 0, BOOKKEEPING_MS, MILLISECONDS);
             Rehearsal.run();
+            // Threads that a system's clients start for themselves must not be tied to the core that they began on.
+            seatReaders(unused -> seats.all());
             crowd.connect();
+            seatReaders(thread -> List.of(seats.readers().get(thread)));
+            // The garbage of setting up would otherwise bring on a collection while the compilers need the cores.
+            System.gc();
         } else if (order instanceof Message.Start start) {
             start(new Timeline(start.lead(), start.start(), start.end()));
         } else if (order instanceof Message.Send send) {
-            crowd.offer(send.offer(), requireNonNull(timeline), pacers);
+            crowd.offer(send.offer(), requireNonNull(timeline));
             tally();
         } else if (order instanceof Message.Stop) {
             requireNonNull(timeline).endNow();
@@ -136,11 +151,22 @@ final class Generator {
         }
     }
 
+    private void seatReaders(IntFunction<List<Integer>> cores) {
+        if (seats.pinned()) {
+            InTurn.all(
+                    readerThreads.size(),
+                    readerThreads.size(),
+                    thread -> CompletableFuture.runAsync(
+                            () -> Affinity.moveThisThread(cores.apply(thread)),
+                            readerThreads.get(thread).loop()));
+        }
+    }
+
     private void start(Timeline run) {
         timeline = run;
         books.scheduleAtFixedRate(
                 alarmed(this::tally), Math.floorMod(-run.now(), Timeline.SECOND), Timeline.SECOND, NANOSECONDS);
-        if (plan.share().count() > 1) {
+        if (plan.share().count() > 1 && plan.sharedFile() == null) {
             Threads.start("announcer", this::announce);
         }
         writers.start(run, plan.workload(), popularity, plan.tireless());
@@ -149,8 +175,8 @@ final class Generator {
 
     private void announce() {
         for (long announced = 0; !books.isShutdown(); LockSupport.parkNanos(ANNOUNCE_EVERY_NANOS)) {
-            if (checker.highestKnown() > announced) {
-                announced = checker.highestKnown();
+            if (highestKnown.get() > announced) {
+                announced = highestKnown.get();
                 link.send(new Message.Known(announced));
             }
         }

@@ -1,5 +1,8 @@
 package io.fedcat.harness.bench.generator;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.CatalogException;
 import java.io.EOFException;
 import java.io.IOException;
@@ -11,7 +14,7 @@ import java.util.concurrent.ExecutorService;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A generator's process: {@code HOST PORT CORES}. It ends when its coordinator hangs up. */
+/** A generator's process: {@code HOST PORT SEATS}. It ends when its coordinator hangs up. */
 public final class GeneratorMain {
     private static final Logger LOG = LoggerFactory.getLogger(GeneratorMain.class);
 
@@ -23,7 +26,7 @@ public final class GeneratorMain {
 
     public static void main(String[] arguments) throws IOException {
         try (Link link = new Link(new Socket(arguments[0], Integer.parseInt(arguments[1])))) {
-            new GeneratorMain(link).serve(Integer.parseInt(arguments[2]));
+            new GeneratorMain(link).serve(Json.read(arguments[2].getBytes(UTF_8), Seats.class));
         } catch (EOFException | SocketException hungUp) {
             // Exiting in order would wait for thousands of clients' threads and connections.
             Runtime.getRuntime().halt(hungUp instanceof ConnectException ? fail(hungUp) : 0);
@@ -35,11 +38,11 @@ public final class GeneratorMain {
         return 1;
     }
 
-    private void serve(int cores) throws IOException {
+    private void serve(Seats seats) throws IOException {
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> report(failure));
         ExecutorService orders = Threads.single("orders");
         Message message = link.receive();
-        Generator generator = new Generator((Message.Prepare) message, cores, link, this::report);
+        Generator generator = new Generator((Message.Prepare) message, seats, link, this::report);
         for (; ; message = link.receive()) {
             if (message instanceof Message.Known known) {
                 generator.hear(known);

@@ -1,11 +1,14 @@
 package io.fedcat.harness.bench.generator;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.sun.management.OperatingSystemMXBean;
 import io.fedcat.harness.bench.subject.Session;
 import io.fedcat.harness.bench.workload.Group;
 import io.fedcat.harness.bench.workload.Readers;
 import io.fedcat.harness.bench.workload.Workload;
 import io.fedcat.local.Jvm;
+import io.fedcat.model.codec.Json;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
@@ -17,53 +20,69 @@ import java.util.Map;
 public final class GeneratorProcess {
     private static final long GIB = 1L << 30;
 
-    private static final int SECONDS_OF_GARBAGE = 5;
+    private static final int SECONDS_OF_GARBAGE = 10;
+
+    /**
+     * Left to itself, Shenandoah runs its first five cycles back to back, starts the later ones as late as it dares, and
+     * then holds up whoever allocates by up to 10 ms. Newer JDKs no longer have that last habit, or its option.
+     */
+    private static final List<String> SHENANDOAH = List.of(
+            "-XX:+UseShenandoahGC",
+            "-XX:+UnlockExperimentalVMOptions",
+            "-XX:+IgnoreUnrecognizedVMOptions",
+            "-XX:ShenandoahGCHeuristics=static",
+            "-XX:ShenandoahMinFreeThreshold=35",
+            "-XX:-ShenandoahPacing");
 
     private GeneratorProcess() {}
 
     /**
-     * @param prefix words that keep it to its cores
      * @param heapBytes its heap, which is touched before the run. It never grows, since clients would wait for the pages.
      */
     public static Process launch(
-            List<String> prefix,
-            int cores,
-            long heapBytes,
-            InetSocketAddress coordinator,
-            Map<String, String> environment)
+            Seats seats, long heapBytes, InetSocketAddress coordinator, Map<String, String> environment)
             throws IOException {
-        List<String> command = new ArrayList<>(prefix);
+        List<String> command = new ArrayList<>(seats.pinned() ? Affinity.prefix(seats.others()) : List.of());
+        List<String> options = new ArrayList<>(List.of(
+                "-XX:+ExitOnOutOfMemoryError",
+                "-XX:+PerfDisableSharedMem",
+                "--enable-native-access=ALL-UNNAMED",
+                "-Dsun.misc.unsafe.memory.access=allow",
+                "-XX:+UseTransparentHugePages",
+                "-Xms" + heapBytes,
+                "-Xmx" + heapBytes,
+                "-XX:+AlwaysPreTouch",
+                "-XX:ActiveProcessorCount=" + (seats.readers().size() + seats.otherThreads()),
+                // It warns that the limit on mappings might be too low for a full heap, which it never is here.
+                "-Xlog:gc=error"));
+        options.addAll(collector());
+        options.addAll(ownOptions());
         command.addAll(Jvm.command(
-                List.of(
-                        "-XX:+ExitOnOutOfMemoryError",
-                        "-XX:+PerfDisableSharedMem",
-                        "--enable-native-access=ALL-UNNAMED",
-                        "-Dsun.misc.unsafe.memory.access=allow",
-                        collector(),
-                        "-XX:+UseTransparentHugePages",
-                        "-Xms" + heapBytes,
-                        "-Xmx" + heapBytes,
-                        "-XX:+AlwaysPreTouch",
-                        "-XX:ActiveProcessorCount=" + cores,
-                        // It warns that the limit on mappings might be too low for a full heap, which it never is here.
-                        "-Xlog:gc=error"),
+                options,
                 GeneratorMain.class,
                 coordinator.getHostString(),
                 Integer.toString(coordinator.getPort()),
-                Integer.toString(cores)));
+                new String(Json.write(seats), UTF_8)));
         ProcessBuilder generator = new ProcessBuilder(command).inheritIO();
         generator.environment().putAll(environment);
         return generator.start();
     }
 
+    /** Such as a profiler's agent. */
+    private static List<String> ownOptions() {
+        String options = System.getenv().getOrDefault("FEDCAT_GENERATOR_JAVA_OPTS", "");
+        return options.isBlank() ? List.of() : List.of(options.strip().split("\\s+"));
+    }
+
     /** Shenandoah keeps references short and can use huge pages, which ZGC seldom may. Not every JDK has it. */
-    private static String collector() throws IOException {
-        String shenandoah = "-XX:+UseShenandoahGC";
-        Process trial = new ProcessBuilder(Jvm.command(List.of(shenandoah, "-version"), GeneratorMain.class))
+    private static List<String> collector() throws IOException {
+        List<String> asked = new ArrayList<>(SHENANDOAH);
+        asked.add("-version");
+        Process trial = new ProcessBuilder(Jvm.command(asked, GeneratorMain.class))
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                 .start();
-        return trial.onExit().join().exitValue() == 0 ? shenandoah : "-XX:+UseZGC";
+        return trial.onExit().join().exitValue() == 0 ? SHENANDOAH : List.of("-XX:+UseZGC");
     }
 
     /** What generators may take of this machine's memory, together. */
@@ -99,6 +118,6 @@ public final class GeneratorProcess {
             garbagePerCut += 4 * share * (boundsBytes + cold * layoutBytes);
         }
         double garbage = SECONDS_OF_GARBAGE * garbagePerCut * readers.cutsPerS();
-        return GIB + (long) (3 * live + Math.min(24 * GIB, garbage));
+        return GIB + (long) (3 * live + Math.min(48 * GIB, garbage));
     }
 }

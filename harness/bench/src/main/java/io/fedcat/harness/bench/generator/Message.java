@@ -9,9 +9,11 @@ import io.fedcat.harness.bench.measure.Usage;
 import io.fedcat.harness.bench.read.Offer;
 import io.fedcat.harness.bench.schedule.Share;
 import io.fedcat.harness.bench.workload.Workload;
+import io.fedcat.model.codec.Omittable;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** What passes between the coordinator and a generator. Each order is answered with {@link Done} or {@link Failed}. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
@@ -35,8 +37,16 @@ public sealed interface Message {
      * The first order: create your tables.
      *
      * @param tireless whether movers hand off as fast as they can
+     * @param sharedFile for the highest known version, if there are several generators and all are on one machine
      */
-    record Prepare(Share share, String system, List<URI> nodes, Workload workload, String runId, boolean tireless)
+    record Prepare(
+            Share share,
+            String system,
+            List<URI> nodes,
+            Workload workload,
+            String runId,
+            boolean tireless,
+            @Omittable @Nullable String sharedFile)
             implements Message {}
 
     /** All tables exist: connect your clients. */

@@ -1,5 +1,9 @@
 package io.fedcat.harness.bench.read;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+
 import io.fedcat.harness.bench.check.CheckedClient;
 import io.fedcat.harness.bench.measure.Series;
 import io.fedcat.harness.bench.measure.Watch;
@@ -8,13 +12,10 @@ import io.fedcat.harness.bench.schedule.TablePlan;
 import io.fedcat.harness.bench.schedule.Timeline;
 import io.fedcat.harness.bench.subject.InTurn;
 import io.fedcat.harness.bench.subject.Session;
-import io.fedcat.harness.bench.subject.Target;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
-import java.util.Queue;
-import java.util.concurrent.Semaphore;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -23,12 +24,6 @@ import java.util.stream.IntStream;
 public final class Crowd {
     /** Over all generators. A client that is kept waiting tries a second node, and both then hold a file for it. */
     private static final int CONNECT_AT_ONCE = 64;
-
-    /**
-     * The most cuts that may wait for the clients' threads. Any more wait in the schedule, where they are as late. On a
-     * thread they would hold up the replies too, and clients would take the generator's slowness for their node's.
-     */
-    private static final int MOST_QUEUED = 1024;
 
     private static final long PATIENCE = Session.PATIENCE.toNanos();
 
@@ -43,18 +38,19 @@ public final class Crowd {
     }
 
     private final ReadingRoom room;
-    private final Target target;
+    private final List<ReaderThread> threads;
     private final Share share;
+    private final int streamCount;
     private final Reader[] readers;
     private final List<Waits> waits;
     private final Holds holds;
-    private final Semaphore queuePlaces = new Semaphore(MOST_QUEUED);
     private final LongAdder underWay = new LongAdder();
 
-    public Crowd(ReadingRoom room, Target target, Share share) {
+    public Crowd(ReadingRoom room, List<ReaderThread> threads, Share share) {
         this.room = room;
-        this.target = target;
+        this.threads = threads;
         this.share = share;
+        this.streamCount = CutStream.countFor(room.settings());
         this.readers = new Reader[room.settings().clients()];
         int lastGroup = room.tables().get(room.tables().size() - 1).groupNumber();
         this.waits = IntStream.rangeClosed(0, lastGroup).mapToObj(Waits::of).toList();
@@ -63,13 +59,12 @@ public final class Crowd {
 
     /** Has each client get one cut, which opens its connection. */
     public void connect() {
-        int streams = CutStream.countFor(room.settings());
         int[] own = IntStream.range(0, readers.length)
-                .filter(client -> share.owns(client % streams))
+                .filter(client -> share.owns(client % streamCount))
                 .toArray();
         TablePlan table = room.tables().get(0);
         InTurn.all(own.length, Math.max(4, CONNECT_AT_ONCE / share.count()), i -> {
-            Reader reader = newReader();
+            Reader reader = newReader(own[i]);
             readers[own[i]] = reader;
             long floor = room.checker().floor(table.number());
             return InTurn.retrying(() -> InTurn.on(
@@ -82,24 +77,19 @@ public final class Crowd {
 
     public void startSlowClients(Timeline timeline) {
         share.of(room.settings().slow().clients())
-                .forEach(number -> new SlowReader(room, timeline, target.openSlow(), number).start());
+                .forEach(number ->
+                        new SlowReader(room, timeline, threads.get(0).target().openSlow(), number).start());
     }
 
     /** Sends this generator's share of an offer, and returns once every cut is answered or has failed. */
-    public void offer(Offer offer, Timeline timeline, int threads) throws InterruptedException {
-        int[] streams = share.of(CutStream.countFor(room.settings())).toArray();
-        List<Thread> pacers = new ArrayList<>();
-        for (int i = 0; i < Math.min(threads, streams.length); i++) {
-            Queue<CutStream> own = new PriorityQueue<>(Comparator.comparingLong(CutStream::nextAt));
-            new Share(i, threads)
-                    .of(streams.length)
-                    .forEach(stream -> own.add(new CutStream(room, streams[stream], offer)));
-            pacers.add(new Thread(() -> pace(own, timeline), "pacer-" + i));
-        }
-        pacers.forEach(Thread::start);
-        for (Thread pacer : pacers) {
-            pacer.join();
-        }
+    public void offer(Offer offer, Timeline timeline) throws InterruptedException {
+        Map<ReaderThread, List<CutStream>> streams = share.of(streamCount)
+                .boxed()
+                .collect(groupingBy(this::threadOf, mapping(stream -> new CutStream(room, stream, offer), toList())));
+        List<CompletableFuture<Void>> allSent = new ArrayList<>();
+        streams.forEach((thread, own) -> allSent.add(
+                new Pacer(thread.loop(), timeline, own, (ask, pacer) -> send(ask, timeline, pacer)).start()));
+        allSent.forEach(CompletableFuture::join);
         timeline.sleepUntil(offer.end());
         long giveUpAt = timeline.now() + 2 * PATIENCE;
         while (underWay.sum() > 0 && timeline.now() < giveUpAt) {
@@ -111,22 +101,9 @@ public final class Crowd {
         holds.endAll();
     }
 
-    private void pace(Queue<CutStream> streams, Timeline timeline) {
-        while (streams.element().nextAt() != Timeline.NEVER) {
-            CutStream stream = streams.remove();
-            Ask ask = stream.take();
-            streams.add(stream);
-            timeline.sleepUntil(ask.intendedAt());
-            Reader reader = ask.oneShot() ? newReader() : readers[ask.client()];
-            underWay.increment();
-            queuePlaces.acquireUninterruptibly();
-            reader.session.thread().execute(() -> send(ask, reader, timeline));
-        }
-    }
-
-    /** Lateness is taken here, on the client's own thread, so that it includes the time spent waiting for that. */
-    private void send(Ask ask, Reader reader, Timeline timeline) {
-        queuePlaces.release();
+    private void send(Ask ask, Timeline timeline, Pacer pacer) {
+        Reader reader = ask.oneShot() ? newReader(ask.client()) : readers[ask.client()];
+        underWay.increment();
         TablePlan table = ask.table();
         Waits ofGroup = waits.get(table.groupNumber());
         Series series = ask.oneShot()
@@ -153,6 +130,7 @@ public final class Crowd {
                 room.checker().failed(table, failure);
             }
             ended(ask, reader, series, failure == null ? wait : Timeline.NEVER);
+            pacer.sendDue();
         });
     }
 
@@ -172,7 +150,11 @@ public final class Crowd {
         underWay.decrement();
     }
 
-    private Reader newReader() {
-        return new Reader(target.open(), new CheckedClient(room.checker()));
+    private Reader newReader(int client) {
+        return new Reader(threadOf(client % streamCount).target().open(), new CheckedClient(room.checker()));
+    }
+
+    private ReaderThread threadOf(int stream) {
+        return threads.get(stream / share.count() % threads.size());
     }
 }

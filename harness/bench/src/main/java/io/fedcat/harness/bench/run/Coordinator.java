@@ -3,10 +3,12 @@ package io.fedcat.harness.bench.run;
 import io.fedcat.client.Credentials;
 import io.fedcat.harness.bench.generator.GeneratorProcess;
 import io.fedcat.harness.bench.generator.Message;
+import io.fedcat.harness.bench.generator.Seats;
 import io.fedcat.harness.bench.measure.Usage;
 import io.fedcat.harness.bench.read.Offer;
 import io.fedcat.harness.bench.report.Capacity;
 import io.fedcat.harness.bench.report.Report;
+import io.fedcat.harness.bench.schedule.Share;
 import io.fedcat.harness.bench.schedule.Timeline;
 import io.fedcat.harness.bench.subject.Cluster;
 import io.fedcat.harness.bench.workload.Group;
@@ -20,6 +22,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Takes one run from the creation of its tables to its report. */
 public final class Coordinator {
@@ -79,21 +82,24 @@ public final class Coordinator {
         InetSocketAddress listen = stage.listen();
         if (listen == null) {
             long heap = GeneratorProcess.heapFor(workload) + (mode == Mode.LOAD ? 0 : CAPACITY_HEAP_BYTES);
-            generators.launch(stage.generators(), stage.cores(), heap, stage.environment());
+            Cores cores = stage.cores();
+            List<Seats> seats = IntStream.range(0, stage.generators())
+                    .mapToObj(i -> Seats.of(
+                            cores.generators(), cores.pinned(), new Share(i, stage.generators()), mode == Mode.COMMITS))
+                    .toList();
+            generators.launch(seats, heap, stage.environment());
+            cores.confineSelf(seats.get(0));
         } else {
             progress.accept("waiting for %d generators: run 'fedcat bench-generator THIS_HOST:%d' on each machine"
                     .formatted(stage.generators(), listen.getPort()));
             generators.await(stage.generators(), listen);
         }
-        if (stage.cluster() != null) {
-            stage.cores().confineSelf();
-        }
         String runId = UUID.randomUUID().toString().substring(0, 6);
         progress.accept("creating " + tableCount() + (tableCount() == 1 ? " table" : " tables"));
         List<URI> urls =
                 stage.cluster() == null ? stage.urls() : stage.cluster().bootstrapUrls();
-        generators.orderEach(share ->
-                new Message.Prepare(share, stage.subject().name(), urls, workload, runId, mode == Mode.COMMITS));
+        generators.orderEach(share -> new Message.Prepare(
+                share, stage.subject().name(), urls, workload, runId, mode == Mode.COMMITS, generators.sharedFile()));
         progress.accept("connecting " + workload.readers().clients() + " clients");
         generators.order(new Message.Connect());
     }

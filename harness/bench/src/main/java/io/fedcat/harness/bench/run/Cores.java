@@ -1,28 +1,21 @@
 package io.fedcat.harness.bench.run;
 
-import io.fedcat.harness.bench.subject.Programs;
-import io.fedcat.model.claim.LaneSet;
+import io.fedcat.harness.bench.generator.Affinity;
+import io.fedcat.harness.bench.generator.Seats;
 import io.fedcat.model.error.ErrorCode;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Which cores the nodes and the generators get. With too few cores, or without {@code taskset}, all share them. */
 public record Cores(List<List<Integer>> nodes, List<Integer> generators, boolean pinned) {
     private static final int USUAL_PER_NODE = 4;
-    private static final Pattern ALLOWED = Pattern.compile("Cpus_allowed_list:\\s*(\\S+)");
 
     /** @param perNode absent for 4, or for fewer if that would leave the generators less than half as many as the nodes */
     public static Cores divide(int nodeCount, @Nullable Integer perNode) {
-        Optional<List<Integer>> allowed = allowed();
+        Optional<List<Integer>> allowed = Affinity.allowed();
         List<Integer> all =
                 allowed.orElse(IntStream.range(0, Runtime.getRuntime().availableProcessors())
                         .boxed()
@@ -46,39 +39,13 @@ public record Cores(List<List<Integer>> nodes, List<Integer> generators, boolean
 
     /** The words before a command that keep it to these cores. */
     public List<String> prefix(List<Integer> cores) {
-        return pinned ? List.of("taskset", "-c", text(cores)) : List.of();
+        return pinned ? Affinity.prefix(cores) : List.of();
     }
 
-    /** Keeps this process, with its link proxies, off the nodes' cores. */
-    void confineSelf() throws IOException, InterruptedException {
-        if (pinned) {
-            new ProcessBuilder(
-                            "taskset",
-                            "-a",
-                            "-p",
-                            "-c",
-                            text(generators),
-                            Long.toString(ProcessHandle.current().pid()))
-                    .redirectErrorStream(true)
-                    .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-                    .start()
-                    .waitFor();
-        }
-    }
-
-    private static String text(List<Integer> cores) {
-        return cores.stream().map(String::valueOf).collect(Collectors.joining(","));
-    }
-
-    private static Optional<List<Integer>> allowed() {
-        try {
-            Matcher line = ALLOWED.matcher(Files.readString(Path.of("/proc/self/status")));
-            // The kernel writes sets of cores the way that we write sets of lanes.
-            return line.find() && Programs.find("taskset").isPresent()
-                    ? Optional.of(LaneSet.parse(line.group(1)).stream().boxed().toList())
-                    : Optional.empty();
-        } catch (IOException notLinux) {
-            return Optional.empty();
+    /** Keeps this process, with its link proxies, off the cores of nodes and readers. */
+    void confineSelf(Seats seats) {
+        if (seats.pinned()) {
+            Affinity.moveThisProcess(seats.others());
         }
     }
 }

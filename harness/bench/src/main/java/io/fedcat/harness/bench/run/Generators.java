@@ -3,6 +3,7 @@ package io.fedcat.harness.bench.run;
 import io.fedcat.harness.bench.generator.GeneratorProcess;
 import io.fedcat.harness.bench.generator.Link;
 import io.fedcat.harness.bench.generator.Message;
+import io.fedcat.harness.bench.generator.Seats;
 import io.fedcat.harness.bench.generator.Threads;
 import io.fedcat.harness.bench.measure.UsageLog;
 import io.fedcat.harness.bench.schedule.Share;
@@ -12,6 +13,8 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +23,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The coordinator's side of the generators: it gives orders to all, passes on what they tell each other, and listens. */
 final class Generators implements AutoCloseable {
@@ -28,18 +32,24 @@ final class Generators implements AutoCloseable {
     private final List<Link> links = new CopyOnWriteArrayList<>();
     private final BlockingQueue<Message> replies = new LinkedBlockingQueue<>();
     private final AtomicLong highestKnown = new AtomicLong();
+    private @Nullable Path sharedFile;
 
     Generators(Results results) {
         this.results = results;
     }
 
     /** Launches generators on this machine, and waits for them. */
-    void launch(int count, Cores cores, long heapBytes, Map<String, String> environment) throws IOException {
+    void launch(List<Seats> seats, long heapBytes, Map<String, String> environment) throws IOException {
+        int count = seats.size();
+        if (count > 1) {
+            // A write to a mapped file on a disk can wait for that disk.
+            Path memory = Path.of("/dev/shm");
+            sharedFile = Files.isWritable(memory) ? Files.createTempFile(memory, "fedcat-bench-", "") : null;
+        }
         try (ServerSocket listener = new ServerSocket(0, count, InetAddress.getLoopbackAddress())) {
             for (int i = 0; i < count; i++) {
                 processes.add(GeneratorProcess.launch(
-                        cores.prefix(cores.generators()),
-                        Math.max(1, cores.generators().size() / count),
+                        seats.get(i),
                         Math.min(heapBytes, GeneratorProcess.mostBytes()) / count,
                         (InetSocketAddress) listener.getLocalSocketAddress(),
                         environment));
@@ -66,6 +76,12 @@ final class Generators implements AutoCloseable {
         }
     }
 
+    /** What the generators can all map into their memory, if anything. */
+    @Nullable
+    String sharedFile() {
+        return sharedFile == null ? null : sharedFile.toString();
+    }
+
     void order(Message order) throws IOException, InterruptedException {
         orderEach(unused -> order);
     }
@@ -83,9 +99,12 @@ final class Generators implements AutoCloseable {
     }
 
     @Override
-    public void close() {
+    public void close() throws IOException {
         links.forEach(Link::close);
         processes.forEach(process -> process.destroyForcibly().onExit().join());
+        if (sharedFile != null) {
+            Files.deleteIfExists(sharedFile);
+        }
     }
 
     private void add(Socket socket) throws IOException {

@@ -14,6 +14,10 @@ public record Draws(long seed) {
 
     /** Scatters the bits of a number, one to one. */
     public static long mix(long value) {
-        return new SplittableRandom(value).nextLong();
+        // SplitMix64's step. A SplittableRandom gives the same, but would be garbage a dozen times for each cut.
+        long bits = value + 0x9E3779B97F4A7C15L;
+        bits = (bits ^ (bits >>> 30)) * 0xBF58476D1CE4E5B9L;
+        bits = (bits ^ (bits >>> 27)) * 0x94D049BB133111EBL;
+        return bits ^ (bits >>> 31);
     }
 }

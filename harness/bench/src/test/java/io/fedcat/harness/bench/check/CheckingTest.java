@@ -36,8 +36,9 @@ class CheckingTest {
     private final CreateTable definition = plan.definition(new Draws(1));
     private final Findings findings = new Findings();
     private final TableRecord record = new TableRecord(new Replay(definition, 1, 1), findings);
+    private final HighestVersion highestKnown = HighestVersion.ofThisProcess();
     private final Checker checker =
-            new Checker(Target.Order.CATALOG, 1, Duration.ofSeconds(5), findings, record::check);
+            new Checker(Target.Order.CATALOG, highestKnown, 1, Duration.ofSeconds(5), findings, record::check);
     private final CheckedClient client = new CheckedClient(checker);
 
     /** Stands for what the catalog holds. */
@@ -80,7 +81,7 @@ class CheckingTest {
 
     @Test
     void aCutOlderThanAVersionKnownBeforeItWasAskedForIsStale() {
-        checker.heardOf(4);
+        highestKnown.raiseTo(4);
         receive(3, created);
 
         assertFound("stale");

@@ -1,0 +1,69 @@
+package io.fedcat.harness.bench.generator;
+
+import io.fedcat.harness.bench.subject.Programs;
+import io.fedcat.model.claim.LaneSet;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** Keeps processes and threads to some cores, through {@code taskset}. */
+public final class Affinity {
+    private static final Pattern ALLOWED = Pattern.compile("Cpus_allowed_list:\\s*(\\S+)");
+
+    private Affinity() {}
+
+    /** The cores that this process may use, if it can be kept to fewer. */
+    public static Optional<List<Integer>> allowed() {
+        try {
+            Matcher line = ALLOWED.matcher(Files.readString(Path.of("/proc/self/status")));
+            // The kernel writes sets of cores the way that we write sets of lanes.
+            return line.find() && Programs.find("taskset").isPresent()
+                    ? Optional.of(LaneSet.parse(line.group(1)).stream().boxed().toList())
+                    : Optional.empty();
+        } catch (IOException notLinux) {
+            return Optional.empty();
+        }
+    }
+
+    /** The words before a command that keep it to these cores. */
+    public static List<String> prefix(List<Integer> cores) {
+        return List.of("taskset", "-c", text(cores));
+    }
+
+    public static void moveThisProcess(List<Integer> cores) {
+        taskset("-apc", cores, Long.toString(ProcessHandle.current().pid()));
+    }
+
+    /** Threads that it starts afterwards get the same cores. */
+    static void moveThisThread(List<Integer> cores) {
+        try {
+            Path thread = Files.readSymbolicLink(Path.of("/proc/thread-self"));
+            taskset("-pc", cores, thread.getFileName().toString());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static void taskset(String options, List<Integer> cores, String id) {
+        try {
+            new ProcessBuilder("taskset", options, text(cores), id)
+                    .redirectErrorStream(true)
+                    .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                    .start()
+                    .onExit()
+                    .join();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static String text(List<Integer> cores) {
+        return cores.stream().map(String::valueOf).collect(Collectors.joining(","));
+    }
+}
