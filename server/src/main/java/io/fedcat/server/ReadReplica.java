@@ -31,7 +31,7 @@ final class ReadReplica {
 
     static ReadReplica start(NodeConfig config) throws IOException {
         Peers peers = new Peers(config);
-        Machine machine = new Machine(config);
+        Machine machine = new Machine(config.member(), System::nanoTime);
         Roster roster = Roster.ofReplica(config, peers);
         Subscription subscription = new Subscription(config, peers, roster, machine);
         Operator operator = new ReplicaOperator(config, machine, subscription, roster);

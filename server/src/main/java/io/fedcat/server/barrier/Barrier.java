@@ -3,6 +3,8 @@ package io.fedcat.server.barrier;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.fedcat.catalog.Catalog;
+import io.fedcat.server.state.Applied;
 import io.fedcat.server.state.Machine;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
@@ -11,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,11 +42,14 @@ public final class Barrier {
     private final AtomicBoolean wanted = new AtomicBoolean();
     private volatile long started;
     private volatile long passed;
+    private volatile Applied fresh = new Applied(0, Catalog.EMPTY);
+    private final AtomicInteger underWay = new AtomicInteger();
 
     /** Rounds that wait for this node to apply what they confirmed. Guarded by this. */
     private final Deque<Confirmed> unapplied = new ArrayDeque<>();
 
-    private volatile long awaitedIndex = Long.MAX_VALUE;
+    /** Guarded by this. */
+    private final Recent recent = new Recent(fresh);
 
     // These belong to the peer loop.
     private @Nullable ScheduledFuture<?> nextStart;
@@ -59,6 +65,7 @@ public final class Barrier {
         this.rounds = rounds;
         this.machine = machine;
         machine.onApply(this::applied);
+        applied();
     }
 
     /** The number of a round that has not begun yet, and will. */
@@ -73,6 +80,11 @@ public final class Barrier {
     /** Requests with tickets up to this may be answered. */
     public long passed() {
         return passed;
+    }
+
+    /** What the rounds that have passed confirmed. Read after {@link #passed}, it is fit for those tickets. */
+    public Applied fresh() {
+        return fresh;
     }
 
     void onPass(Runnable listener) {
@@ -124,6 +136,7 @@ public final class Barrier {
         }
         long round = started + 1;
         started = round;
+        underWay.incrementAndGet();
         rounds.begin(troubled).whenComplete((index, failure) -> {
             if (failure == null) {
                 newestConfirmed = Math.max(newestConfirmed, round);
@@ -132,6 +145,7 @@ public final class Barrier {
             } else {
                 newestFailed = Math.max(newestFailed, round);
             }
+            underWay.decrementAndGet();
             plan();
         });
         plan();
@@ -144,22 +158,36 @@ public final class Barrier {
                 unapplied.removeLast();
             }
             unapplied.add(new Confirmed(round, index));
-            awaitedIndex = unapplied.getFirst().index;
         }
-        applied();
+        pass();
     }
 
     private void applied() {
-        if (machine.appliedIndex() < awaitedIndex) {
-            return;
-        }
         synchronized (this) {
-            while (!unapplied.isEmpty() && unapplied.getFirst().index <= machine.appliedIndex()) {
-                passed = Math.max(passed, unapplied.removeFirst().round);
-            }
-            awaitedIndex = unapplied.isEmpty() ? Long.MAX_VALUE : unapplied.getFirst().index;
+            recent.add(machine.applied(), System.nanoTime(), underWay.get() > 0);
         }
-        listeners.forEach(Runnable::run);
-        applied();
+        pass();
+    }
+
+    private void pass() {
+        if (passWhatIsApplied()) {
+            listeners.forEach(Runnable::run);
+        }
+    }
+
+    private synchronized boolean passWhatIsApplied() {
+        long before = passed;
+        while (!unapplied.isEmpty() && unapplied.getFirst().index <= recent.newestIndex()) {
+            Confirmed oldest = unapplied.removeFirst();
+            Applied confirmed = oldest.index <= fresh.index() ? fresh : recent.advanceTo(oldest.index);
+            if (confirmed == null) {
+                // This node has only later catalogs. Another round will find one of them revealed.
+                ticket();
+            } else {
+                fresh = confirmed;
+                passed = Math.max(passed, oldest.round);
+            }
+        }
+        return passed > before;
     }
 }

@@ -5,9 +5,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A majority's word that the entry at {@code committed} is committed, and that nothing beyond it had been acknowledged or
- * served when the round began.
+ * A majority's word that a leader has revealed the entry at {@code revealed}, and that nothing beyond it had been
+ * acknowledged or served when the round began.
  *
+ * @param committed that entry or a later one, which the asker may apply but not serve
  * @param leader the name of the leader that said so; null if the voters' logs showed it without one
  */
-public record Confirmation(Position committed, @Nullable String leader, List<String> voters) {}
+public record Confirmation(
+        Position revealed, Position committed, @Nullable String leader, List<String> voters) {}

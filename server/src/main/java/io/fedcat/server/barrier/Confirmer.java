@@ -1,6 +1,8 @@
 package io.fedcat.server.barrier;
 
 import io.fedcat.model.cluster.Member;
+import io.fedcat.model.codec.ByteReader;
+import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.server.disk.DiskState;
 import io.fedcat.server.disk.Position;
@@ -20,13 +22,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Confirmer {
     private static final long TIMEOUT_MS = 1000;
-    private static final byte[] QUESTION = {};
 
     private final Member self;
     private final Network peers;
     private final Gate gate;
     private final DiskState disk;
     private final Machine machine;
+
+    private Position newestRevealed = Position.NONE;
 
     public Confirmer(Member self, Network peers, Gate gate, DiskState disk, Machine machine) {
         this.self = self;
@@ -36,10 +39,15 @@ public final class Confirmer {
         this.machine = machine;
     }
 
-    public CompletableFuture<byte[]> answer(Member unusedAsker, byte[] unusedQuestion) {
+    /** @param question the last entry that the asker has applied */
+    public CompletableFuture<byte[]> answer(Member asker, byte[] question) {
         if (!gate.isOpen()) {
             return CompletableFuture.failedFuture(
                     ErrorCode.UNAVAILABLE.exception("%s is still recovering", self.name()));
+        }
+        Leadership leadership = machine.leadership();
+        if (leadership != null && leadership.voters().contains(asker)) {
+            leadership.holdBack().asked(asker.name(), new ByteReader(question).number());
         }
         boolean cleared = gate.isCleared();
         return CompletableFuture.completedFuture(standing(cleared, disk.view()).encode());
@@ -64,10 +72,11 @@ public final class Confirmer {
     public CompletableFuture<Confirmation> confirm(List<Member> nodes) {
         CompletableFuture<Confirmation> result = new CompletableFuture<>();
         Tally tally = begin(result);
+        byte[] question = new ByteWriter().number(machine.appliedIndex()).toArray();
         List<CompletableFuture<?>> questions = new ArrayList<>(nodes.size());
         for (Member node : nodes) {
             if (!node.equals(self)) {
-                questions.add(peers.call(node, Verb.CONFIRM, QUESTION, TIMEOUT_MS)
+                questions.add(peers.call(node, Verb.CONFIRM, question, TIMEOUT_MS)
                         .thenAccept(answer ->
                                 tally.add(node.name(), Standing.decode(answer)).ifPresent(result::complete)));
             }
@@ -77,7 +86,14 @@ public final class Confirmer {
                 result.completeExceptionally(ErrorCode.UNAVAILABLE.exception("no majority agreed"));
             }
         });
-        return result;
+        return result.thenApply(this::remember);
+    }
+
+    private Confirmation remember(Confirmation confirmation) {
+        if (newestRevealed.isBehind(confirmation.revealed())) {
+            newestRevealed = confirmation.revealed();
+        }
+        return confirmation;
     }
 
     /** A tally that holds this node's own answer. */
@@ -86,7 +102,7 @@ public final class Confirmer {
         boolean cleared = gate.isCleared();
         DiskState.View view = disk.view();
         Standing own = standing(cleared, view);
-        boolean settled = machine.appliedIndex() >= own.logEnd().index();
+        boolean settled = own.logEnd().equals(newestRevealed);
         Tally tally = new Tally(settled ? own.logEnd() : Position.NONE, names(view.voters()));
         if (open) {
             tally.add(self.name(), own).ifPresent(result::complete);
@@ -101,8 +117,13 @@ public final class Confirmer {
         Position logEnd = cleared ? view.position() : Position.NONE;
         Leadership leadership = machine.leadership();
         return leadership != null && leadership.isEstablished() && leadership.term() == term
-                ? new Standing(term, logEnd, leadership.visibleIndex(), names(leadership.voters()))
-                : new Standing(term, logEnd, 0, List.of());
+                ? new Standing(
+                        term,
+                        logEnd,
+                        leadership.holdBack().revealed().index(),
+                        leadership.committedIndex(),
+                        names(leadership.voters()))
+                : new Standing(term, logEnd, 0, 0, List.of());
     }
 
     private static List<String> names(List<Member> members) {

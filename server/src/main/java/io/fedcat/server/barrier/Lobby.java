@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.fedcat.catalog.Catalog;
 import io.fedcat.model.error.ErrorCode;
-import io.fedcat.server.state.Machine;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.ScheduledExecutorService;
@@ -20,14 +19,12 @@ public final class Lobby {
     private record Waiting(long ticket, long sinceNanos, Consumer<Catalog> read, Consumer<Throwable> fail) {}
 
     private final Barrier barrier;
-    private final Machine machine;
 
     private final Deque<Waiting> waiting = new ArrayDeque<>();
     private final AtomicBoolean needsWaking = new AtomicBoolean();
 
-    public Lobby(ScheduledExecutorService loop, Barrier barrier, Machine machine) {
+    public Lobby(ScheduledExecutorService loop, Barrier barrier) {
         this.barrier = barrier;
-        this.machine = machine;
 
         barrier.onPass(() -> {
             if (needsWaking.getAndSet(false)) {
@@ -53,7 +50,7 @@ public final class Lobby {
     private void admit() {
         needsWaking.set(true);
         long passed = barrier.passed();
-        Catalog fresh = machine.catalog();
+        Catalog fresh = barrier.fresh().catalog();
         while (!waiting.isEmpty() && waiting.getFirst().ticket <= passed) {
             Waiting request = waiting.removeFirst();
             try {

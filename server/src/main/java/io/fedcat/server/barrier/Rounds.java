@@ -2,13 +2,13 @@ package io.fedcat.server.barrier;
 
 import java.util.concurrent.CompletableFuture;
 
-/** How a node learns what it must apply before it answers. A voter asks a majority; a read replica asks a voter. */
+/** How a node learns which catalog it must answer from. A voter asks a majority; a read replica asks a voter. */
 public interface Rounds {
     /**
      * Begins a round, on the peer loop.
      *
      * @param troubled whether the round before this one failed, or is overdue
-     * @return the index of a committed entry, beyond which nothing had been acknowledged or served when the round began
+     * @return the index of a revealed entry, beyond which nothing had been acknowledged or served when the round began
      */
     CompletableFuture<Long> begin(boolean troubled);
 }

@@ -9,22 +9,26 @@ import java.util.List;
  * One voter's answer in a round.
  *
  * @param logEnd where its durable log ends; {@link Position#NONE} until it is cleared, since it may once have held more
- * @param index if it is the established leader of that term, the last entry that anyone can have seen; otherwise 0
+ * @param revealed if it is the established leader of that term, the last entry that anyone can have seen; otherwise 0
+ * @param committed if it leads, a committed entry of its term, which it may not have revealed yet
  * @param voters the names of the voters, if it leads
  */
-record Standing(long term, Position logEnd, long index, List<String> voters) {
+record Standing(long term, Position logEnd, long revealed, long committed, List<String> voters) {
     static Standing decode(byte[] bytes) {
         ByteReader in = new ByteReader(bytes);
-        return new Standing(in.number(), Position.read(in), in.number(), in.list(ByteReader::text));
+        return new Standing(in.number(), Position.read(in), in.number(), in.number(), in.list(ByteReader::text));
     }
 
     byte[] encode() {
         ByteWriter out = new ByteWriter().number(term);
         logEnd.write(out);
-        return out.number(index).list(voters, ByteWriter::text).toArray();
+        return out.number(revealed)
+                .number(committed)
+                .list(voters, ByteWriter::text)
+                .toArray();
     }
 
     boolean leads() {
-        return index > 0;
+        return revealed > 0;
     }
 }

@@ -14,7 +14,7 @@ final class Tally {
     private final List<String> ownVoters;
 
     /**
-     * @param settled where the asker's log ends, if it has applied all of it; otherwise {@link Position#NONE}
+     * @param settled where the asker's log ends, if a leader has revealed that entry; otherwise {@link Position#NONE}
      * @param ownVoters the voters according to that log
      */
     Tally(Position settled, List<String> ownVoters) {
@@ -35,24 +35,27 @@ final class Tally {
         for (Map.Entry<String, Standing> each : answers.entrySet()) {
             Standing leader = each.getValue();
             if (leader.leads() && isMajority(leader.voters(), voter -> voter.term() <= leader.term())) {
-                return Optional.of(
-                        new Confirmation(new Position(leader.term(), leader.index()), each.getKey(), leader.voters()));
+                return Optional.of(new Confirmation(
+                        new Position(leader.term(), leader.revealed()),
+                        new Position(leader.term(), leader.committed()),
+                        each.getKey(),
+                        leader.voters()));
             }
         }
         return Optional.empty();
     }
 
     /**
-     * A majority's logs end at the last entry that the asker has applied. Whatever is committed is on a majority, so there
+     * A majority's logs end at an entry that a leader has revealed. Whatever is committed is on a majority, so there
      * is nothing beyond it, whoever leads or if nobody does.
      *
-     * <p>An entry that is not applied yet will not do, even when a majority holds it and so it must be committed. Serving
-     * it would put this node ahead of what the leader knows, and the next read {@link #byLeader} would go back.
+     * <p>An entry that is not known to be revealed will not do, even when a majority holds it and so it must be committed. Serving
+     * it would put this node ahead of what the leader reports, and the next read {@link #byLeader} would go back.
      */
     private Optional<Confirmation> byLogs() {
         boolean agreed = settled.index() > 0
                 && isMajority(ownVoters, voter -> voter.logEnd().equals(settled));
-        return agreed ? Optional.of(new Confirmation(settled, null, ownVoters)) : Optional.empty();
+        return agreed ? Optional.of(new Confirmation(settled, settled, null, ownVoters)) : Optional.empty();
     }
 
     private boolean isMajority(List<String> voters, Predicate<Standing> agrees) {

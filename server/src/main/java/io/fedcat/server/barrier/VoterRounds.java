@@ -42,10 +42,9 @@ public final class VoterRounds implements Rounds {
             // No leader sends it entries any more, so it would never catch up.
             throw ErrorCode.UNAVAILABLE.exception("%s is not a voter", self.name());
         }
-        long index = confirmation.committed().index();
-        if (machine.appliedIndex() < index && machine.leadership() == null) {
+        if (machine.appliedIndex() < confirmation.committed().index() && machine.leadership() == null) {
             inbox.learnCommit(confirmation.committed());
         }
-        return index;
+        return confirmation.revealed().index();
     }
 }

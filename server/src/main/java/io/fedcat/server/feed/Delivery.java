@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A voter's answer to a {@link Pull}.
  *
- * @param confirmed what the voter had applied once the request had passed its barrier
+ * @param confirmed the entry that the voter's barrier confirmed for the request
  * @param leader the member that it follows; empty if none
  * @param run the entries above {@code after}; absent if the voter no longer has them
  */

@@ -8,6 +8,7 @@ import io.fedcat.server.Operator;
 import io.fedcat.server.barrier.Barrier;
 import io.fedcat.server.barrier.Lobby;
 import io.fedcat.server.peer.Network;
+import io.fedcat.server.state.Applied;
 import io.fedcat.server.state.Machine;
 import java.util.HashMap;
 import java.util.Map;
@@ -27,6 +28,7 @@ public final class Feed {
 
     private record Cursor(long series, long sent) {}
 
+    private final Barrier barrier;
     private final Machine machine;
     private final Tail tail;
     private final Operator operator;
@@ -35,10 +37,11 @@ public final class Feed {
     private final Map<Member, Cursor> cursors = new HashMap<>();
 
     public Feed(Network peers, Barrier barrier, Machine machine, Tail tail, Operator operator) {
+        this.barrier = barrier;
         this.machine = machine;
         this.tail = tail;
         this.operator = operator;
-        this.lobby = new Lobby(peers.loop(), barrier, machine);
+        this.lobby = new Lobby(peers.loop(), barrier);
         this.copies = new Copies(peers.loop());
     }
 
@@ -51,9 +54,9 @@ public final class Feed {
     public CompletableFuture<byte[]> answerCopy(Member unusedReplica, byte[] request) {
         return request.length == 0
                 ? whenFresh(() -> {
-                    Machine.Applied applied = machine.applied();
-                    long id = copies.open(applied.catalog());
-                    return new ByteWriter().number(id).number(applied.index()).toArray();
+                    Applied fresh = barrier.fresh();
+                    long id = copies.open(fresh.catalog());
+                    return new ByteWriter().number(id).number(fresh.index()).toArray();
                 })
                 : copies.next(new ByteReader(request).number());
     }
@@ -62,14 +65,13 @@ public final class Feed {
         Cursor cursor = cursors.get(replica);
         long after =
                 cursor != null && cursor.series == pull.series() ? Math.max(cursor.sent, pull.after()) : pull.after();
-        // The tail may be an entry ahead of this. Nobody else's barrier would wait for that entry yet.
-        long applied = machine.appliedIndex();
-        Tail.Run run = tail.read(after, applied, ENOUGH_BYTES);
+        long confirmed = barrier.fresh().index();
+        Tail.Run run = tail.read(after, confirmed, ENOUGH_BYTES);
         if (cursors.size() >= MOST_CURSORS) {
             cursors.clear();
         }
         cursors.put(replica, new Cursor(pull.series(), run == null ? after : run.through()));
-        return new Delivery(applied, Objects.toString(machine.leader(), ""), after, run);
+        return new Delivery(confirmed, Objects.toString(machine.leader(), ""), after, run);
     }
 
     private CompletableFuture<byte[]> whenFresh(Supplier<byte[]> answer) {

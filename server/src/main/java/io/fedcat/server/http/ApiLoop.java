@@ -65,7 +65,7 @@ final class ApiLoop extends VerticleBase {
     @Override
     public Future<?> start() {
         EventLoop loop = ((ContextInternal) context).nettyEventLoop();
-        Lobby lobby = new Lobby(loop, services.barrier(), services.machine());
+        Lobby lobby = new Lobby(loop, services.barrier());
         Reads reads = new Reads(context, lobby, services, drain);
         Cuts cuts = new Cuts(reads, metrics);
         Entrance entrance =

@@ -63,8 +63,8 @@ public final class RaftNode {
         System.setProperty("jraft.byte_buf.size", Integer.toString(BYTES_PER_MESSAGE));
         PeerId self = PeerIds.of(config.member());
         Node node = RaftServiceFactory.createRaftNode(GROUP, self);
-        Machine machine = new Machine(config);
-        RaftOutbox outbox = new RaftOutbox(config.member(), peers, gate, disk, machine);
+        Machine machine = new Machine(config.member(), System::nanoTime);
+        RaftOutbox outbox = new RaftOutbox(config.member(), peers, gate, disk);
         NodeOptions options = new RaftClient.Options(outbox);
         options.setFsm(new MachineDriver(machine, tail, node, disk, outbox, config.snapshotEvery()));
         options.setServiceFactory(new Stores(config.member(), disk, gate));

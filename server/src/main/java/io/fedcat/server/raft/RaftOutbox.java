@@ -1,7 +1,6 @@
 package io.fedcat.server.raft;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
-import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.util.Endpoint;
 import com.google.protobuf.Message;
@@ -13,7 +12,6 @@ import io.fedcat.server.gate.Gate;
 import io.fedcat.server.gate.Recount;
 import io.fedcat.server.peer.Peers;
 import io.fedcat.server.peer.Verb;
-import io.fedcat.server.state.Machine;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -22,15 +20,15 @@ final class RaftOutbox {
     private final Peers peers;
     private final Gate gate;
     private final DiskState disk;
-    private final Machine machine;
+
     private final Recount recount;
     private final SnapshotSends snapshots = new SnapshotSends();
 
-    RaftOutbox(Member self, Peers peers, Gate gate, DiskState disk, Machine machine) {
+    RaftOutbox(Member self, Peers peers, Gate gate, DiskState disk) {
         this.peers = peers;
         this.gate = gate;
         this.disk = disk;
-        this.machine = machine;
+
         this.recount = new Recount(self, peers, disk);
     }
 
@@ -40,9 +38,6 @@ final class RaftOutbox {
         }
         if (request instanceof AppendEntriesRequest append) {
             note(append);
-        } else if (request instanceof InstallSnapshotRequest install) {
-            // It may end on a change of the voters, which this leader has committed but will never apply.
-            machine.announcing(install.getMeta().getLastIncludedIndex());
         }
         byte[] bytes = RaftCodec.encode(request);
         Supplier<CompletableFuture<Message>> call =
@@ -68,8 +63,7 @@ final class RaftOutbox {
     }
 
     private void note(AppendEntriesRequest append) {
-        // A follower may apply and serve what it is told is committed before the leader has applied it.
-        machine.announcing(append.getCommittedIndex());
+
         int count = append.getEntriesCount();
         if (count > 0) {
             disk.sending(new Position(append.getEntries(count - 1).getTerm(), append.getPrevLogIndex() + count));

@@ -4,21 +4,22 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.fedcat.model.cluster.Member;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
 /** What a node knows as the leader of one term. */
 public final class Leadership {
     private final long term;
     private final long clockAtStartMs;
     private final long startNanos = System.nanoTime();
-    private final AtomicLong visibleIndex;
+    private final HoldBack holdBack;
+    private volatile long committedIndex;
     private volatile boolean established;
     private volatile List<Member> voters;
 
-    Leadership(long term, long clockAtStartMs, List<Member> voters, AtomicLong visibleIndex) {
+    Leadership(long term, Applied atStart, List<Member> voters, LongSupplier nanos) {
         this.term = term;
-        this.visibleIndex = visibleIndex;
-        this.clockAtStartMs = clockAtStartMs;
+        this.clockAtStartMs = atStart.catalog().clock().clockMs();
+        this.holdBack = new HoldBack(atStart, nanos);
         this.voters = voters;
     }
 
@@ -35,14 +36,18 @@ public final class Leadership {
         return NANOSECONDS.toMillis(System.nanoTime() - startNanos);
     }
 
-    /** Whether an entry of its own has been applied. Until then {@link #visibleIndex} means nothing. */
+    /** Whether it has revealed an entry of its own. From then on, no node has acknowledged or served a later one. */
     public boolean isEstablished() {
         return established;
     }
 
-    /** A committed entry of this term, at or beyond all that any node has acknowledged or served up to this term. */
-    public long visibleIndex() {
-        return visibleIndex.get();
+    public HoldBack holdBack() {
+        return holdBack;
+    }
+
+    /** The entry that it began to apply last, which followers should be applying too. */
+    public long committedIndex() {
+        return committedIndex;
     }
 
     /** The last voters to be committed. A majority of them overlaps every majority that could elect a later leader. */
@@ -55,7 +60,15 @@ public final class Leadership {
     }
 
     void applying(long index) {
-        visibleIndex.accumulateAndGet(index, Math::max);
-        established = true;
+        committedIndex = index;
+    }
+
+    void applied(Applied entry) {
+        holdBack.add(entry);
+        if (!established) {
+            // All readers are waiting for this one.
+            holdBack.revealAll();
+            established = true;
+        }
     }
 }

@@ -4,13 +4,12 @@ import io.fedcat.catalog.Catalog;
 import io.fedcat.catalog.Command;
 import io.fedcat.catalog.Step;
 import io.fedcat.model.cluster.Member;
-import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.server.watch.Refusals;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,16 +22,11 @@ public final class Machine {
         void changed(@Nullable Member old, @Nullable Member leader);
     }
 
-    /** A catalog, and the last entry that it includes. */
-    public record Applied(long index, Catalog catalog) {}
-
     private final Member self;
+    private final LongSupplier nanos;
     private final Watchers watchers = new Watchers();
     private final Refusals refusals = new Refusals();
     private final List<LeaderListener> leaderListeners = new CopyOnWriteArrayList<>();
-
-    /** It outlives a leadership, because a hand-over that fails ends one and begins another while entries commit. */
-    private final AtomicLong visibleIndex = new AtomicLong();
 
     private volatile Runnable applyListener = () -> {};
 
@@ -41,17 +35,18 @@ public final class Machine {
     private volatile @Nullable Leadership leadership;
     private volatile CompletableFuture<Void> nextLeader = new CompletableFuture<>();
 
-    public Machine(NodeConfig config) {
-        this.self = config.member();
+    public Machine(Member self, LongSupplier nanos) {
+        this.nanos = nanos;
+        this.self = self;
     }
 
-    /** It may be stale. Only after a read barrier is it fit for a client. */
+    /** It may be stale, or not revealed yet. Clients get theirs from the read barrier. */
     public Catalog catalog() {
-        return applied.catalog;
+        return applied.catalog();
     }
 
     public long appliedIndex() {
-        return applied.index;
+        return applied.index();
     }
 
     public Applied applied() {
@@ -89,13 +84,21 @@ public final class Machine {
         applyListener = listener;
     }
 
-    /** Called, on any thread, before a follower is told that {@code index} is committed. */
-    public void announcing(long index) {
-        visibleIndex.accumulateAndGet(index, Math::max);
+    /** Returns once no round that begins can confirm less than this entry, which has been applied. */
+    public void awaitRevealed(long index) throws InterruptedException {
+        Leadership own = leadership;
+        if (own != null) {
+            own.holdBack().await(index);
+        }
     }
 
     /** Applies the commands of one entry. Readers see none of them, then all. */
     public List<Step> apply(long term, long index, List<Command> commands) {
+        Leadership current = leadership;
+        Leadership own = current != null && current.term() == term ? current : null;
+        if (own != null) {
+            own.applying(index);
+        }
         List<Step> steps = new ArrayList<>(commands.size());
         Catalog next = catalog();
         for (Command command : commands) {
@@ -104,37 +107,45 @@ public final class Machine {
             steps.add(step);
             next = step.catalog();
         }
-        // Before the state can be served, so that no barrier that starts afterwards settles for less.
-        Leadership own = leadership;
-        if (own != null && own.term() == term) {
-            own.applying(index);
+        Applied entry = new Applied(index, next);
+        if (own != null) {
+            own.applied(entry);
         }
-        publish(index, next);
+        publish(entry);
         steps.forEach(step -> step.changed().forEach(watchers::wake));
         return steps;
     }
 
     public void restore(long index, Catalog restored) {
-        publish(index, restored);
+        publish(new Applied(index, restored));
         LOG.info("Loaded a snapshot of version {}, at entry {}", restored.version(), index);
     }
 
     /** Every entry of earlier terms has been applied by now, so the catalog's clock is the last stamp in the log. */
     public void lead(long term, List<Member> voters) {
-        leadership = new Leadership(term, catalog().clock().clockMs(), voters, visibleIndex);
+        changeLeadership(new Leadership(term, applied, voters, nanos));
         LOG.info("Leading in term {}", term);
         changeLeader(self);
     }
 
     public void follow(@Nullable Member newLeader) {
-        leadership = null;
+        changeLeadership(null);
         LOG.info("Following {}", newLeader == null ? "nobody" : newLeader.name());
         changeLeader(newLeader);
     }
 
-    private void publish(long index, Catalog next) {
-        applied = new Applied(index, next);
+    private void publish(Applied entry) {
+        applied = entry;
         applyListener.run();
+    }
+
+    /** Whoever leads next begins by revealing a later entry, so what is held may be acknowledged once no round asks for it. */
+    private void changeLeadership(@Nullable Leadership next) {
+        Leadership ended = leadership;
+        leadership = next;
+        if (ended != null) {
+            ended.holdBack().revealAll();
+        }
     }
 
     private void changeLeader(@Nullable Member newLeader) {

@@ -11,8 +11,11 @@ import io.fedcat.server.raft.RaftNode;
 import io.fedcat.server.state.Entries;
 import io.fedcat.server.state.Leadership;
 import io.fedcat.server.state.Sent;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +32,8 @@ final class Batcher {
 
     private final RaftNode raft;
     private final Backlog<Awaited> backlog = new Backlog<>();
+    private final Executor outcomes =
+            Executors.newSingleThreadExecutor(new DefaultThreadFactory("fedcat-outcomes", true));
     private int underWay;
 
     Batcher(RaftNode raft) {
@@ -70,12 +75,22 @@ final class Batcher {
                     entryEnded();
                     if (failure != null) {
                         fail(batch, failure);
-                        return;
-                    }
-                    for (int i = 0; i < batch.size(); i++) {
-                        batch.get(i).step.complete(steps.get(i));
+                    } else {
+                        long index = raft.machine().appliedIndex();
+                        outcomes.execute(() -> completeOnceRevealed(index, batch, steps));
                     }
                 });
+    }
+
+    private void completeOnceRevealed(long index, List<Awaited> batch, List<Step> steps) {
+        try {
+            raft.machine().awaitRevealed(index);
+            for (int i = 0; i < batch.size(); i++) {
+                batch.get(i).step.complete(steps.get(i));
+            }
+        } catch (InterruptedException e) {
+            fail(batch, e);
+        }
     }
 
     private synchronized void entryEnded() {

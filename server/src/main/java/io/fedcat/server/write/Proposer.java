@@ -52,7 +52,7 @@ public final class Proposer {
         timers.scheduleWithFixedDelay(this::endCostlyPins, 0, TICK_MS, MILLISECONDS);
     }
 
-    /** Completes on the apply thread. */
+    /** Completes once the request is applied and revealed. */
     CompletableFuture<Step> submit(Identity sender, Submission submission) {
         long bytes = submission.bytes().length + Headroom.growth(submission.request());
         try {
@@ -69,7 +69,7 @@ public final class Proposer {
             return notLeading();
         }
         // The version first: the tick says that the versions before it were superseded by the time of its stamp.
-        long version = machine.catalog().version();
+        long version = leadership.holdBack().revealed().catalog().version();
         Command.Tick tick = new Command.Tick(leadership.stampMs(), version, retentionMs);
         return raft.propose(leadership, List.of(tick), Entries.tick(tick)).thenApply(steps -> steps.get(0));
     }

@@ -16,14 +16,14 @@ class TallyTest {
         Tally tally = new Tally(Position.NONE, THREE);
 
         assertThat(tally.add("b", follower(4, END))).isEmpty();
-        assertThat(tally.add("a", new Standing(4, new Position(4, 12), 11, THREE)))
-                .contains(new Confirmation(new Position(4, 11), "a", THREE));
+        assertThat(tally.add("a", new Standing(4, new Position(4, 13), 11, 12, THREE)))
+                .contains(new Confirmation(new Position(4, 11), new Position(4, 12), "a", THREE));
     }
 
     @Test
     void aDeposedLeaderIsNotBelieved() {
         Tally tally = new Tally(Position.NONE, THREE);
-        tally.add("a", new Standing(4, END, 10, THREE));
+        tally.add("a", new Standing(4, END, 10, 10, THREE));
         tally.add("stranger", follower(4, END));
 
         assertThat(tally.add("b", follower(5, new Position(5, 11)))).isEmpty();
@@ -35,7 +35,7 @@ class TallyTest {
         Tally tally = new Tally(END, four);
         tally.add("b", follower(4, END));
 
-        assertThat(tally.add("a", new Standing(4, END, 10, four))).isEmpty();
+        assertThat(tally.add("a", new Standing(4, END, 10, 10, four))).isEmpty();
     }
 
     @Test
@@ -43,7 +43,7 @@ class TallyTest {
         Tally tally = new Tally(END, FIVE);
         tally.add("b", follower(4, END));
 
-        assertThat(tally.add("a", new Standing(4, END, 10, FIVE))).isEmpty();
+        assertThat(tally.add("a", new Standing(4, END, 10, 10, FIVE))).isEmpty();
         assertThat(tally.add("c", follower(4, END))).isPresent();
     }
 
@@ -52,7 +52,7 @@ class TallyTest {
         Tally tally = new Tally(END, THREE);
         tally.add("b", follower(5, END));
 
-        assertThat(tally.add("c", follower(5, END))).contains(new Confirmation(END, null, THREE));
+        assertThat(tally.add("c", follower(5, END))).contains(new Confirmation(END, END, null, THREE));
     }
 
     @Test
@@ -72,6 +72,6 @@ class TallyTest {
     }
 
     private static Standing follower(long term, Position logEnd) {
-        return new Standing(term, logEnd, 0, List.of());
+        return new Standing(term, logEnd, 0, 0, List.of());
     }
 }

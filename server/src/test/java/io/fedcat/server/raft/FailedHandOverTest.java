@@ -26,14 +26,15 @@ class FailedHandOverTest {
             Machine machine = leader.raft.machine();
             Leadership before = requireNonNull(machine.leadership());
             leader.write(1);
-            long served = machine.appliedIndex() + 2;
+            long lastEntry = machine.appliedIndex() + 2;
+            long served;
             group.voters.forEach(voter -> voter.tap =
                     (request, deliver) -> request instanceof TimeoutNowRequest ? Voter.lost() : deliver.get());
             CompletableFuture<Void> applyAgain = new CompletableFuture<>();
             CompletableFuture<Long> firstConfirmed = new CompletableFuture<>();
             machine.onLeaderChange((old, next) -> applyAgain.join());
-            machine.onApply(() ->
-                    firstConfirmed.complete(requireNonNull(machine.leadership()).visibleIndex()));
+            machine.onApply(() -> firstConfirmed.complete(
+                    requireNonNull(machine.leadership()).holdBack().revealed().index()));
 
             try {
                 var unused = leader.raft.handOverLeadership();
@@ -42,15 +43,19 @@ class FailedHandOverTest {
                 for (int i = 0; i < 2; i++) {
                     var unusedSteps = leader.raft.propose(before, List.of(tick), Entries.tick(tick));
                 }
+                List<Voter> followers = group.voters.stream()
+                        .filter(voter -> !voter.equals(leader))
+                        .toList();
                 eventually(
-                        "a follower applies them",
-                        () -> group.voters.stream()
-                                .anyMatch(voter -> voter.raft.machine().appliedIndex() == served));
+                        "the followers apply them",
+                        () -> followers.stream()
+                                .allMatch(voter -> voter.raft.machine().appliedIndex() == lastEntry));
+                served = followers.get(0).beginRound().join();
             } finally {
                 applyAgain.complete(null);
             }
 
-            assertThat(firstConfirmed.join()).isEqualTo(served);
+            assertThat(firstConfirmed.join()).isGreaterThanOrEqualTo(served);
         }
     }
 

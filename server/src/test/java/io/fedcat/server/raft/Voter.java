@@ -119,15 +119,11 @@ final class Voter {
         Group.eventually("the log is truncated", () -> disk.firstIndex() > end + 1);
     }
 
-    /** What the barrier does while reads wait. */
-    void beginRound() {
-        peers.loop().execute(() -> rounds.begin(true));
-    }
-
-    /** Sends a request as if its library had. */
-    void send(Voter to, Message request) {
-        var unused = new RaftOutbox(config.member(), peers, gate, disk, raft.machine())
-                .send(PeerIds.of(to.config.member()).getEndpoint(), request, ELECTION_TIMEOUT_MS);
+    /** What the barrier does while reads wait. Completes with the entry that they would be served, or with 0. */
+    CompletableFuture<Long> beginRound() {
+        return CompletableFuture.supplyAsync(() -> rounds.begin(true), peers.loop())
+                .thenCompose(round -> round)
+                .exceptionally(unconfirmed -> 0L);
     }
 
     void cutOff() {

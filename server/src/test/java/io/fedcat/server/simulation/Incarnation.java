@@ -57,6 +57,7 @@ final class Incarnation implements Network {
     private final Wire wire;
     private final Ledger ledger;
     private final List<Read> reads = new ArrayList<>();
+    private long nanos;
 
     /** Only for its event loop, whose clock stands still until it is moved. */
     private final EmbeddedChannel loop = new EmbeddedChannel();
@@ -69,7 +70,7 @@ final class Incarnation implements Network {
         witness = Witness.at(config.witnessFile());
         gate = new Gate(witness);
         disk = new DiskState(disks.get(disks.size() - 1).founders(), gate);
-        machine = new Machine(config);
+        machine = new Machine(config.member(), () -> nanos);
         recount = new Recount(self, this, disk);
         raft = new Raft(this, new Storage(disks, disk), wire, ledger);
         confirmer = new Confirmer(self, this, gate, disk, machine);
@@ -82,6 +83,13 @@ final class Incarnation implements Network {
     void waitAWhile() {
         loop.advanceTimeBy(1, SECONDS);
         loop.runPendingTasks();
+        outwaitReaders();
+    }
+
+    /** Lets the time pass for which a leader holds an entry back. */
+    void outwaitReaders() {
+        nanos += SECONDS.toNanos(1);
+        raft.acknowledge();
     }
 
     Read read() {
@@ -104,8 +112,8 @@ final class Incarnation implements Network {
             }
             ledger.declaredCommitted(confirmation.committed());
             raft.learnCommit(confirmation.committed());
-            if (machine.appliedIndex() >= confirmation.committed().index()) {
-                ledger.served(machine.appliedIndex(), read.shownBefore);
+            if (machine.appliedIndex() >= confirmation.revealed().index()) {
+                ledger.served(confirmation.revealed().index(), read.shownBefore);
                 read.served = true;
             }
         }
@@ -120,6 +128,7 @@ final class Incarnation implements Network {
     private Optional<byte[]> answer(Member asker, Verb verb, byte[] request) {
         CompletableFuture<byte[]> answer =
                 verb == Verb.REPORT ? recovery.answer(asker, request) : confirmer.answer(asker, request);
+        raft.acknowledge();
         return answer.isCompletedExceptionally() ? Optional.empty() : Optional.of(answer.join());
     }
 

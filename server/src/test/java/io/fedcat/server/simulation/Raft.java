@@ -41,6 +41,7 @@ final class Raft {
 
     private int committed;
     private int applied;
+    private int ownApplied;
 
     Raft(Incarnation node, Storage storage, Wire wire, Ledger ledger) {
         this.node = node;
@@ -119,7 +120,7 @@ final class Raft {
         long term = term();
         Log sent = log.upTo(upTo);
         int news = Math.min(committed, upTo);
-        node.machine.announcing(committed);
+
         node.disk.sending(sent.end());
         send(Wire.Kind.APPEND, to, other -> other.append(term, sent, news), () -> countAcknowledgement(to, upTo));
     }
@@ -136,11 +137,21 @@ final class Raft {
             boolean own = leads() && entry.term() == term();
             if (!entry.configures()) {
                 node.machine.apply(entry.term(), applied, List.of(new Command.Tick(0, 0, 1)));
-                ledger.show(own ? applied : 0);
+                ownApplied = own ? applied : ownApplied;
+                acknowledge();
             } else if (own) {
                 configured(entry.voters());
             }
         }
+    }
+
+    /** Tells the writers as soon as the batcher would. */
+    void acknowledge() {
+        Leadership leadership = node.machine.leadership();
+        ledger.show(
+                leadership == null
+                        ? ownApplied
+                        : Math.min(ownApplied, leadership.holdBack().revealed().index()));
     }
 
     private void configured(Lineup voters) {
@@ -245,6 +256,7 @@ final class Raft {
     private void follow(long term) {
         role = Role.FOLLOWER;
         node.machine.follow(null);
+        acknowledge();
         if (term > term()) {
             storage.store(term, null);
         }

@@ -20,7 +20,7 @@ class ReadRoundsTest extends Scene {
     void aMajorityWithEqualLogsServesWithoutALeader() {
         cluster.establish(west, all);
         cluster.replicate(west, all);
-        east.raft().apply();
+        assertThat(cluster.read(east, all).isServed()).isTrue();
         westSide.forEach(Node::kill);
 
         assertThat(cluster.read(east, eastMajority).isServed()).isTrue();
@@ -30,7 +30,7 @@ class ReadRoundsTest extends Scene {
     void aMajorityWhoseLogsDifferDoesNot() {
         cluster.establish(west, all);
         cluster.replicate(west, all);
-        east.raft().apply();
+        assertThat(cluster.read(east, all).isServed()).isTrue();
         cluster.save(west, westMajority);
         westSide.forEach(Node::kill);
 
@@ -41,7 +41,7 @@ class ReadRoundsTest extends Scene {
     void anOldDiskDoesNotMakeLogsEqual() {
         cluster.establish(west, all);
         cluster.replicate(west, all);
-        east.raft().apply();
+        assertThat(cluster.read(east, all).isServed()).isTrue();
         Disk before = pivot.disk();
         cluster.save(west, westMajority);
         pivot.powerOff().restore(before).start();
@@ -63,6 +63,23 @@ class ReadRoundsTest extends Scene {
         pivot.kill().start();
         cluster.read(west, westMajority);
 
+        assertHeals();
+    }
+
+    @Test
+    void equalLogsDoNotRevealWhatTheLeaderHoldsBack() {
+        cluster.establish(west, all);
+        cluster.read(pivot, all);
+        cluster.read(east, all);
+        west.raft().write();
+        cluster.replicate(west, all);
+        cluster.replicate(west, all);
+        east.raft().apply();
+
+        assertThat(cluster.read(east, eastMajority).isServed()).isFalse();
+        assertThat(cluster.read(east, all).isServed()).isTrue();
+        assertThat(cluster.ledger.shown()).isLessThan(east.process().machine.appliedIndex());
+        assertThat(cluster.read(west, westMajority).isServed()).isTrue();
         assertHeals();
     }
 

@@ -1,0 +1,107 @@
+package io.fedcat.server.state;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongSupplier;
+
+/**
+ * Decides when the leader reveals an entry that it has applied. Until then no round reports it and none of its commits
+ * is acknowledged, so no cut needs to include it. It is held until the followers that are busy with reads have applied it
+ * too. That moves the wait for a slow or large commit from every reader to that commit's writer.
+ *
+ * <p>The clock decides only who waits. Any moment between applying and acknowledging would be a safe one.
+ */
+public final class HoldBack {
+    /** A follower that has begun no round for this long has no readers, or has stopped. */
+    private static final long QUIET_NANOS = MILLISECONDS.toNanos(5);
+
+    private static final long LONGEST_NANOS = MILLISECONDS.toNanos(20);
+
+    /** A follower that needed longer is not waited for during this time, so that it cannot slow many commits. */
+    private static final long IGNORED_NANOS = MILLISECONDS.toNanos(1000);
+
+    private record Held(Applied entry, long sinceNanos) {}
+
+    private static final class Follower {
+        long appliedIndex;
+        long askedAtNanos;
+        long ignoredUntilNanos;
+
+        boolean needsTimeFor(Held held, long nowNanos) {
+            return appliedIndex < held.entry.index()
+                    && nowNanos - askedAtNanos < QUIET_NANOS
+                    && nowNanos - ignoredUntilNanos >= 0;
+        }
+    }
+
+    private final LongSupplier nanos;
+    private final Deque<Held> held = new ArrayDeque<>();
+    private final Map<String, Follower> followers = new HashMap<>();
+    private Applied revealed;
+
+    HoldBack(Applied revealed, LongSupplier nanos) {
+        this.revealed = revealed;
+        this.nanos = nanos;
+    }
+
+    /** The newest entry that may be served. It never goes back. */
+    public synchronized Applied revealed() {
+        revealWhatIsDue();
+        return revealed;
+    }
+
+    /** Returns once the commits up to this applied entry may be acknowledged. */
+    synchronized void await(long index) throws InterruptedException {
+        for (revealWhatIsDue(); !held.isEmpty() && held.getFirst().entry.index() <= index; revealWhatIsDue()) {
+            wait(1);
+        }
+    }
+
+    /** A follower has begun a round, having applied this much. */
+    public synchronized void asked(String name, long appliedIndex) {
+        long now = nanos.getAsLong();
+        Follower follower = followers.get(name);
+        if (follower == null) {
+            follower = new Follower();
+            follower.ignoredUntilNanos = now;
+            followers.put(name, follower);
+        }
+        follower.appliedIndex = appliedIndex;
+        follower.askedAtNanos = now;
+    }
+
+    synchronized void add(Applied entry) {
+        held.add(new Held(entry, nanos.getAsLong()));
+        revealWhatIsDue();
+    }
+
+    /** Waits for none of the followers that have asked so far. */
+    synchronized void revealAll() {
+        followers.clear();
+        revealWhatIsDue();
+    }
+
+    private void revealWhatIsDue() {
+        while (!held.isEmpty() && isDue(held.getFirst())) {
+            revealed = held.removeFirst().entry;
+            notifyAll();
+        }
+    }
+
+    private boolean isDue(Held oldest) {
+        long now = nanos.getAsLong();
+        for (Follower follower : followers.values()) {
+            if (follower.needsTimeFor(oldest, now)) {
+                if (now - oldest.sinceNanos < LONGEST_NANOS) {
+                    return false;
+                }
+                follower.ignoredUntilNanos = now + IGNORED_NANOS;
+            }
+        }
+        return true;
+    }
+}

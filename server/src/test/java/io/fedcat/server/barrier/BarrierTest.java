@@ -1,0 +1,89 @@
+package io.fedcat.server.barrier;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fedcat.catalog.Catalog;
+import io.fedcat.model.cluster.Member;
+import io.fedcat.server.state.Machine;
+import io.netty.channel.DefaultEventLoop;
+import io.netty.channel.EventLoop;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** The test plays the voters, by answering each round with the entry that they would confirm. */
+class BarrierTest {
+    private final EventLoop loop = new DefaultEventLoop();
+    private final Machine machine = new Machine(Member.parse("a@localhost:1:2"), System::nanoTime);
+    private final BlockingQueue<CompletableFuture<Long>> rounds = new LinkedBlockingQueue<>();
+    private final Barrier barrier = new Barrier(
+            loop,
+            troubled -> {
+                CompletableFuture<Long> round = new CompletableFuture<>();
+                rounds.add(round);
+                return round;
+            },
+            machine);
+
+    @AfterEach
+    void stop() {
+        loop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    }
+
+    @Test
+    void aReadWaitsUntilTheConfirmedEntryIsApplied() throws InterruptedException {
+        apply(1);
+        long ticket = barrier.ticket();
+
+        confirm(2);
+        assertThat(barrier.passed()).isLessThan(ticket);
+
+        apply(2);
+        assertServed(ticket, 2);
+    }
+
+    @Test
+    void whatIsAppliedButNotRevealedIsNotServed() throws InterruptedException {
+        apply(1);
+        long ticket = barrier.ticket();
+        apply(2);
+        apply(3);
+
+        confirm(2);
+
+        assertServed(ticket, 2);
+    }
+
+    /** Such as one that ends on a change of the voters, which no leader ever reveals. */
+    @Test
+    void aSnapshotBeyondTheConfirmedEntryIsNotServedEither() throws InterruptedException {
+        machine.restore(5, Catalog.EMPTY);
+        long ticket = barrier.ticket();
+
+        confirm(4);
+        assertThat(barrier.passed()).isLessThan(ticket);
+
+        apply(6);
+        confirm(6);
+        assertServed(ticket, 6);
+    }
+
+    private void apply(long index) {
+        machine.apply(1, index, List.of());
+    }
+
+    private void confirm(long index) throws InterruptedException {
+        CompletableFuture<Long> round = requireNonNull(rounds.poll(10, TimeUnit.SECONDS), "no round began");
+        loop.submit(() -> round.complete(index)).sync();
+    }
+
+    private void assertServed(long ticket, long index) {
+        assertThat(barrier.passed()).isGreaterThanOrEqualTo(ticket);
+        assertThat(barrier.fresh().index()).isEqualTo(index);
+    }
+}
