@@ -30,6 +30,7 @@ public final class ServerMain {
         NodeConfig config = ConfigFile.read(configFile);
         Exposure.check(config);
         Runnable leave = config.replica() ? ReadReplica.start(config)::leave : Server.start(config, configFile)::leave;
+        OldGarbage.keepSmall();
         Runtime.getRuntime().addShutdownHook(new Thread(leave, "fedcat-shutdown"));
         new CountDownLatch(1).await();
     }

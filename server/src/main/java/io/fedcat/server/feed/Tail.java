@@ -1,11 +1,14 @@
 package io.fedcat.server.feed;
 
+import static java.util.concurrent.TimeUnit.MINUTES;
+
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +19,11 @@ public final class Tail {
     private static final int PAGE_BYTES = 256 << 10;
     private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
 
+    /** Without this, a catalog with few commits would take hours to fill it, and look like a leak meanwhile. */
+    private static final long KEPT_NANOS = MINUTES.toNanos(2);
+
     /** Holds entries above {@code after}, up to its buffer's position. What has been written never changes. */
-    private record Page(long after, ByteBuffer buffer) {}
+    private record Page(long after, ByteBuffer buffer, long begunAtNanos) {}
 
     /** All the entries above some index, up to {@code through}. Each is an index, a length and the bytes. */
     record Run(long through, ByteBuffer entries) {
@@ -38,15 +44,17 @@ public final class Tail {
     }
 
     private final int mostBytes;
+    private final LongSupplier nanos;
     private final Deque<Page> pages = new ArrayDeque<>();
     private long lastIndex;
     private long bytes;
 
     public Tail() {
-        this((int) Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 32));
+        this((int) Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 32), System::nanoTime);
     }
 
-    Tail(int mostBytes) {
+    Tail(int mostBytes, LongSupplier nanos) {
+        this.nanos = nanos;
         this.mostBytes = mostBytes;
     }
 
@@ -54,10 +62,11 @@ public final class Tail {
     public synchronized void add(long index, ByteBuffer entry) {
         int size = HEADER_BYTES + entry.remaining();
         if (pages.isEmpty() || pages.getLast().buffer.remaining() < size) {
-            while (!pages.isEmpty() && bytes >= mostBytes) {
+            long now = nanos.getAsLong();
+            while (!pages.isEmpty() && (bytes >= mostBytes || isFirstPageOld(now))) {
                 bytes -= pages.removeFirst().buffer.capacity();
             }
-            pages.add(new Page(lastIndex, ByteBuffer.allocate(Math.max(PAGE_BYTES, size))));
+            pages.add(new Page(lastIndex, ByteBuffer.allocate(Math.max(PAGE_BYTES, size)), now));
             bytes += pages.getLast().buffer.capacity();
         }
         pages.getLast().buffer.putLong(index).putInt(entry.remaining()).put(entry.duplicate());
@@ -100,6 +109,11 @@ public final class Tail {
         ByteBuffer entries = ByteBuffer.allocate(size);
         parts.forEach(entries::put);
         return new Run(reached, entries.flip());
+    }
+
+    /** Its newest entry is about as old as the page after it. */
+    private boolean isFirstPageOld(long now) {
+        return pages.stream().skip(1).limit(1).anyMatch(second -> now - second.begunAtNanos > KEPT_NANOS);
     }
 
     private synchronized @Nullable Deque<ByteBuffer> pagesAbove(long after) {

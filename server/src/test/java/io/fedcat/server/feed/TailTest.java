@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -13,7 +14,8 @@ import org.junit.jupiter.api.Test;
 class TailTest {
     private static final int PLENTY = Integer.MAX_VALUE;
 
-    private final Tail tail = new Tail(1 << 20);
+    private long nanos;
+    private final Tail tail = new Tail(1 << 20, () -> nanos);
 
     @Test
     void everyRangeComesBackWholeAcrossPagesAndGapsInTheIndexes() {
@@ -51,6 +53,18 @@ class TailTest {
 
         assertThat(tail.read(499, 501, PLENTY)).isNull();
         assertThat(indexes(tail.read(500, 501, PLENTY))).containsExactly(501L);
+    }
+
+    @Test
+    void itForgetsOldEntriesLongBeforeItIsFull() {
+        for (long minute = 1; minute <= 4; minute++) {
+            add(minute, 200_000);
+            nanos += TimeUnit.SECONDS.toNanos(61);
+        }
+        add(5, 200_000);
+
+        assertThat(tail.read(1, 5, PLENTY)).isNull();
+        assertThat(indexes(tail.read(2, 5, PLENTY))).containsExactly(3L, 4L, 5L);
     }
 
     private void add(long index, int size) {
