@@ -11,11 +11,9 @@ import io.fedcat.acceptance.support.Answer;
 import io.fedcat.acceptance.support.Call;
 import io.fedcat.acceptance.support.Events;
 import io.fedcat.acceptance.support.Http;
-import io.fedcat.acceptance.support.Testbed;
+import io.fedcat.acceptance.support.SharedCluster;
 import io.fedcat.acceptance.support.Traffic;
-import io.fedcat.client.FedcatClient;
 import io.fedcat.client.PinnedCut;
-import io.fedcat.local.LocalCluster;
 import io.fedcat.local.LocalNode;
 import io.fedcat.model.change.AddLanes;
 import io.fedcat.model.change.AttachSource;
@@ -37,34 +35,21 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Whatever a client holds, its binary cut decodes to the JSON cut of the same version. */
-class BinaryCutsIT {
-    @RegisterExtension
-    static final Testbed TESTBED = new Testbed();
-
-    private static LocalCluster cluster;
-    private static FedcatClient client;
-
-    @BeforeAll
-    static void start() {
-        cluster = TESTBED.cluster(3);
-        client = TESTBED.client(cluster);
-    }
+class BinaryCutsIT extends SharedCluster {
 
     @Test
     void coldWarmAndLongIdleClientsAllSeeTheJsonCutUnderChurn() {
-        Traffic traffic = TESTBED.traffic(cluster);
-        Events warm = traffic.events().through(TESTBED.client(cluster));
-        Events idle = traffic.events().through(TESTBED.client(cluster));
-        Events cold = traffic.events().through(TESTBED.client(cluster));
+        Traffic traffic = testbed.traffic(cluster);
+        Events warm = traffic.events().through(testbed.client(cluster));
+        Events idle = traffic.events().through(testbed.client(cluster));
+        Events cold = traffic.events().through(testbed.client(cluster));
 
         for (int round = 0; round < 5; round++) {
             assertEqualsJsonAtItsVersion(idle.cut());
-            Stream.generate(warm::cut).limit(10).toList().forEach(BinaryCutsIT::assertEqualsJsonAtItsVersion);
+            Stream.generate(warm::cut).limit(10).toList().forEach(this::assertEqualsJsonAtItsVersion);
             cold.client().forget(Events.NAME);
             assertEqualsJsonAtItsVersion(cold.cut());
             traffic.awaitProgress();
@@ -117,7 +102,7 @@ class BinaryCutsIT {
     void aTableThatIsDroppedAndCreatedAgainIsNotMistakenForTheOneHeld() {
         Events first = Events.create(client, 4);
         first.fillLog(100);
-        Events away = first.through(TESTBED.client(cluster));
+        Events away = first.through(testbed.client(cluster));
         Table dropped = away.now();
 
         first.save(new DropTable(first.name(), first.firstSchemaId()));
@@ -144,7 +129,7 @@ class BinaryCutsIT {
         assertEqualsJsonAtItsVersion(both.join());
     }
 
-    private static void assertEqualsJsonAtItsVersion(PinnedCut binary) {
+    private void assertEqualsJsonAtItsVersion(PinnedCut binary) {
         List<Table> tables = binary.cut().tables();
         PinnedCut json = client.cutAt(
                         binary.version(), tables.stream().map(Table::name).toList(), "test", Duration.ofMinutes(1))

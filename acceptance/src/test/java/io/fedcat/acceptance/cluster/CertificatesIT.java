@@ -1,6 +1,7 @@
 package io.fedcat.acceptance.cluster;
 
 import static io.fedcat.acceptance.support.Checks.eventually;
+import static io.fedcat.local.net.PeerFrames.frame;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,10 +15,10 @@ import io.fedcat.local.ClusterBuilder;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.local.LocalNode;
 import io.fedcat.local.Probe;
+import io.fedcat.local.net.PeerFrames;
 import io.fedcat.local.security.Keyring;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.SecurityConfig;
-import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.server.peer.Verb;
 import io.fedcat.server.tls.Pem;
 import java.io.DataInputStream;
@@ -26,7 +27,6 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -172,13 +172,7 @@ class CertificatesIT {
                 .connect(new InetSocketAddress(
                         node.member().host(), node.member().peerPort()));
         socket.setSoTimeout((int) Checks.PATIENCE.toMillis());
-        byte[] hello = new ByteWriter()
-                .text("fedcat-peer-1")
-                .text(id)
-                .text(member(from).toString())
-                .text(node.name())
-                .number(List.of(Verb.values()).indexOf(Verb.STATUS))
-                .toArray();
+        byte[] hello = PeerFrames.hello(id, member(from), node.name(), Verb.STATUS);
         try {
             socket.getOutputStream().write(frame(hello));
             socket.getOutputStream().write(frame(new byte[0]));
@@ -201,14 +195,5 @@ class CertificatesIT {
         } catch (IOException hungUp) {
             return false;
         }
-    }
-
-    private static byte[] frame(byte[] payload) {
-        return ByteBuffer.allocate(Integer.BYTES + Long.BYTES + 1 + payload.length)
-                .putInt(payload.length)
-                .putLong(1)
-                .put((byte) 0)
-                .put(payload)
-                .array();
     }
 }

@@ -12,10 +12,8 @@ import io.fedcat.acceptance.support.Call;
 import io.fedcat.acceptance.support.Events;
 import io.fedcat.acceptance.support.EveryRowOnce;
 import io.fedcat.acceptance.support.Http;
-import io.fedcat.acceptance.support.Testbed;
+import io.fedcat.acceptance.support.SharedCluster;
 import io.fedcat.acceptance.support.Traffic;
-import io.fedcat.client.FedcatClient;
-import io.fedcat.local.LocalCluster;
 import io.fedcat.local.LocalNode;
 import io.fedcat.model.change.Change;
 import io.fedcat.model.change.Correct;
@@ -35,27 +33,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Promise 2: a cut is one version, with every row once, under one schema. */
-class ConsistentCutsIT {
-    @RegisterExtension
-    static final Testbed TESTBED = new Testbed();
-
-    private static LocalCluster cluster;
-    private static FedcatClient client;
-
-    @BeforeAll
-    static void start() {
-        cluster = TESTBED.cluster(3);
-        client = TESTBED.client(cluster);
-    }
+class ConsistentCutsIT extends SharedCluster {
 
     @Test
     void everyCutOfEveryNodeShowsEachRowOnceWhileMoversFoldersAndEditorsWrite() {
-        Traffic traffic = TESTBED.traffic(cluster);
+        Traffic traffic = testbed.traffic(cluster);
         for (int round = 0; round < 20; round++) {
             traffic.awaitProgress(cluster.nodes());
         }
@@ -165,7 +150,7 @@ class ConsistentCutsIT {
         assertThat(debit.now()).isEqualTo(before);
     }
 
-    private static List<HandOff> handOffsByTheirOwnMovers(Events events, int lanes) {
+    private List<HandOff> handOffsByTheirOwnMovers(Events events, int lanes) {
         return IntStream.range(0, lanes)
                 .mapToObj(lane -> client.submit(events.claimRequest(LOG, MOVE, false, lane))
                         .thenApply(granted ->

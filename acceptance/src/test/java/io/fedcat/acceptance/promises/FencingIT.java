@@ -7,9 +7,7 @@ import static io.fedcat.model.claim.ClaimKind.MOVE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.acceptance.support.Events;
-import io.fedcat.acceptance.support.Testbed;
-import io.fedcat.client.FedcatClient;
-import io.fedcat.local.LocalCluster;
+import io.fedcat.acceptance.support.SharedCluster;
 import io.fedcat.model.claim.Claim;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.Outcome;
@@ -21,27 +19,14 @@ import io.fedcat.model.table.Table;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Promise 4: a commit that carries a superseded claim is refused and never takes effect. */
-class FencingIT {
-    @RegisterExtension
-    static final Testbed TESTBED = new Testbed();
-
-    private static LocalCluster cluster;
-    private static FedcatClient client;
+class FencingIT extends SharedCluster {
 
     private Events events;
     private long writer;
-
-    @BeforeAll
-    static void start() {
-        cluster = TESTBED.cluster(3);
-        client = TESTBED.client(cluster);
-    }
 
     @BeforeEach
     void createTable() {
@@ -115,7 +100,7 @@ class FencingIT {
 
     @Test
     void aCommitThatRacesATakeoverIsRefusedOrIsInTheNewHoldersFirstCut() {
-        Events rival = events.through(TESTBED.client(cluster.followers().get(0)));
+        Events rival = events.through(testbed.client(cluster.followers().get(0)));
         long token = events.claim(LOG, MOVE);
         long start = 0;
         for (int race = 0; race < 50; race++) {

@@ -12,9 +12,8 @@ import io.fedcat.acceptance.support.Call;
 import io.fedcat.acceptance.support.Checks;
 import io.fedcat.acceptance.support.Events;
 import io.fedcat.acceptance.support.Http;
-import io.fedcat.acceptance.support.Testbed;
+import io.fedcat.acceptance.support.SharedCluster;
 import io.fedcat.client.FedcatClient;
-import io.fedcat.local.LocalCluster;
 import io.fedcat.model.change.DropTable;
 import io.fedcat.model.report.History;
 import io.fedcat.model.request.Commit;
@@ -22,28 +21,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Promise 7: history, and waiting for a table's next change. */
-class HistoryIT {
+class HistoryIT extends SharedCluster {
     private static final Duration MINUTE = Duration.ofMinutes(1);
 
-    @RegisterExtension
-    static final Testbed TESTBED = new Testbed();
-
-    private static LocalCluster cluster;
-    private static FedcatClient client;
-
     private Events events;
-
-    @BeforeAll
-    static void start() {
-        cluster = TESTBED.cluster(3);
-        client = TESTBED.client(cluster);
-    }
 
     @BeforeEach
     void createTable() {
@@ -83,7 +68,7 @@ class HistoryIT {
     @Test
     void waitersOnEveryNodeWakeForTheirTablesNextChangeAndForNoOther() {
         List<CompletableFuture<History>> waiters = cluster.nodes().stream()
-                .map(node -> TESTBED.client(node).changesAfter(events.name(), events.firstSchemaId(), 10, MINUTE))
+                .map(node -> testbed.client(node).changesAfter(events.name(), events.firstSchemaId(), 10, MINUTE))
                 .toList();
 
         Events.create(client, 1);
@@ -121,7 +106,7 @@ class HistoryIT {
     @Test
     void aFollowerOfChangesMissesNoneAndSeesNoneTwiceAcrossAFailover() {
         int commits = 200;
-        FedcatClient watcher = TESTBED.client(cluster);
+        FedcatClient watcher = testbed.client(cluster);
         CompletableFuture<List<Long>> followed = CompletableFuture.supplyAsync(() -> {
             List<Long> versions = new ArrayList<>();
             for (long after = events.firstSchemaId(); versions.size() < commits; ) {

@@ -9,10 +9,9 @@ import static io.fedcat.model.claim.ClaimKind.MOVE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.acceptance.support.Events;
-import io.fedcat.acceptance.support.Testbed;
-import io.fedcat.client.FedcatClient;
+import io.fedcat.acceptance.support.SharedCluster;
 import io.fedcat.client.PinnedCut;
-import io.fedcat.local.LocalCluster;
+import io.fedcat.local.ClusterBuilder;
 import io.fedcat.local.LocalNode;
 import io.fedcat.model.change.DropTable;
 import io.fedcat.model.error.ErrorCode;
@@ -25,30 +24,21 @@ import io.fedcat.model.table.TableName;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Promise 5: pins and the horizon, with a retention short enough to watch. */
-class PinsIT {
+class PinsIT extends SharedCluster {
     private static final Duration RETENTION = Duration.ofSeconds(2);
     private static final long HOUR_MS = Duration.ofHours(1).toMillis();
-
-    @RegisterExtension
-    static final Testbed TESTBED = new Testbed();
-
-    private static LocalCluster cluster;
-    private static FedcatClient client;
 
     private Events events;
     private long writer;
     private List<TableName> tables;
 
-    @BeforeAll
-    static void start() {
-        cluster = TESTBED.cluster(builder -> builder.nodes(3).retention(RETENTION));
-        client = TESTBED.client(cluster);
+    @Override
+    protected ClusterBuilder settings(ClusterBuilder threeVoters) {
+        return threeVoters.retention(RETENTION);
     }
 
     @BeforeEach
@@ -93,7 +83,7 @@ class PinsIT {
         assertThat(client.pins().join().pins()).contains(pin);
         assertThat(retainedLogStart()).isZero();
         for (LocalNode node : cluster.nodes()) {
-            PinnedCut cut = TESTBED.client(node).cutAtPin("month-end", tables).join();
+            PinnedCut cut = testbed.client(node).cutAtPin("month-end", tables).join();
             assertThat(cut.version()).isEqualTo(then.version());
             assertThat(cut.table()).isEqualTo(then.table());
         }
@@ -163,11 +153,11 @@ class PinsIT {
                 .get(0);
     }
 
-    private static void awaitHorizonAbove(long version) {
+    private void awaitHorizonAbove(long version) {
         eventually("the horizon passes " + version).until(() -> horizon() > version);
     }
 
-    private static long horizon() {
+    private long horizon() {
         return client.clock().join().horizon();
     }
 }

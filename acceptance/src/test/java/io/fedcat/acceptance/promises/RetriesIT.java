@@ -13,11 +13,10 @@ import io.fedcat.acceptance.support.Call;
 import io.fedcat.acceptance.support.Events;
 import io.fedcat.acceptance.support.Forgetting;
 import io.fedcat.acceptance.support.Http;
-import io.fedcat.acceptance.support.Testbed;
+import io.fedcat.acceptance.support.SharedCluster;
 import io.fedcat.client.ClientOptions;
 import io.fedcat.client.FedcatClient;
 import io.fedcat.client.PinnedCut;
-import io.fedcat.local.LocalCluster;
 import io.fedcat.local.LocalNode;
 import io.fedcat.local.net.Proxy;
 import io.fedcat.model.Headers;
@@ -30,29 +29,16 @@ import io.fedcat.model.request.Receipt;
 import io.fedcat.model.request.RequestId;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Promise 6: a request takes effect at most once, and a retry gets its first outcome. */
-class RetriesIT {
-    @RegisterExtension
-    static final Testbed TESTBED = new Testbed();
-
-    private static LocalCluster cluster;
-    private static FedcatClient client;
+class RetriesIT extends SharedCluster {
 
     private Events events;
     private long writer;
     private long mover;
     private RequestId id;
-
-    @BeforeAll
-    static void start() {
-        cluster = TESTBED.cluster(3);
-        client = TESTBED.client(cluster);
-    }
 
     @BeforeEach
     void createTable() {
@@ -66,9 +52,9 @@ class RetriesIT {
     void aCommitWhoseReplyWasLostGetsItsFirstOutcomeAfterAFailoverAndATakeover() {
         Commit handOff = Commit.of("mover", events.handOff(mover, 0, 0, 60));
         LocalNode leader = cluster.leader();
-        Proxy deaf = TESTBED.closing(Proxy.to(leader.url()));
+        Proxy deaf = testbed.closing(Proxy.to(leader.url()));
         FedcatClient unlucky =
-                TESTBED.client(ClientOptions.of(List.of(deaf.url())).withoutDiscovery());
+                testbed.client(ClientOptions.of(List.of(deaf.url())).withoutDiscovery());
         // A connection needs a reply to be set up. Without one the commit would be lost, not its answer.
         unlucky.cut(events.now().name()).join();
         deaf.replies().drop();
@@ -105,7 +91,7 @@ class RetriesIT {
         AcquireClaim takeover = events.claimRequest(LOG, MOVE, true);
 
         List<Claim> granted = cluster.nodes().stream()
-                .map(TESTBED::client)
+                .map(testbed::client)
                 .flatMap(
                         node -> Stream.generate(() -> node.submit(id, takeover)).limit(10))
                 .toList()

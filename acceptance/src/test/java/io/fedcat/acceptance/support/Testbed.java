@@ -23,7 +23,7 @@ import org.junit.jupiter.api.extension.BeforeEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 
 /**
- * Makes clusters and clients, and ends them: after the class if it is in a static field, else after each test. If a test
+ * Makes clusters and clients, and ends them: after the class if its tests share it, else after each test. If a test
  * fails, the nodes' logs and disks stay under {@code target/clusters}. A node that stops by itself fails the test.
  */
 public final class Testbed implements BeforeAllCallback, BeforeEachCallback, AfterEachCallback, AfterAllCallback {

@@ -8,14 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.fedcat.client.Credentials;
-import io.fedcat.client.FedcatClient;
-import io.fedcat.harness.engines.LiveTable.Locations;
-import io.fedcat.local.LocalCluster;
 import io.fedcat.model.access.Grant;
 import io.fedcat.model.access.Privilege;
 import io.fedcat.model.access.Scope;
-import io.fedcat.stores.Stores;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -125,23 +120,13 @@ class SparkLongIT {
     /** The catalog is secured, and Spark may only read. */
     @Test
     void aLongQueryTakesAPinAndThenNeedsNoCatalog(@TempDir Path dir) throws IOException {
-        try (LocalCluster cluster = LocalCluster.in(dir.resolve("cluster"))
-                        .nodes(1)
-                        .secured()
-                        .retention(Duration.ofSeconds(6))
-                        .start();
-                FedcatClient client = cluster.connect();
-                Stores stores = new Stores()) {
-            LiveTable table = new LiveTable(client, stores, Locations.under(dir), "s.slow", List.of("id long"));
-            table.ingest(List.of(Map.of("id", 1)));
-            table.moveAll(LOG, FILES);
-            table.ingest(List.of(Map.of("id", 2)));
+        try (BriefCatalog brief = new BriefCatalog(dir)) {
+            brief.create("s.slow");
+            BriefCatalog.Login reader = brief.loginWith(new Grant("spark", Privilege.READ, Scope.ALL));
             spark.query("SET spark.sql.catalog.brief = io.fedcat.engines.spark.FedcatCatalog");
-            spark.query("SET spark.sql.catalog.brief.url = " + cluster.catalogUrl());
-            Map<String, String> reader = cluster.addKey(new Grant("spark", Privilege.READ, Scope.ALL));
-            Path key = Files.writeString(dir.resolve("key"), reader.get(Credentials.CREDENTIAL));
-            spark.query("SET `spark.sql.catalog.brief.credential-file` = " + key);
-            spark.query("SET `spark.sql.catalog.brief.ca-file` = " + reader.get(Credentials.AUTHORITY_FILE));
+            spark.query("SET spark.sql.catalog.brief.url = " + reader.url());
+            spark.query("SET `spark.sql.catalog.brief.credential-file` = " + reader.credentialFile());
+            spark.query("SET `spark.sql.catalog.brief.ca-file` = " + reader.authorityFile());
             Path gate = dir.resolve("gate");
             // The scan waits for the subquery, which waits for the gate.
             CompletableFuture<String> sum = CompletableFuture.supplyAsync(() -> one("""
@@ -150,11 +135,8 @@ class SparkLongIT {
                         FROM range(1))""".formatted(gate)));
 
             try {
-                await("a named pin")
-                        .atMost(PATIENCE)
-                        .until(() ->
-                                sum.isDone() || !client.pins().join().pins().isEmpty());
-                cluster.node(0).kill();
+                brief.awaitPinOf(sum, PATIENCE);
+                brief.kill();
             } finally {
                 Files.createFile(gate);
             }

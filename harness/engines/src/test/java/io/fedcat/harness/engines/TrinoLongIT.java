@@ -7,17 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.fedcat.client.Credentials;
-import io.fedcat.client.FedcatClient;
-import io.fedcat.harness.engines.LiveTable.Locations;
-import io.fedcat.local.LocalCluster;
 import io.fedcat.local.Signals;
 import io.fedcat.model.access.Grant;
 import io.fedcat.model.access.Privilege;
 import io.fedcat.model.access.Scope;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.schema.ColumnType;
-import io.fedcat.stores.Stores;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -163,24 +158,12 @@ class TrinoLongIT {
     /** The catalog is secured, and Trino may read only one namespace. Its workers are frozen to make the query last. */
     @Test
     void aLongQueryTakesAPinAndThenNeedsNoCatalog(@TempDir Path dir) throws IOException {
-        try (LocalCluster cluster = LocalCluster.in(dir.resolve("cluster"))
-                        .nodes(1)
-                        .secured()
-                        .retention(Duration.ofSeconds(6))
-                        .start();
-                FedcatClient client = cluster.connect();
-                Stores stores = new Stores()) {
-            LiveTable table = new LiveTable(client, stores, Locations.under(dir), "r.slow", List.of("id long"));
-            table.ingest(List.of(Map.of("id", 1)));
-            table.moveAll(LOG, FILES);
-            table.ingest(List.of(Map.of("id", 2)));
-            Map<String, String> reader = cluster.addKey(new Grant("trino", Privilege.READ, new Scope("r")));
+        try (BriefCatalog brief = new BriefCatalog(dir)) {
+            brief.create("r.slow");
+            BriefCatalog.Login reader = brief.loginWith(new Grant("trino", Privilege.READ, new Scope("r")));
             trino.query("""
                     CREATE CATALOG brief USING fedcat
-                    WITH ("fedcat.url" = '%s', "fedcat.ca-file" = '%s', "fedcat.credential-file" = '%s')""".formatted(
-                            cluster.catalogUrl(),
-                            reader.get(Credentials.AUTHORITY_FILE),
-                            Files.writeString(dir.resolve("key"), reader.get(Credentials.CREDENTIAL))));
+                    WITH ("fedcat.url" = '%s', "fedcat.ca-file" = '%s', "fedcat.credential-file" = '%s')""".formatted(reader.url(), reader.authorityFile(), reader.credentialFile()));
             assertThatThrownBy(() -> one("SELECT * FROM brief.other.secret")).hasMessageContaining("forbidden");
             assertThat(one("SHOW TABLES FROM brief.r")).isEqualTo("slow");
 
@@ -189,12 +172,9 @@ class TrinoLongIT {
             CompletableFuture<String> sum =
                     CompletableFuture.supplyAsync(() -> one("SELECT sum(id) FROM brief.r.slow"));
             try {
-                await("a named pin")
-                        .atMost(PATIENCE)
-                        .until(() ->
-                                sum.isDone() || !client.pins().join().pins().isEmpty());
+                brief.awaitPinOf(sum, PATIENCE);
                 assertThat(sum).isNotDone();
-                cluster.node(0).kill();
+                brief.kill();
             } finally {
                 workers.forEach(worker -> Signals.thaw(worker.pid()));
             }

@@ -1,10 +1,13 @@
 package io.fedcat.harness.fuzz;
 
+import static io.fedcat.local.net.PeerFrames.frame;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
+import io.fedcat.local.net.PeerFrames;
 import io.fedcat.model.access.Identity;
+import io.fedcat.model.cluster.Member;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.ErrorCode;
@@ -15,7 +18,6 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketException;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -80,21 +82,6 @@ class PeerFuzzTest {
     }
 
     private static byte[] hello(Verb verb) {
-        return new ByteWriter()
-                .text("fedcat-peer-1")
-                .text(LiveNode.CLUSTER)
-                .text("n2@127.0.0.1:1:2")
-                .text(LiveNode.MEMBER.name())
-                .number(List.of(Verb.values()).indexOf(verb))
-                .toArray();
-    }
-
-    private static byte[] frame(byte[] payload) {
-        return ByteBuffer.allocate(Integer.BYTES + Long.BYTES + 1 + payload.length)
-                .putInt(payload.length)
-                .putLong(1)
-                .put((byte) 0)
-                .put(payload)
-                .array();
+        return PeerFrames.hello(LiveNode.CLUSTER, Member.parse("n2@127.0.0.1:1:2"), LiveNode.MEMBER.name(), verb);
     }
 }
