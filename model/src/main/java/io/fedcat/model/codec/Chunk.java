@@ -4,6 +4,7 @@ import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Some neighbouring items of a {@link PackedList}, as bytes that are known to decode. */
@@ -16,6 +17,10 @@ final class Chunk<T> {
 
     /** Spares a reader that keeps coming back. Threads may race to set it, since each would decode the same. */
     private volatile @Nullable WeakReference<List<T>> decoded;
+
+    private volatile @Nullable Summary summary;
+
+    private record Summary(Function<?, ?> by, Object value) {}
 
     private Chunk(byte[] bytes, int size) {
         this.bytes = bytes;
@@ -53,6 +58,16 @@ final class Chunk<T> {
             decoded = new WeakReference<>(items);
         }
         return items;
+    }
+
+    @SuppressWarnings({"unchecked", "ReferenceEquality"}) // The same function made it.
+    <S> S summary(Packing<T> packing, Function<List<T>, S> summarise) {
+        Summary kept = summary;
+        if (kept == null || kept.by != summarise) {
+            kept = new Summary(summarise, summarise.apply(items(packing)));
+            summary = kept;
+        }
+        return (S) kept.value;
     }
 
     Chunk<T> slice(Packing<T> packing, int from, int to) {

@@ -4,6 +4,7 @@ import io.fedcat.model.table.ManifestList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A list as runs copied from a base list and items spelt out. Its size follows what changed. */
 final class ListDelta<T> {
@@ -15,6 +16,11 @@ final class ListDelta<T> {
     private final List<T> base;
     private final List<T> target;
     private final Packing<T> packing;
+
+    /** The indexes of an item that both lists have. */
+    private record Match(int inBase, int inTarget) {
+        static final Match AT_START = new Match(0, 0);
+    }
 
     private ListDelta(ByteWriter out, List<T> base, List<T> target, Packing<T> packing) {
         this.out = out;
@@ -50,61 +56,61 @@ final class ListDelta<T> {
         return target.build();
     }
 
+    /** Nodes cut equal lists into different chunks, and must write the same history. So only the items decide. */
     private void writeSteps() {
-        int head = 0;
-        int tail = 0;
+        int written = 0;
+        for (Match match = nearestMatch(0, 0); match != null; ) {
+            int run = sameFrom(match);
+            writeItems(written, match.inTarget);
+            out.number(RUN).number(match.inBase).number(run);
+            written = match.inTarget + run;
+            match = nearestMatch(match.inBase + run, written);
+        }
+        writeItems(written, target.size());
+    }
+
+    /** Looks ahead in both lists at the same pace, so that it reads about as many items as have changed. */
+    private @Nullable Match nearestMatch(int inBase, int inTarget) {
+        if (inBase == base.size() || inTarget == target.size()) {
+            return null;
+        }
+        if (base.get(inBase).equals(target.get(inTarget))) {
+            return new Match(inBase, inTarget);
+        }
+        Map<T, Integer> passedInBase = new HashMap<>();
+        Map<T, Integer> passedInTarget = new HashMap<>();
+        for (int old = inBase, next = inTarget; old < base.size() || next < target.size(); old++, next++) {
+            Integer found = old < base.size() ? pass(base.get(old), old, passedInBase, passedInTarget) : null;
+            if (found != null) {
+                return new Match(old, found);
+            }
+            found = next < target.size() ? pass(target.get(next), next, passedInTarget, passedInBase) : null;
+            if (found != null) {
+                return new Match(found, next);
+            }
+        }
+        return null;
+    }
+
+    /** Notes an item of one list, and says where it was passed in the other, if it was. */
+    private @Nullable Integer pass(T item, int index, Map<T, Integer> own, Map<T, Integer> other) {
+        own.putIfAbsent(item, index);
+        return other.get(item);
+    }
+
+    private int sameFrom(Match match) {
         if (base instanceof PackedList<T> was && target instanceof PackedList<T> is) {
-            // Item by item after the whole chunks. Nodes cut equal lists differently, and must write the same history.
-            int both = Math.min(was.size(), is.size());
-            head = is.sameChunksAtStart(was);
-            while (head < both && was.get(head).equals(is.get(head))) {
-                head++;
-            }
-            tail = Math.min(is.sameChunksAtEnd(was), both - head);
-            while (tail < both - head && was.get(was.size() - 1 - tail).equals(is.get(is.size() - 1 - tail))) {
-                tail++;
-            }
-        } else if (base instanceof ManifestList was && target instanceof ManifestList is) {
-            head = is.sameAtStart(was);
+            return was.sameFrom(match.inBase, is, match.inTarget);
         }
-        writeRun(0, head);
-        writeBetween(head, base.size() - tail, target.size() - tail);
-        writeRun(base.size() - tail, tail);
-    }
-
-    /** The steps for the part of both lists from {@code start} up to an end in each. */
-    private void writeBetween(int start, int baseEnd, int targetEnd) {
-        Map<T, Integer> baseIndex = null;
-        int expected = start;
-        int written = start;
-        for (int next = start; next < targetEnd && start < baseEnd; ) {
-            int from = expected;
-            // Appending is the usual change, and must not pay for an index of the base.
-            if (from < baseEnd && !base.get(from).equals(target.get(next))) {
-                baseIndex = baseIndex == null ? index(start, baseEnd) : baseIndex;
-                from = baseIndex.getOrDefault(target.get(next), baseEnd);
-            }
-            int run = 0;
-            while (from + run < baseEnd
-                    && next + run < targetEnd
-                    && base.get(from + run).equals(target.get(next + run))) {
-                run++;
-            }
-            if (run > 0) {
-                writeItems(written, next);
-                writeRun(from, run);
-                expected = from + run;
-                written = next + run;
-            }
-            next += Math.max(1, run);
+        if (base instanceof ManifestList was && target instanceof ManifestList is && match.equals(Match.AT_START)) {
+            return was.sameAtStart(is);
         }
-        writeItems(written, targetEnd);
-    }
-
-    private void writeRun(int from, int count) {
-        if (count > 0) {
-            out.number(RUN).number(from).number(count);
+        int most = Math.min(base.size() - match.inBase, target.size() - match.inTarget);
+        int same = 0;
+        while (same < most && base.get(match.inBase + same).equals(target.get(match.inTarget + same))) {
+            same++;
         }
+        return same;
     }
 
     private void writeItems(int from, int to) {
@@ -117,13 +123,5 @@ final class ListDelta<T> {
         } else {
             target.subList(from, to).forEach(item -> packing.write(out, item));
         }
-    }
-
-    private Map<T, Integer> index(int from, int to) {
-        Map<T, Integer> index = new HashMap<>();
-        for (int i = from; i < to; i++) {
-            index.put(base.get(i), i);
-        }
-        return index;
     }
 }

@@ -6,6 +6,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.RandomAccess;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import java.util.zip.Checksum;
 import org.jspecify.annotations.Nullable;
@@ -41,12 +43,7 @@ public final class PackedList<T> extends AbstractList<T> implements RandomAccess
 
     @Override
     public T get(int index) {
-        int within = Objects.checkIndex(index, size);
-        int chunk = 0;
-        while (within >= chunks.get(chunk).size) {
-            within -= chunks.get(chunk++).size;
-        }
-        return chunks.get(chunk).items(packing).get(within);
+        return cursor(Objects.checkIndex(index, size)).item();
     }
 
     @Override
@@ -57,6 +54,23 @@ public final class PackedList<T> extends AbstractList<T> implements RandomAccess
     @Override
     public Stream<T> stream() {
         return chunks.stream().flatMap(chunk -> chunk.items(packing).stream());
+    }
+
+    /**
+     * A summary of each chunk. A long list's chunks keep theirs, so a later version pays only for what was edited.
+     *
+     * @param summarise a constant, and always the same one for lists of one kind
+     */
+    public <S> Stream<S> summaries(Function<List<T>, S> summarise) {
+        return chunks.stream()
+                .map(chunk -> isLong() ? chunk.summary(packing, summarise) : summarise.apply(chunk.items(packing)));
+    }
+
+    /** In order, at least the items of those chunks whose {@linkplain #summaries summary} passes a test. */
+    public <S> Stream<T> itemsWhere(Function<List<T>, S> summarise, Predicate<S> mayMatter) {
+        return chunks.stream()
+                .filter(chunk -> !isLong() || mayMatter.test(chunk.summary(packing, summarise)))
+                .flatMap(chunk -> chunk.items(packing).stream());
     }
 
     /** The memory that its items take, and the bytes that they take to send. */
@@ -76,7 +90,7 @@ public final class PackedList<T> extends AbstractList<T> implements RandomAccess
     @Override
     public boolean equals(@Nullable Object other) {
         if (other instanceof PackedList<?> packed && packed.packing.equals(packing)) {
-            return size == packed.size && (sameChunksAtStart(packed) == size || super.equals(other));
+            return size == packed.size && sameFrom(0, packed, 0) == size;
         }
         return super.equals(other);
     }
@@ -86,32 +100,58 @@ public final class PackedList<T> extends AbstractList<T> implements RandomAccess
         return super.hashCode();
     }
 
-    /** How many of the first items are the same in {@code other}, as far as whole chunks show. */
-    int sameChunksAtStart(PackedList<?> other) {
+    /** How many items in a row are the same, from an index in each list on. Chunks that they share are not read. */
+    int sameFrom(int index, PackedList<?> other, int otherIndex) {
+        Cursor own = cursor(index);
+        PackedList<?>.Cursor theirs = other.cursor(otherIndex);
         int same = 0;
-        for (int i = 0; i < Math.min(chunks.size(), other.chunks.size()); i++) {
-            if (!chunks.get(i).hasSameItems(other.chunks.get(i))) {
+        while (index + same < size && otherIndex + same < other.size) {
+            boolean whole = own.within == 0 && theirs.within == 0 && own.chunk().hasSameItems(theirs.chunk());
+            if (!whole && !own.item().equals(theirs.item())) {
                 break;
             }
-            same += chunks.get(i).size;
-        }
-        return same;
-    }
-
-    /** The same for the last items. */
-    int sameChunksAtEnd(PackedList<?> other) {
-        int same = 0;
-        for (int i = chunks.size() - 1, j = other.chunks.size() - 1; i >= 0 && j >= 0; i--, j--) {
-            if (!chunks.get(i).hasSameItems(other.chunks.get(j))) {
-                break;
-            }
-            same += chunks.get(i).size;
+            int step = whole ? own.chunk().size : 1;
+            own.skip(step);
+            theirs.skip(step);
+            same += step;
         }
         return same;
     }
 
     void writeTo(ByteWriter out) {
         chunks.forEach(chunk -> out.raw(chunk.bytes));
+    }
+
+    /** Summaries of the short lists would add to every table of a large catalog, and save next to nothing. */
+    private boolean isLong() {
+        return chunks.size() > 1;
+    }
+
+    private Cursor cursor(int index) {
+        Cursor cursor = new Cursor();
+        cursor.skip(index);
+        return cursor;
+    }
+
+    /** A place in the list, or its end. */
+    private final class Cursor {
+        private int chunk;
+        private int within;
+
+        void skip(int items) {
+            within += items;
+            while (chunk < chunks.size() && within >= chunk().size) {
+                within -= chunks.get(chunk++).size;
+            }
+        }
+
+        Chunk<T> chunk() {
+            return chunks.get(chunk);
+        }
+
+        T item() {
+            return chunk().items(packing).get(within);
+        }
     }
 
     /** Makes a list of new items and of stretches of other lists. */
