@@ -1,7 +1,9 @@
 package io.fedcat.catalog;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import io.fedcat.model.change.Alter;
 import io.fedcat.model.change.Destination;
 import io.fedcat.model.change.Fold;
 import io.fedcat.model.change.HandOff;
@@ -20,7 +22,9 @@ import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import java.lang.ref.Reference;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -39,6 +43,7 @@ final class CommitCost {
     private final long writer;
     private final long mover;
     private final long folder;
+    private long workSchema = 1;
 
     private CommitCost(int tables, int lanes) {
         this.f = new Fixture(lanes);
@@ -60,6 +65,8 @@ final class CommitCost {
             new CommitCost(1, 256).filled().handOffs("hand off 1 lane, fold every 256", 256);
             new CommitCost(1, 256).filled().widened().handOffs("the same, 10,000 columns, old schema", 256);
             new CommitCost(1, 256).filled().handOffs("hand off 1 lane, fold every 4,096", 4096);
+            new CommitCost(1, 64).filled().widened().alters("add, rename or drop among 10,000 columns");
+            new CommitCost(1, 16_384).claimed().alters("the same among few, with 16,384 claims");
             new CommitCost(1, 16_384).takeovers("take over 1 of 16,384 one-lane claims");
         }
     }
@@ -72,7 +79,7 @@ final class CommitCost {
         return this;
     }
 
-    /** Hand-offs go on naming the first schema, as those in flight do. */
+    /** Hand-offs go on naming the schema before the last, as those in flight do. */
     private CommitCost widened() {
         for (int alter = 0; alter < 40; alter++) {
             int first = 250 * alter;
@@ -80,7 +87,38 @@ final class CommitCost {
                     .mapToObj(i -> Fixture.add("c" + i))
                     .toArray(SchemaEdit[]::new)));
         }
+        workSchema = f.schemaId();
+        f.save(f.alter(Fixture.add("last")));
         return this;
+    }
+
+    private CommitCost claimed() {
+        f.save(f.alter(
+                IntStream.range(0, 20).mapToObj(i -> Fixture.add("c" + i)).toArray(SchemaEdit[]::new)));
+        IntStream.range(0, lanes).forEach(i -> f.apply(new Command.Submit(0, RequestId.random(0), 0, takeover(i))));
+        return this;
+    }
+
+    /** A column is added, an old one is renamed, and the new one is dropped. */
+    private void alters(String title) {
+        long firstSchema = f.schemaId();
+        long firstVersion = f.catalog.version();
+        int columns = requireNonNull(f.catalog.find(Fixture.EVENTS))
+                        .schema()
+                        .columns()
+                        .size()
+                - 10;
+        Map<Integer, String> names = new HashMap<>();
+        measure(title, 600, i -> {
+            int old = i * 7919 % columns;
+            SchemaEdit edit = switch (i % 3) {
+                case 0 -> Fixture.add("new" + i);
+                case 1 -> new SchemaEdit.Rename(requireNonNullElse(names.put(old, "r" + i), "c" + old), "r" + i);
+                default -> new SchemaEdit.Drop("new" + (i - 2));
+            };
+            return Commit.of(
+                    "editor", new Alter(Fixture.EVENTS, i == 0 ? firstSchema : firstVersion + i, List.of(edit)));
+        });
     }
 
     private void publishes(String title, int lanesEach) {
@@ -100,23 +138,24 @@ final class CommitCost {
             listed.add("manifests/" + FileToken.prefix(mover) + new UUID(i, i) + ".avro");
             Destination files = new Destination.ToFiles("files", listed.get(listed.size() - 1), 47_000);
             List<LaneRange> range = List.of(LaneRange.of(i % lanes, from, from + 47_000));
-            HandOff handOff = new HandOff(Fixture.EVENTS, "log", mover, 1, range, files);
+            HandOff handOff = new HandOff(Fixture.EVENTS, "log", mover, workSchema, range, files);
             if (listed.size() < foldEvery) {
                 return Commit.of("mover-1", handOff);
             }
             Long base = i < foldEvery ? null : Long.valueOf((long) i - foldEvery);
-            Fold fold = new Fold(Fixture.EVENTS, "files", folder, 1, base, listed, i, FileToken.prefix(folder) + i);
+            Fold fold = new Fold(
+                    Fixture.EVENTS, "files", folder, workSchema, base, listed, i, FileToken.prefix(folder) + i);
             listed.clear();
             return Commit.of("mover-1", handOff, fold);
         });
     }
 
     private void takeovers(String title) {
-        measure(
-                title,
-                REQUESTS,
-                i -> new AcquireClaim(
-                        Fixture.EVENTS, "log", ClaimKind.MOVE, LaneSet.of(i % lanes), "mover-1", 60_000, true));
+        measure(title, REQUESTS, this::takeover);
+    }
+
+    private AcquireClaim takeover(int i) {
+        return new AcquireClaim(Fixture.EVENTS, "log", ClaimKind.MOVE, LaneSet.of(i % lanes), "mover-1", 60_000, true);
     }
 
     private void measure(String title, int count, IntFunction<Request<?>> requests) {

@@ -1,14 +1,14 @@
 package io.fedcat.catalog.rules;
 
+import io.fedcat.catalog.tables.Columns;
 import io.fedcat.model.Limits;
 import io.fedcat.model.codec.Packing;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A table's columns while they are being changed. An edit costs the same however many there are. */
 final class ColumnEditor {
@@ -16,13 +16,13 @@ final class ColumnEditor {
     private static final int MOST_IDS = 1 << 29;
 
     private final ListEditor<Column> byId;
-    private final Map<String, Column> byName = new HashMap<>();
+    private final List<Column> before;
     private int lastId;
 
     ColumnEditor(List<Column> columns, int lastId) {
         this.lastId = lastId;
-        this.byId = new ListEditor<>(Packing.COLUMN, columns, Column::id);
-        columns.forEach(column -> byName.put(key(column.name()), column));
+        this.byId = new ListEditor<>(Packing.COLUMN, columns, Column::id, column -> key(column.name()));
+        this.before = columns;
     }
 
     int lastId() {
@@ -30,7 +30,7 @@ final class ColumnEditor {
     }
 
     Column get(String name) {
-        Column column = byName.get(key(name));
+        Column column = named(name);
         if (column == null) {
             throw ErrorCode.UNKNOWN_COLUMN.exception("expected the name of a column; found '%s'", name);
         }
@@ -41,14 +41,14 @@ final class ColumnEditor {
         requireFree(name);
         Limits.atMost("columns in the life of a table", lastId + 1L, MOST_IDS);
         Column column = new Column(++lastId, name, type, key);
-        put(column);
+        byId.put(column);
         return column;
     }
 
     void rename(Column column, String name) {
-        byName.remove(key(column.name()));
+        byId.remove(column.id());
         requireFree(name);
-        put(new Column(column.id(), name, column.type(), column.key()));
+        byId.put(new Column(column.id(), name, column.type(), column.key()));
     }
 
     void widen(Column column, ColumnType type) {
@@ -58,7 +58,7 @@ final class ColumnEditor {
                             + " and a decimal can gain precision",
                     column.type(), column.name(), type);
         }
-        put(new Column(column.id(), column.name(), type, column.key()));
+        byId.put(new Column(column.id(), column.name(), type, column.key()));
     }
 
     void drop(Column column) {
@@ -67,19 +67,19 @@ final class ColumnEditor {
                     "expected a column outside the key to drop; found '%s'", column.name());
         }
         byId.remove(column.id());
-        byName.remove(key(column.name()));
     }
 
     List<Column> build() {
-        if (byName.isEmpty()) {
+        List<Column> columns = byId.build();
+        if (columns.isEmpty()) {
             throw ErrorCode.BAD_SCHEMA.exception("expected a column to remain; found that all are dropped");
         }
-        Limits.atMost("columns", byName.size(), Limits.COLUMNS_PER_TABLE);
-        return byId.build();
+        Limits.atMost("columns", columns.size(), Limits.COLUMNS_PER_TABLE);
+        return columns;
     }
 
     private void requireFree(String name) {
-        Column other = byName.get(key(name));
+        Column other = named(name);
         if (other != null) {
             throw ErrorCode.COLUMN_EXISTS.exception(
                     "expected a name that differs from every column's in more than case; found '%s' beside '%s'",
@@ -87,9 +87,8 @@ final class ColumnEditor {
         }
     }
 
-    private void put(Column column) {
-        byId.put(column);
-        byName.put(key(column.name()), column);
+    private @Nullable Column named(String name) {
+        return byId.find(key(name), Columns.perhapsNamed(before, name)).orElse(null);
     }
 
     /** The form in which names are compared. */

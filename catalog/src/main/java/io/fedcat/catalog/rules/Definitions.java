@@ -36,7 +36,7 @@ final class Definitions {
         for (SourceSpec spec : create.sources()) {
             table = attached(table, spec, draft.version());
         }
-        draft.define(TableState.of(table, editor.lastId()));
+        define(draft, TableState.of(table, editor.lastId()));
         return new History.Note(
                 "create_table",
                 0,
@@ -58,7 +58,7 @@ final class Definitions {
         if (attach.source().kind() == SourceKind.ROWS) {
             requireUnusedRowStoreName(state, attach.source().name());
         }
-        draft.define(state.with(attached(state.table(), attach.source(), draft.version())));
+        define(draft, state.with(attached(state.table(), attach.source(), draft.version())));
         return new History.Note(
                 "attach_source",
                 0,
@@ -82,7 +82,7 @@ final class Definitions {
                 .toList();
         TableState rest =
                 state.with(redefined(table, draft.version(), table.schema().columns(), others));
-        draft.define(source.kind() == SourceKind.ROWS ? rest.withoutRowStore(source.name()) : rest);
+        define(draft, source.kind() == SourceKind.ROWS ? rest.withoutRowStore(source.name()) : rest);
         draft.endClaims(table.name(), claim -> claim.source().equals(source.name()));
         return new History.Note("detach_source", 0, source.name());
     }
@@ -103,6 +103,12 @@ final class Definitions {
                 "add_lanes",
                 0,
                 source.name() + ", " + Summaries.count(add.start().size(), "lane") + " from " + count + " on");
+    }
+
+    /** An alter is spared this check, which reads the whole table. */
+    private static void define(Draft draft, TableState state) {
+        draft.define(state);
+        state.verify();
     }
 
     /**

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -78,7 +79,6 @@ final class Draft {
                 "bytes of mappings and lanes in the tables that a commit defines",
                 definedBytes,
                 Limits.DEFINED_BYTES_PER_COMMIT);
-        state.verify();
         put(state);
     }
 
@@ -118,7 +118,7 @@ final class Draft {
             if (before != null && (after == null || after.table().schema().id() == version)) {
                 Table left = after == null ? null : after.table();
                 // A mover whose claim lives on may yet write to a file store that is attached in the same place.
-                long lastToken = claims.endedThrough(name);
+                LongSupplier lastToken = () -> claims.endedThrough(name);
                 tables = tables.with(tables.departures().plus(before, left, version, lastToken, clockMs));
             }
             long previous = before == null ? base.lastChangeOfFree(name) : before.changedAt();

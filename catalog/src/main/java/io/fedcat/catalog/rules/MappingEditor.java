@@ -1,5 +1,6 @@
 package io.fedcat.catalog.rules;
 
+import io.fedcat.catalog.tables.Fields;
 import io.fedcat.model.codec.Packing;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Column;
@@ -7,13 +8,9 @@ import io.fedcat.model.schema.Field;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** One source's mapping while it is being changed. No two columns ever share a field. */
 final class MappingEditor {
@@ -24,16 +21,13 @@ final class MappingEditor {
     private final long version;
     private final ListEditor<Field> byColumn;
 
-    /** The names of the fields, once an edit has needed them. Most do not. */
-    private @Nullable Set<String> taken;
-
     /** @param version the id of the schema that is being made */
     MappingEditor(Source source, long version) {
         this.source = source;
         this.version = version;
-        this.byColumn = new ListEditor<>(Packing.FIELD, source.mapping(), Field::column);
+        this.byColumn = new ListEditor<>(Packing.FIELD, source.mapping(), Field::column, field -> key(field.name()));
         if (source.kind() == SourceKind.LOG) {
-            source.mapping().forEach(this::prune);
+            prune();
         }
     }
 
@@ -49,7 +43,7 @@ final class MappingEditor {
             case ROWS -> source.lanes().revision();
             case FILES -> LaneVector.EMPTY;
         };
-        put(new Field(column.id(), name, version, false, from));
+        byColumn.put(new Field(column.id(), name, version, false, from));
     }
 
     /** Maps a column to a field that may hold values already. */
@@ -61,7 +55,7 @@ final class MappingEditor {
                     "expected a field of its own for '%s' in '%s'; found '%s', which another column has",
                     column.name(), source.name(), name);
         }
-        put(new Field(column.id(), name, version, true, LaneVector.EMPTY));
+        byColumn.put(new Field(column.id(), name, version, true, LaneVector.EMPTY));
     }
 
     /**
@@ -70,14 +64,10 @@ final class MappingEditor {
      */
     void exposeDigits(Column column) {
         Field field = byColumn.find(column.id()).orElseThrow();
-        put(new Field(field.column(), field.name(), version, true, field.from()));
+        byColumn.put(new Field(field.column(), field.name(), version, true, field.from()));
     }
 
     void drop(Column column) {
-        Set<String> names = taken;
-        if (names != null) {
-            byColumn.find(column.id()).ifPresent(field -> names.remove(key(field.name())));
-        }
         byColumn.remove(column.id());
     }
 
@@ -114,30 +104,22 @@ final class MappingEditor {
         }
     }
 
-    /** Once a log has no row left from before a column was added, every cut can do without those positions. */
-    private void prune(Field field) {
-        LaneVector from = field.from();
-        if (from.size() > 0
-                && IntStream.range(0, from.size())
-                        .allMatch(lane -> source.lanes().start().get(lane) >= from.get(lane))) {
-            put(new Field(field.column(), field.name(), field.since(), field.exposed(), LaneVector.EMPTY));
-        }
-    }
-
-    private void put(Field field) {
-        byColumn.put(field);
-        if (taken != null) {
-            taken.add(key(field.name()));
-        }
+    /**
+     * Once a log has no row left from before a column was added, every cut can do without those positions. Ends only rise,
+     * so the first column that must keep them ends the search.
+     */
+    private void prune() {
+        Fields.withPositions(source.mapping())
+                .takeWhile(field -> IntStream.range(0, field.from().size())
+                        .allMatch(lane ->
+                                source.lanes().start().get(lane) >= field.from().get(lane)))
+                .forEach(field -> byColumn.put(
+                        new Field(field.column(), field.name(), field.since(), field.exposed(), LaneVector.EMPTY)));
     }
 
     private boolean isTaken(String name) {
-        if (taken == null) {
-            taken = byColumn.build().stream()
-                    .map(field -> key(field.name()))
-                    .collect(Collectors.toCollection(HashSet::new));
-        }
-        return taken.contains(key(name));
+        return byColumn.find(key(name), Fields.perhapsNamed(source.mapping(), name))
+                .isPresent();
     }
 
     /** SQL ignores case, but the keys of a log's records do not. */

@@ -1,5 +1,6 @@
 package io.fedcat.catalog.rules;
 
+import io.fedcat.catalog.tables.Fields;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Column;
@@ -26,15 +27,15 @@ record SchemaFit(
             return new SchemaFit(table, source, schemaId, null);
         }
         // With no field left from that schema, nothing shows that this is the source that the work was done on.
-        if (schemaId > current || source.mapping().stream().allMatch(field -> field.since() > schemaId)) {
+        if (schemaId > current || !Fields.anySetBy(source.mapping(), schemaId)) {
             throw notCurrent(table, schemaId);
         }
         Field firstAdded = null;
-        for (Field field : source.mapping()) {
-            if (field.since() > schemaId && field.exposed()) {
+        for (Field field : Fields.setAfter(source.mapping(), schemaId).toList()) {
+            if (field.exposed()) {
                 throw changed(table, source, schemaId, field);
             }
-            if (field.since() > schemaId && (firstAdded == null || field.since() < firstAdded.since())) {
+            if (firstAdded == null || field.since() < firstAdded.since()) {
                 firstAdded = field;
             }
         }
@@ -78,7 +79,8 @@ record SchemaFit(
     }
 
     private static CatalogException changed(Table table, Source source, long schemaId, Field field) {
-        Column column = table.schema().columns().get(source.mapping().indexOf(field));
+        Column column = ListEditor.find(table.schema().columns(), Column::id, field.column())
+                .orElseThrow();
         return ErrorCode.SCHEMA_CHANGED.exception(
                 "expected work under schema %d or later, which changed how '%s' is read from '%s'; found schema %d."
                         + " Do it again from a new cut",

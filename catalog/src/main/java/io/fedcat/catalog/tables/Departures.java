@@ -12,6 +12,7 @@ import io.fedcat.model.table.TableName;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePSet;
 
@@ -49,13 +50,17 @@ public final class Departures {
                 .toList();
     }
 
-    /** Adds the sources that a commit took from a name. */
-    public Departures plus(Table before, @Nullable Table after, long version, long lastToken, long clockMs) {
+    /**
+     * Adds the sources that a commit took from a name.
+     *
+     * @param lastToken asked only if there are any, since it looks at every claim on the table
+     */
+    public Departures plus(Table before, @Nullable Table after, long version, LongSupplier lastToken, long clockMs) {
         Departures more = this;
         for (Source source : before.sources()) {
             if (after == null || after.id() != before.id() || !keeps(after, source)) {
-                Departed departed =
-                        new Departed(version, lastToken, before.id(), source.name(), source.kind(), source.location());
+                Departed departed = new Departed(
+                        version, lastToken.getAsLong(), before.id(), source.name(), source.kind(), source.location());
                 more = more.plus(new Entry(before.name(), clockMs, departed));
             }
         }

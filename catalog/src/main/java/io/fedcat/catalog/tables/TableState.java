@@ -30,7 +30,6 @@ import org.pcollections.TreePSet;
  */
 public record TableState(
         Table table, int lastColumnId, TreePMap<LaneId, RowLane> rowLanes, TreePSet<String> detachedRowStores) {
-    private static final long FIELD_BYTES = 100;
     private static final long LANE_BYTES = 3L * Long.BYTES;
     private static final Comparator<LaneId> LANE_ORDER =
             Comparator.comparing(LaneId::source).thenComparingInt(LaneId::lane);
@@ -76,11 +75,7 @@ public record TableState(
     public long estimatedBytes() {
         long bytes = 0;
         for (Source source : table.sources()) {
-            for (Field field : source.mapping()) {
-                bytes += FIELD_BYTES
-                        + field.name().length()
-                        + (long) Long.BYTES * field.from().size();
-            }
+            bytes += Fields.estimatedBytes(source.mapping());
             bytes += source.bounds() instanceof LaneBounds lanes ? LANE_BYTES * lanes.count() : 0;
         }
         return bytes;

@@ -1,0 +1,71 @@
+package io.fedcat.catalog.tables;
+
+import io.fedcat.model.codec.PackedList;
+import io.fedcat.model.codec.Packing;
+import io.fedcat.model.schema.Field;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** What the rules ask of a mapping. The answers come from a summary of each chunk, so few of its fields are read. */
+public final class Fields {
+    private static final long FIELD_BYTES = 100;
+    private static final Function<List<Field>, Summary> SUMMARY = Summary::of;
+
+    private record Summary(long oldest, long newest, long positions, long nameLength, NameHashes names) {
+        static Summary of(List<Field> fields) {
+            long oldest = Long.MAX_VALUE;
+            long newest = 0;
+            long positions = 0;
+            long nameLength = 0;
+            for (Field field : fields) {
+                oldest = Math.min(oldest, field.since());
+                newest = Math.max(newest, field.since());
+                positions += field.from().size();
+                nameLength += field.name().length();
+            }
+            return new Summary(
+                    oldest,
+                    newest,
+                    positions,
+                    nameLength,
+                    new NameHashes(fields.stream().map(Field::name)));
+        }
+    }
+
+    private Fields() {}
+
+    public static Stream<Field> setAfter(List<Field> mapping, long schemaId) {
+        return where(mapping, summary -> summary.newest > schemaId).filter(field -> field.since() > schemaId);
+    }
+
+    public static boolean anySetBy(List<Field> mapping, long schemaId) {
+        return where(mapping, summary -> summary.oldest <= schemaId).anyMatch(field -> field.since() <= schemaId);
+    }
+
+    /** Those that still note a position in each lane, in the order in which they were added. */
+    public static Stream<Field> withPositions(List<Field> mapping) {
+        return where(mapping, summary -> summary.positions > 0)
+                .filter(field -> field.from().size() > 0);
+    }
+
+    /** The fields of this name in any case, among a few others. */
+    public static Stream<Field> perhapsNamed(List<Field> mapping, String name) {
+        int hash = NameHashes.of(name);
+        return where(mapping, summary -> summary.names.has(hash));
+    }
+
+    /** Roughly the memory that they take, when they share nothing. */
+    static long estimatedBytes(List<Field> mapping) {
+        return FIELD_BYTES * mapping.size()
+                + PackedList.of(Packing.FIELD, mapping)
+                        .summaries(SUMMARY)
+                        .mapToLong(summary -> summary.nameLength + Long.BYTES * summary.positions)
+                        .sum();
+    }
+
+    private static Stream<Field> where(List<Field> mapping, Predicate<Summary> mayMatter) {
+        return PackedList.of(Packing.FIELD, mapping).itemsWhere(SUMMARY, mayMatter);
+    }
+}
