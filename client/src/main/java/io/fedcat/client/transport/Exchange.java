@@ -60,7 +60,13 @@ final class Exchange {
             giveUp();
             return;
         }
-        advanceAfter(patience.forCall(call, nodes.hasStandby()));
+        long patienceMs = patience.forCall(call, nodes.hasStandby());
+        // A node that is deciding other writes has this one in its queue, which a copy would only lengthen.
+        if (call.isWrite() && last != null && asked.contains(last) && last.msSinceDecided() < patienceMs) {
+            advanceAfter(patienceMs - last.msSinceDecided());
+            return;
+        }
+        advanceAfter(patienceMs);
         NodeConnections node = nodes.next(call, last, asked);
         if (node != null) {
             first = first == null ? node : first;
@@ -77,8 +83,12 @@ final class Exchange {
 
     private void answered(NodeConnections node, Reply reply, @Nullable Throwable failure) {
         asked.remove(node);
+        boolean decided = failure == null && call.isWrite() && !reply.asksForRetry();
+        if (decided) {
+            node.decided();
+        }
         if (result.isDone()) {
-            if (failure == null && call.isWrite() && !reply.asksForRetry()) {
+            if (decided) {
                 nodes.answeredLate(node);
             }
             return;

@@ -1,5 +1,7 @@
 package io.fedcat.client.transport;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpClientConnection;
 import java.net.URI;
@@ -13,6 +15,7 @@ final class NodeConnections {
     private @Nullable HttpCalls http;
     private @Nullable CallStream stream;
     private boolean closed;
+    private long decidedAtNanos = System.nanoTime() - Long.MAX_VALUE / 2;
 
     NodeConnections(Loop loop, Dialler dialler, URI url) {
         this.loop = loop;
@@ -22,6 +25,15 @@ final class NodeConnections {
 
     URI url() {
         return url;
+    }
+
+    /** Notes that it has given the outcome of a write. */
+    void decided() {
+        decidedAtNanos = System.nanoTime();
+    }
+
+    long msSinceDecided() {
+        return NANOSECONDS.toMillis(System.nanoTime() - decidedAtNanos);
     }
 
     Future<Reply> send(Call call, boolean askForNodes) {
