@@ -4,11 +4,10 @@ package io.fedcat.harness.bench.measure;
  * Times of one sort.
  *
  * @param kind of a cut: warm, cold or one-shot. Of a commit: what it changes.
- * @param part of a cut: its table's group. Of a commit: its outcome.
+ * @param part of a cut or a publish lag: its table's group. Of a commit: its outcome.
  */
 public record Series(Measure measure, String kind, String part) {
     public static final Series LATE = of(Measure.LATE);
-    public static final Series PUBLISH_LAG = of(Measure.PUBLISH_LAG);
     public static final Series HANDOFF_LAG = of(Measure.HANDOFF_LAG);
 
     public static final String SAVED = "saved";
@@ -32,6 +31,10 @@ public record Series(Measure measure, String kind, String part) {
 
     public static Series event(String kind) {
         return new Series(Measure.EVENT, kind, "");
+    }
+
+    public static Series publishLag(int group) {
+        return new Series(Measure.PUBLISH_LAG, "", Integer.toString(group));
     }
 
     public static Series watched(int table) {

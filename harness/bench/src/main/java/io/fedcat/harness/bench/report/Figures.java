@@ -29,6 +29,7 @@ public record Figures(
         Commits commits,
         Commits background,
         double publishLagP99Ms,
+        List<Double> publishLagP99MsByGroup,
         double handoffLagP99Ms,
         double generatorLateP99Ms,
         Map<String, Long> events,
@@ -70,7 +71,11 @@ public record Figures(
                         .toList(),
                 Commits.of(all, Series.Measure.COMMIT, window),
                 Commits.of(all, Series.Measure.BACKGROUND, window),
-                all.sum(Series.PUBLISH_LAG, window).percentile(99),
+                all.sum(all.series(Series.Measure.PUBLISH_LAG), window).percentile(99),
+                IntStream.range(0, results.workload().tables().size())
+                        .mapToObj(group ->
+                                all.sum(Series.publishLag(group), window).percentile(99))
+                        .toList(),
                 all.sum(Series.HANDOFF_LAG, window).percentile(99),
                 all.sum(Series.LATE, window).percentile(99),
                 events,

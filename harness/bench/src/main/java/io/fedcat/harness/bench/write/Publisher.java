@@ -19,6 +19,7 @@ final class Publisher {
     private final KeptClaim claim;
     private final SplittableRandom random;
     private final Dues dues;
+    private final Series lag;
     private final long[] ends;
 
     Publisher(Desk desk) {
@@ -29,6 +30,7 @@ final class Publisher {
                 Timeline.millis(desk.plan.group().publishers().everyMs()),
                 random,
                 desk.timeline().start());
+        this.lag = Series.publishLag(desk.plan.groupNumber());
         this.ends = desk.record.table().source(TablePlan.LOG).lanes().end().toArray();
     }
 
@@ -37,7 +39,7 @@ final class Publisher {
     }
 
     void stop() {
-        desk.abandon(dues, Series.PUBLISH_LAG);
+        desk.abandon(dues, lag);
     }
 
     private List<LaneRange> appended(long periods) {
@@ -57,7 +59,7 @@ final class Publisher {
                 new Publish(desk.plan.name(), TablePlan.LOG, token, 0, ranges),
                 refusal -> {
                     if (refusal.isEmpty()) {
-                        desk.finish(dues, Series.PUBLISH_LAG);
+                        desk.finish(dues, lag);
                         awaitDue();
                     } else {
                         claim.dropIfEnded(refusal.get());
