@@ -35,10 +35,14 @@ final class Writer {
      */
     private static final int MOST_UNDER_WAY = 1024;
 
+    /** The leader holds back a burst of movers. In a window of their own, they keep no publish or fold waiting. */
+    private static final int MOST_MOVES_UNDER_WAY = 256;
+
     private record Reading(long clockMs, long takenAtNanos) {}
 
     private final Caller caller;
     private final Window window = new Window(MOST_UNDER_WAY);
+    private final Window moversWindow = new Window(MOST_MOVES_UNDER_WAY);
     private volatile Reading reading = new Reading(0, System.nanoTime() - READING_LIFE_NANOS);
     private @Nullable CompletableFuture<Long> refresh;
 
@@ -72,8 +76,15 @@ final class Writer {
         }
         long startedAtNanos = System.nanoTime();
         Supplier<CompletableFuture<Reply>> call = () -> caller.call(Call.submit(submission), startedAtNanos);
-        return (request instanceof Commit || request instanceof AcquireClaim ? window.admit(call) : call.get())
+        return inTurn(request, call)
                 .handle((reply, failure) -> failure == null ? outcomeOf(reply) : unknown(id, failure));
+    }
+
+    private CompletableFuture<Reply> inTurn(Request<?> request, Supplier<CompletableFuture<Reply>> call) {
+        if (request.byMover()) {
+            return moversWindow.admit(call);
+        }
+        return request instanceof Commit || request instanceof AcquireClaim ? window.admit(call) : call.get();
     }
 
     /** Writes that start together share one reading. */

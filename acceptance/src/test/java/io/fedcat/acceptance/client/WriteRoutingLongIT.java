@@ -4,16 +4,19 @@ import static io.fedcat.acceptance.support.Checks.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.acceptance.support.Call;
+import io.fedcat.acceptance.support.Events;
 import io.fedcat.acceptance.support.Http;
 import io.fedcat.acceptance.support.Testbed;
 import io.fedcat.client.ClientOptions;
 import io.fedcat.client.FedcatClient;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.local.LocalNode;
+import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.request.RenewClaims;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -71,6 +74,23 @@ class WriteRoutingLongIT {
         write(client);
 
         assertThat(taken(followers) - before).isLessThan(WRITES);
+    }
+
+    @Test
+    void aLeaderThatIsWorkingThroughAQueueIsNotSentCopies() {
+        Events events = Events.create(TESTBED.client(cluster), 256);
+        events.fillLog(1);
+        long token = events.claim(Events.LOG, ClaimKind.MOVE);
+        long before = taken(cluster.nodes());
+
+        // They wait at the leader for up to five times the client's patience.
+        CompletableFuture.allOf(IntStream.range(0, 256)
+                        .mapToObj(lane -> events.send(events.handOff(token, lane, 0, 1)))
+                        .toArray(CompletableFuture<?>[]::new))
+                .join();
+        write(events.client());
+
+        assertThat(taken(cluster.nodes()) - before).isLessThan(256 + 3 * WRITES);
     }
 
     /** Many at once. They are refused, which takes the same way through the log. */

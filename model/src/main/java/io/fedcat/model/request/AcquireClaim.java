@@ -27,4 +27,9 @@ public record AcquireClaim(
         Limits.text("a holder", holder);
         Limits.between("ttl_ms", ttlMs, 1, Limits.TTL_MS);
     }
+
+    @Override
+    public boolean byMover() {
+        return kind == ClaimKind.MOVE;
+    }
 }

@@ -27,6 +27,11 @@ public record Commit(String author, List<Change> changes) implements Request<Rec
         return new Commit(author, List.of(changes));
     }
 
+    @Override
+    public boolean byMover() {
+        return changes.get(0) instanceof HandOff;
+    }
+
     private static int rangesIn(Change change) {
         if (change instanceof HandOff handOff) {
             return handOff.ranges().size()

@@ -102,7 +102,7 @@ final class Batcher {
         batch.forEach(awaited -> awaited.step.completeExceptionally(why));
     }
 
-    private static @Nullable TableName tableOf(Request<?> request) {
+    static @Nullable TableName tableOf(Request<?> request) {
         if (request instanceof Commit commit) {
             return commit.changes().get(0).table();
         }

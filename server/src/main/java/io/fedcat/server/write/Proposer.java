@@ -1,6 +1,7 @@
 package io.fedcat.server.write;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.fedcat.catalog.Command;
 import io.fedcat.catalog.Step;
@@ -33,6 +34,7 @@ public final class Proposer {
     private final RaftNode raft;
     private final Machine machine;
     private final Headroom headroom = new Headroom();
+    private final Throttle throttle = new Throttle(System.nanoTime());
     private final Batcher batcher;
 
     public Proposer(NodeConfig config, RaftNode raft) {
@@ -55,12 +57,20 @@ public final class Proposer {
     /** Completes once the request is applied and revealed. */
     CompletableFuture<Step> submit(Identity sender, Submission submission) {
         long bytes = submission.bytes().length + Headroom.growth(submission.request());
+        long delayNanos;
         try {
+            delayNanos = throttle.delayNanos(submission.id(), submission.request(), System.nanoTime());
             headroom.admit(submission.request(), bytes);
         } catch (CatalogException full) {
             return CompletableFuture.failedFuture(full);
         }
-        return batcher.submit(new Sent(sender, submission), bytes);
+        Sent sent = new Sent(sender, submission);
+        return delayNanos == 0
+                ? batcher.submit(sent, bytes)
+                : CompletableFuture.completedFuture(sent)
+                        .thenComposeAsync(
+                                due -> batcher.submit(due, bytes),
+                                CompletableFuture.delayedExecutor(delayNanos, NANOSECONDS, Runnable::run));
     }
 
     CompletableFuture<Step> tick() {

@@ -1,0 +1,53 @@
+package io.fedcat.acceptance.client;
+
+import static io.fedcat.acceptance.support.Events.LOG;
+import static io.fedcat.model.claim.ClaimKind.MOVE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fedcat.acceptance.support.Events;
+import io.fedcat.acceptance.support.Testbed;
+import io.fedcat.client.FedcatClient;
+import io.fedcat.model.request.Outcome;
+import io.fedcat.model.request.Receipt;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Movers that fall due together wait, and other work passes them. The order of versions shows it on any machine. */
+class BurstIT {
+    private static final int MOVERS = 3000;
+
+    @RegisterExtension
+    static final Testbed TESTBED = new Testbed();
+
+    @Test
+    void aBurstOfHandOffsIsSpreadAndOtherWorkPassesIt() {
+        FedcatClient client = TESTBED.client(TESTBED.cluster(builder -> builder.nodes(1)));
+        Events abusive = Events.create(client, MOVERS);
+        Events quiet = Events.create(client, 1);
+        long abusiveWriter = abusive.fillLog(1);
+        long quietWriter = quiet.fillLog(1);
+        long mover = abusive.claim(LOG, MOVE);
+        long beganNanos = System.nanoTime();
+
+        List<CompletableFuture<Outcome<Receipt.Committed>>> burst = IntStream.range(0, MOVERS)
+                .mapToObj(lane -> abusive.send(abusive.handOff(mover, lane, 0, 1)))
+                .toList();
+        var quietPublish = quiet.send(quiet.publish(quietWriter, 0, 1, 2));
+        var ownPublish = abusive.send(abusive.publish(abusiveWriter, 0, 1, 2));
+        int doneBefore = (int) burst.stream().filter(CompletableFuture::isDone).count();
+
+        List<Long> versions = burst.stream().map(BurstIT::versionOf).sorted().toList();
+        assertThat(Duration.ofNanos(System.nanoTime() - beganNanos)).isGreaterThan(Duration.ofMillis(2500));
+        long halfABurstLater = versions.get(Math.min(doneBefore + MOVERS / 2, MOVERS - 1));
+        assertThat(List.of(versionOf(quietPublish), versionOf(ownPublish)))
+                .allSatisfy(version -> assertThat(version).isLessThan(halfABurstLater));
+    }
+
+    private static long versionOf(CompletableFuture<Outcome<Receipt.Committed>> outcome) {
+        return outcome.join().orThrow().version();
+    }
+}

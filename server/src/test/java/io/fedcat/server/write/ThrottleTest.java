@@ -1,0 +1,79 @@
+package io.fedcat.server.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fedcat.model.change.Destination;
+import io.fedcat.model.change.HandOff;
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.change.Publish;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.request.Commit;
+import io.fedcat.model.request.RequestId;
+import io.fedcat.model.table.TableName;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ThrottleTest {
+    private static final long MS = 1_000_000;
+    private static final List<LaneRange> RANGES = List.of(LaneRange.of(0, 0, 1));
+
+    private final Throttle throttle = new Throttle(0);
+    private long now;
+    private int ids;
+
+    @Test
+    void aBurstOnOneTableDelaysNoOtherAndNoPublish() {
+        IntStream.range(0, 200).forEach(i -> delayOf(handOff(0)));
+
+        assertThat(delayOf(handOff(0))).isBetween(300 * MS, 500 * MS);
+        assertThat(delayOf(handOff(1))).isZero();
+        assertThat(delayOf(Commit.of("test", new Publish(table(0), "log", 1, 1, RANGES))))
+                .isZero();
+    }
+
+    @Test
+    void aBurstOverManyTablesIsSpreadTooAndTurnedAwayOnceTheWaitIsTooLong() {
+        IntStream.range(0, 3000).forEach(i -> delayOf(handOff(i)));
+
+        assertThat(delayOf(handOff(3000))).isBetween(300 * MS, 600 * MS);
+        assertThatThrownBy(() -> IntStream.range(0, 20_000).forEach(i -> delayOf(handOff(i))))
+                .isInstanceOf(CatalogException.class);
+    }
+
+    @Test
+    void aCopyGoesWithTheFirstAndTakesNoTurn() {
+        IntStream.range(0, 200).forEach(i -> delayOf(handOff(0)));
+        RequestId id = new RequestId(0, "copied");
+        long delay = throttle.delayNanos(id, handOff(0), 0);
+
+        for (int copy = 0; copy < 1000; copy++) {
+            assertThat(throttle.delayNanos(id, handOff(0), 100 * MS)).isEqualTo(delay - 100 * MS);
+        }
+    }
+
+    @Test
+    void aSteadyRateIsSoonLetThroughHoweverHigh() {
+        long lastDelayedAt = 0;
+        while (now < 30_000 * MS) {
+            long delay = delayOf(handOff(0));
+            lastDelayedAt = delay > 0 ? now : lastDelayedAt;
+            now += Math.max(delay, MS / 10);
+        }
+
+        assertThat(lastDelayedAt).as("at 10,000 a second").isLessThan(12_000 * MS);
+    }
+
+    private long delayOf(Commit commit) {
+        return throttle.delayNanos(new RequestId(0, "n" + ++ids), commit, now);
+    }
+
+    private static Commit handOff(int table) {
+        return Commit.of("test", new HandOff(table(table), "log", 1, 1, RANGES, new Destination.Nowhere()));
+    }
+
+    private static TableName table(int number) {
+        return new TableName("a", "t" + number);
+    }
+}
