@@ -130,7 +130,7 @@ final class CutCheck {
     }
 
     /** All that a reader acts on. The rest is the catalog's own bookkeeping, which need only be equal in equal cuts. */
-    private static Table promised(Table table) {
+    static Table promised(Table table) {
         List<Source> sources = table.sources().stream().map(CutCheck::promised).toList();
         return new Table(table.name(), 0, table.changedAt(), table.schema(), sources);
     }

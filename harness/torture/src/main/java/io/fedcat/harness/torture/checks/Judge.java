@@ -21,7 +21,9 @@ public final class Judge {
         new RetentionCheck(evidence, findings).run();
         new FeedCheck(evidence, findings).run();
         new RowCheck(evidence, findings).run();
+        new RestoreCheck(evidence, findings).run();
         new StormCheck(evidence, findings).run();
+        RushCheck.run(recording, findings);
         recording
                 .all(Demand.class)
                 .forEach(demand -> findings.expect(

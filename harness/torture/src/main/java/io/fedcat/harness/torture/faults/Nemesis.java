@@ -32,6 +32,9 @@ public final class Nemesis {
     /** Longer than a worker's claim, and than the time in which a node must admit that it has no majority. */
     private static final Duration SHORTEST_EPISODE = Duration.ofMillis(2200);
 
+    private static final Set<String> ALSO_IN_A_RUSH = Set.of(
+            "kill", "freeze", "isolate", "bridged-partition", "stop-leader", "lost-replies", "replicas-with-minority");
+
     private final Recorder recorder;
     private final Progress progress;
     private final List<Fault> faults;
@@ -72,6 +75,18 @@ public final class Nemesis {
         }
         onRequest.addAll(new Departures(operator, recorder).all());
         onRequest.addAll(disks.whileVotersChange());
+    }
+
+    /** Adds the brief faults. Deals these kinds, or if none is named, the brief ones and those that replace a leader. */
+    public void rush(Set<String> kinds) {
+        List<Fault> flickers = operator == null ? List.of() : new Flickers(operator, recorder).all();
+        faults.addAll(flickers);
+        if (kinds.isEmpty()) {
+            faults.addAll(onRequest);
+            faults.removeIf(fault -> !flickers.contains(fault) && !ALSO_IN_A_RUSH.contains(fault.kind()));
+        } else {
+            keepTo(kinds);
+        }
     }
 
     /** Deals only these kinds of fault, or with "all" every kind that there is. */

@@ -66,6 +66,13 @@ public sealed interface Event {
 
     record HistoryRead(Call call, TableName table, long after, int limit, History history) implements Event, Exchange {}
 
+    /**
+     * A backup, and the first cut of a cluster that was restored from it.
+     *
+     * @param call the one that fetched the backup
+     */
+    record Restored(Call call, long backupVersion, long version, List<Table> tables) implements Event, Exchange {}
+
     /** A read that got an error, or no reply. */
     record FailedRead(
             Call call, String uri, @Omittable @Nullable ErrorCode problem) implements Event, Exchange {}

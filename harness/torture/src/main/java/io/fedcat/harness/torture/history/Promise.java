@@ -38,6 +38,8 @@ public enum Promise {
     STOPS_GENTLY("9.7", "a node that gets SIGTERM makes no call fail"),
     REPLICA_SERVES("10.5", "a read replica that reaches a serving voter serves"),
     REPLICAS_LISTED("10.6", "the voters list the read replicas that run"),
+    BACKUP_IS_ONE_VERSION("11.1", "a backup is one version, with every commit saved before it"),
+    RESTORE_REUSES_NOTHING("11.2", "a restored cluster gives out no version of the old one"),
     ACCESS_IS_FRESH("security", "a read obeys every change of keys and grants saved before it"),
     PROGRESS("progress", "after healing, every voter serves and all work gets done"),
     SCENARIO("scenario", "the run did what it set out to do");

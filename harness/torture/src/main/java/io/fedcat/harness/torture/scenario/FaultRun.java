@@ -11,12 +11,23 @@ import io.fedcat.harness.torture.workload.rows.WorkerProcess;
 import io.fedcat.model.table.FileBounds;
 import java.io.PrintWriter;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** The whole workload under one fault after another; then healing, and a demand that all work gets done. */
 final class FaultRun {
     private FaultRun() {}
 
     static void play(Stage stage, PrintWriter log) {
+        play(stage, log, nemesis -> {
+            if (!stage.plan().faults().isEmpty()) {
+                nemesis.keepTo(stage.plan().faults());
+            }
+            return nemesis.run(stage.plan().length(), log);
+        });
+    }
+
+    /** @param deal deals the faults once the load is running, and says whether the cluster recovered */
+    static void play(Stage stage, PrintWriter log, Predicate<Nemesis> deal) {
         Plan plan = stage.plan();
         Wire wire = stage.wire();
         Tables tables = stage.tables();
@@ -34,15 +45,11 @@ final class FaultRun {
             if (plan.secured() && stage.cluster().isPresent()) {
                 workload.changeAccess();
             }
-            if (!plan.faults().isEmpty()) {
-                nemesis.keepTo(plan.faults());
-            }
             stage.awaitTable(
                     "the workers to begin",
                     table -> !table.source(Tables.FILES).bounds().equals(FileBounds.NONE));
             log.println("The load is running.");
-            if (!nemesis.run(plan.length(), log)
-                    || !new Progress(wire, tables).demandService(Promise.PROGRESS, "at the end")) {
+            if (!deal.test(nemesis) || !new Progress(wire, tables).demandService(Promise.PROGRESS, "at the end")) {
                 return;
             }
             workload.finish(Progress.PATIENCE);

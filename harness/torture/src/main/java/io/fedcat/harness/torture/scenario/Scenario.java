@@ -1,5 +1,6 @@
 package io.fedcat.harness.torture.scenario;
 
+import io.fedcat.harness.torture.checks.RushCheck;
 import io.fedcat.harness.torture.checks.StormCheck;
 import io.fedcat.harness.torture.history.Event.Setup;
 import io.fedcat.harness.torture.history.Promise;
@@ -11,6 +12,7 @@ import java.nio.file.Files;
 /** What a run does. */
 public enum Scenario {
     FAULTS("faults"),
+    RUSH(RushCheck.SCENARIO),
     SCHEMA_STORM(StormCheck.SCENARIO),
     PIN("pin"),
     PIN_WITHOUT_MAJORITY("pin-without-majority");
@@ -34,6 +36,7 @@ public enum Scenario {
             try (Stage stage = Stage.set(plan, recorder)) {
                 switch (this) {
                     case FAULTS -> FaultRun.play(stage, log);
+                    case RUSH -> RushRun.play(stage, log);
                     case SCHEMA_STORM -> new SchemaStorm(stage).play(log);
                     case PIN, PIN_WITHOUT_MAJORITY -> PinRun.play(stage, this == PIN, log);
                 }

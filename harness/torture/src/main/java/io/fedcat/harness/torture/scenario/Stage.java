@@ -14,6 +14,7 @@ import io.fedcat.harness.torture.wire.Writes;
 import io.fedcat.harness.torture.workload.RealStores;
 import io.fedcat.harness.torture.workload.Settler;
 import io.fedcat.harness.torture.workload.Tables;
+import io.fedcat.harness.torture.workload.rush.Rush;
 import io.fedcat.local.ClusterBuilder;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.model.access.Grant;
@@ -147,13 +148,17 @@ record Stage(Plan plan, Optional<LocalCluster> cluster, Wire wire, Tables tables
         if (plan.secured()) {
             builder.secured();
         }
-        if (plan.scenario() != Scenario.FAULTS) {
-            return builder.start();
+        switch (plan.scenario()) {
+            // Nodes that are restarted every few seconds would spend most of the machine on compiling.
+            case FAULTS -> builder.jvmFlags("-XX:TieredStopAtLevel=1");
+            case RUSH -> builder.zones(Rush.ZONES.toArray(String[]::new));
+            default -> {
+                return builder.start();
+            }
         }
         LocalCluster cluster = builder.retention(plan.retention().isZero() ? FAULT_RETENTION : plan.retention())
                 .snapshotEvery(FAULT_SNAPSHOT_EVERY)
-                // Nodes that are restarted every few seconds would spend most of the machine on compiling.
-                .jvmFlags("-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=4")
+                .jvmFlags("-XX:ActiveProcessorCount=4")
                 .proxied()
                 .spareNodes(1)
                 .found();

@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The catalog's reads over plain HTTP, each recorded. A read that fails is empty. */
 public final class Reads {
+    public record Backup(Call call, Buffer bytes) {}
+
     private static final long STALL_MICROS = 200_000;
 
     private final Http http;
@@ -85,6 +87,18 @@ public final class Reads {
                 uri,
                 History.class,
                 (call, history) -> new HistoryRead(call, table, after, limit, history));
+    }
+
+    /** It is recorded only if it fails. What a backup holds shows when it is restored. */
+    public CompletableFuture<Optional<Backup>> backup(String client, Node node) {
+        String uri = "/v1/backup";
+        return http.get(client, node, uri).thenApply(reply -> {
+            if (reply.call().status() == Call.OK) {
+                return Optional.of(new Backup(reply.call(), reply.body()));
+            }
+            recorder.record(new FailedRead(reply.call(), uri, reply.problem()));
+            return Optional.empty();
+        });
     }
 
     /** Asks for a cut with another key than the run's. It may be turned away, so it is not recorded. */

@@ -9,6 +9,7 @@ import java.net.URI;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.function.LongConsumer;
 
 /** All of a run's ways to the catalog. */
 public final class Wire implements AutoCloseable {
@@ -54,6 +55,11 @@ public final class Wire implements AutoCloseable {
     /** For a Java client that writes. */
     public ClientOptions tapped() {
         return ClientOptions.of(taps).withoutDiscovery();
+    }
+
+    /** @param onVersion is told the version of each cut, once that is recorded */
+    public CutStream cutStream(Node node, LongConsumer onVersion) {
+        return new CutStream(node, http, recorder, onVersion);
     }
 
     public Node anyNode(Random random) {

@@ -41,14 +41,16 @@ public final class JavaClient implements AutoCloseable {
                 .thenCompose(Function.identity());
     }
 
-    <R extends Receipt> Optional<R> submit(Request<R> request) {
+    /** Gives the receipt, if it is known to be saved. */
+    public <R extends Receipt> CompletableFuture<Optional<R>> send(Request<R> request) {
         Writes.Letter letter = Writes.Letter.of(wire.writes().newId(), request);
         wire.writes().expect(letter);
         long sent = recorder.now();
-        Outcome<R> outcome = client.submit(letter.id(), request).join();
-        Call call = Call.ofJavaClient(name, sent, recorder.now(), !(outcome instanceof Outcome.Unknown<R>));
-        recorder.record(new Write(call, letter.id(), letter.kind(), letter.body(), outcome, null));
-        return outcome instanceof Outcome.Saved<R> saved ? Optional.of(saved.receipt()) : Optional.empty();
+        return client.submit(letter.id(), request).thenApply(outcome -> {
+            Call call = Call.ofJavaClient(name, sent, recorder.now(), !(outcome instanceof Outcome.Unknown<R>));
+            recorder.record(new Write(call, letter.id(), letter.kind(), letter.body(), outcome, null));
+            return outcome instanceof Outcome.Saved<R> saved ? Optional.of(saved.receipt()) : Optional.empty();
+        });
     }
 
     @Override

@@ -47,6 +47,11 @@ public record Tables(String namespace, Path stores, int logLanes, Optional<RealS
                 .toList();
     }
 
+    /** A paper table that only a rush has. */
+    public TableName wide() {
+        return new TableName(namespace, "wide");
+    }
+
     public List<TableName> all() {
         return Stream.concat(Stream.of(real()), paper().stream()).toList();
     }

@@ -103,7 +103,7 @@ public final class Workload implements AutoCloseable {
 
     private PaperWriter.Sender throughJava(String name) {
         JavaClient client = client(name, wire.tapped());
-        return (request, random) -> client.submit(request);
+        return (request, random) -> client.send(request).join();
     }
 
     private PaperWriter.Sender overHttp(String name) {

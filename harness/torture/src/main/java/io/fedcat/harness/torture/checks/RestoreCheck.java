@@ -1,0 +1,47 @@
+package io.fedcat.harness.torture.checks;
+
+import io.fedcat.harness.torture.checks.model.TableState;
+import io.fedcat.harness.torture.history.Event.Restored;
+import io.fedcat.harness.torture.history.Promise;
+import io.fedcat.model.table.Table;
+import java.util.List;
+import java.util.Optional;
+
+/** Compares what came out of each backup with the commits that were saved. */
+record RestoreCheck(Evidence evidence, Findings findings) {
+    void run() {
+        evidence.recording().all(Restored.class).forEach(this::check);
+    }
+
+    private void check(Restored restored) {
+        long version = restored.backupVersion();
+        Optional<Submission> missed = evidence.ledger().commits().tailMap(version, false).values().stream()
+                .filter(saved -> saved.decided() < restored.call().sent())
+                .findFirst();
+        findings.expect(
+                Promise.BACKUP_IS_ONE_VERSION,
+                missed.isEmpty(),
+                () -> "the backup of %s has version %d, and lacks %s".formatted(restored.call(), version, missed));
+        findings.expect(
+                Promise.RESTORE_REUSES_NOTHING,
+                restored.version() > evidence.versions().least(Long.MAX_VALUE),
+                () -> "the backup of %s was restored at version %d".formatted(restored.call(), restored.version()));
+        if (evidence.replay().covers(version)) {
+            restored.tables().forEach(table -> compare(restored, table));
+        }
+    }
+
+    private void compare(Restored restored, Table found) {
+        Optional<Table> expected =
+                evidence.replay().at(found.name(), restored.backupVersion()).map(TableState::table);
+        findings.expect(
+                Promise.BACKUP_IS_ONE_VERSION,
+                expected.map(RestoreCheck::content).equals(Optional.of(content(found))),
+                () -> "the backup of %s has version %d. Expected %s; found %s"
+                        .formatted(restored.call(), restored.backupVersion(), expected, found));
+    }
+
+    private static List<?> content(Table table) {
+        return List.of(table.schema(), CutCheck.promised(table).sources());
+    }
+}
