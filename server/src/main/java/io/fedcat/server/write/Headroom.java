@@ -40,26 +40,36 @@ final class Headroom {
     private static final int BYTES_PER_FIELD = 100;
     private static final int BYTES_PER_ALTER = 4 << 20;
 
-    private final List<MemoryPoolMXBean> pools = ManagementFactory.getMemoryPoolMXBeans().stream()
-            .filter(pool -> pool.getType() == MemoryType.HEAP && !pool.getName().contains("Eden"))
-            .toList();
+    private final List<MemoryPoolMXBean> pools;
 
-    /** The catalog must fit the old generation, which under some collectors is only a part of the heap. */
-    private final long mostBytes = (long) (MOST_IN_USE
-            * pools.stream()
-                    .mapToLong(pool -> pool.getUsage().getMax())
-                    .filter(max -> max > 0)
-                    .max()
-                    .orElseGet(Runtime.getRuntime()::maxMemory));
+    /** A collector without an eden, such as ZGC or Shenandoah, lets garbage fill the heap between its cycles. */
+    private final boolean hasEden;
+
+    private final long mostBytes;
 
     /** What has been let in since the last collection. It is still among the new objects, which are mostly garbage. */
     private final AtomicLong unmeasuredBytes = new AtomicLong();
 
-    private volatile long freeBytes = mostBytes;
+    private volatile long freeBytes;
     private long collections;
     private long leastSinceCollection;
     private long unmeasuredAtLastCheck;
     private long collectAtNanos = System.nanoTime();
+
+    Headroom(List<MemoryPoolMXBean> all) {
+        pools = all.stream()
+                .filter(pool -> pool.getType() == MemoryType.HEAP && !isEden(pool))
+                .toList();
+        hasEden = all.stream().anyMatch(Headroom::isEden);
+        // The catalog must fit the old generation, which under some collectors is only a part of the heap.
+        mostBytes = (long) (MOST_IN_USE
+                * pools.stream()
+                        .mapToLong(pool -> pool.getUsage().getMax())
+                        .filter(max -> max > 0)
+                        .max()
+                        .orElseGet(Runtime.getRuntime()::maxMemory));
+        freeBytes = mostBytes;
+    }
 
     /** About how much the state can grow by a request, beyond the request's own bytes. */
     static long growth(Request<?> request) {
@@ -101,11 +111,13 @@ final class Headroom {
     /** Called several times a second, by one thread. */
     void check() {
         long collectionsNow = ManagementFactory.getGarbageCollectorMXBeans().stream()
+                .filter(collector -> !collector.getName().endsWith("Pauses"))
                 .mapToLong(GarbageCollectorMXBean::getCollectionCount)
                 .sum();
         long unmeasured = unmeasuredBytes.get();
-        long measured =
-                pools.stream().mapToLong(pool -> pool.getUsage().getUsed()).sum();
+        long measured = pools.stream()
+                .mapToLong(pool -> (hasEden ? pool.getUsage() : pool.getCollectionUsage()).getUsed())
+                .sum();
         freeBytes = mostBytes - measured;
         // What was let in before the last check is measured if a collection has run since.
         if (collectionsNow != collections) {
@@ -128,5 +140,9 @@ final class Headroom {
             collectAtNanos = System.nanoTime() + COLLECT_EVERY_NANOS;
             System.gc();
         }
+    }
+
+    private static boolean isEden(MemoryPoolMXBean pool) {
+        return pool.getName().contains("Eden");
     }
 }

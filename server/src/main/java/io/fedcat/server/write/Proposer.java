@@ -17,6 +17,7 @@ import io.fedcat.server.state.Leadership;
 import io.fedcat.server.state.Machine;
 import io.fedcat.server.state.Sent;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -33,7 +34,7 @@ public final class Proposer {
     private final long retentionMs;
     private final RaftNode raft;
     private final Machine machine;
-    private final Headroom headroom = new Headroom();
+    private final Headroom headroom = new Headroom(ManagementFactory.getMemoryPoolMXBeans());
     private final Throttle throttle = new Throttle(System.nanoTime());
     private final Batcher batcher;
 

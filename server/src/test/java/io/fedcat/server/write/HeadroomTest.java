@@ -1,0 +1,55 @@
+package io.fedcat.server.write;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fedcat.model.claim.ClaimKind;
+import io.fedcat.model.claim.LaneSet;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.request.AcquireClaim;
+import io.fedcat.model.table.TableName;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryType;
+import java.lang.management.MemoryUsage;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class HeadroomTest {
+    private static final long HEAP = 1000;
+    private static final AcquireClaim CLAIM =
+            new AcquireClaim(TableName.parse("a.b"), "log", ClaimKind.WRITE, LaneSet.NONE, "w", 1, false);
+
+    @Test
+    void aFullOldGenerationTurnsRequestsAwayButAFullEdenDoesNot() {
+        assertThatCode(() -> admitWith(pool("G1 Eden Space", 800, 0), pool("G1 Old Gen", 100, 100)))
+                .doesNotThrowAnyException();
+        assertThatThrownBy(() -> admitWith(pool("G1 Eden Space", 0, 0), pool("G1 Old Gen", 800, 100)))
+                .isInstanceOf(CatalogException.class);
+    }
+
+    @Test
+    void withoutAnEdenOnlyWhatOutlivedTheLastCollectionCounts() {
+        assertThatCode(() -> admitWith(pool("Shenandoah", 900, 300))).doesNotThrowAnyException();
+        assertThatThrownBy(() -> admitWith(pool("Shenandoah", 900, 800))).isInstanceOf(CatalogException.class);
+    }
+
+    private static void admitWith(MemoryPoolMXBean... pools) {
+        Headroom headroom = new Headroom(List.of(pools));
+        headroom.check();
+        headroom.admit(CLAIM, 1);
+    }
+
+    private static MemoryPoolMXBean pool(String name, long used, long usedAfterCollection) {
+        InvocationHandler answers = (pool, method, arguments) -> switch (method.getName()) {
+            case "getName" -> name;
+            case "getType" -> MemoryType.HEAP;
+            case "getUsage" -> new MemoryUsage(0, used, HEAP, HEAP);
+            case "getCollectionUsage" -> new MemoryUsage(0, usedAfterCollection, HEAP, HEAP);
+            default -> throw new UnsupportedOperationException(method.getName());
+        };
+        return (MemoryPoolMXBean) Proxy.newProxyInstance(
+                HeadroomTest.class.getClassLoader(), new Class<?>[] {MemoryPoolMXBean.class}, answers);
+    }
+}
