@@ -42,6 +42,7 @@ final class ApiLoop extends VerticleBase {
     private final Drain drain;
     private final Backups backups;
     private final Intake intake;
+    private final Doorway doorway;
 
     private @Nullable HttpServer server;
 
@@ -52,7 +53,8 @@ final class ApiLoop extends VerticleBase {
             Metrics metrics,
             Drain drain,
             Backups backups,
-            Intake intake) {
+            Intake intake,
+            Doorway doorway) {
         this.security = security;
         this.config = config;
         this.services = services;
@@ -60,6 +62,7 @@ final class ApiLoop extends VerticleBase {
         this.drain = drain;
         this.backups = backups;
         this.intake = intake;
+        this.doorway = doorway;
     }
 
     @Override
@@ -85,6 +88,7 @@ final class ApiLoop extends VerticleBase {
                 // Clients hang up all the time, and their retries are the remedy.
                 .exceptionHandler(unused -> {})
                 .connectionHandler(connection -> {
+                    doorway.connected(connection);
                     Pipelining.limit(connection);
                     entrance.connected(connection.exceptionHandler(unused -> {}));
                 })

@@ -33,9 +33,10 @@ public final class HttpApi {
         Drain drain = new Drain();
         Backups backups = new Backups(config.cluster());
         Intake intake = new Intake();
+        Doorway doorway = new Doorway();
         try {
             vertx.deployVerticle(
-                            () -> new ApiLoop(config, security, services, metrics, drain, backups, intake),
+                            () -> new ApiLoop(config, security, services, metrics, drain, backups, intake, doorway),
                             new DeploymentOptions().setInstances(loops))
                     .toCompletionStage()
                     .toCompletableFuture()

@@ -1,0 +1,79 @@
+package io.fedcat.server.http;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.util.AttributeKey;
+import io.vertx.core.http.HttpConnection;
+import io.vertx.core.net.impl.ConnectionBase;
+import java.lang.management.ManagementFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps clients from taking the last of the node's open files. A voter that cannot open its term or a new part of its log
+ * must halt, and a crowd that does that to one voter goes on to the next.
+ *
+ * <p>It sits on the listener, since connections would otherwise pile up, open, in front of a busy event loop.
+ */
+final class Doorway extends ChannelInboundHandlerAdapter {
+    private static final Logger LOG = LoggerFactory.getLogger(Doorway.class);
+    private static final AttributeKey<Boolean> COUNTED = AttributeKey.valueOf("fedcat.counted");
+    private static final long WARN_EVERY_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+    /** For the node's libraries, log and peers, it keeps this many and a part of all. */
+    private static final int KEPT_FILES = 400;
+
+    private static final int KEPT_PART = 32;
+
+    private final long mostConnections;
+    private final AtomicLong connections = new AtomicLong();
+    private final AtomicBoolean onListener = new AtomicBoolean();
+    private long warnAtNanos = System.nanoTime();
+
+    Doorway() {
+        long files = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+                ? unix.getMaxFileDescriptorCount()
+                : Long.MAX_VALUE;
+        mostConnections = Math.max(files / 4, files - files / KEPT_PART - KEPT_FILES);
+    }
+
+    /** Vert.x shows its listener only as the parent of a connection. So the first few come in unseen, and count late. */
+    void connected(HttpConnection connection) {
+        Channel channel = ((ConnectionBase) connection).channel();
+        if (onListener.compareAndSet(false, true)) {
+            channel.parent().pipeline().addFirst(this);
+        }
+        if (!channel.hasAttr(COUNTED)) {
+            count(channel);
+        }
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext listener, Object accepted) {
+        Channel channel = (Channel) accepted;
+        if (connections.get() < mostConnections) {
+            count(channel);
+            listener.fireChannelRead(channel);
+            return;
+        }
+        // It has no event loop yet, which an ordinary close needs.
+        channel.unsafe().closeForcibly();
+        if (System.nanoTime() - warnAtNanos >= 0) {
+            warnAtNanos = System.nanoTime() + WARN_EVERY_NANOS;
+            LOG.warn(
+                    "Turning clients away, since {} are connected. Raise the limit on open files, or add read replicas.",
+                    mostConnections);
+        }
+    }
+
+    private void count(Channel channel) {
+        channel.attr(COUNTED).set(true);
+        connections.incrementAndGet();
+        channel.closeFuture().addListener(closed -> connections.decrementAndGet());
+    }
+}
