@@ -9,6 +9,7 @@ import io.fedcat.server.disk.DiskState;
 import io.fedcat.server.election.Lookout;
 import io.fedcat.server.election.Understudy;
 import io.fedcat.server.feed.Feed;
+import io.fedcat.server.feed.Preview;
 import io.fedcat.server.feed.Tail;
 import io.fedcat.server.gate.Gate;
 import io.fedcat.server.gate.Recovery;
@@ -55,14 +56,15 @@ final class Server {
         DiskState disk = new DiskState(directory.founders(), gate);
 
         Tail tail = new Tail();
-        RaftNode raft = RaftNode.start(config, directory, disk, gate, peers, tail);
+        Preview preview = new Preview();
+        RaftNode raft = RaftNode.start(config, directory, disk, gate, peers, tail, preview);
         Confirmer confirmer = new Confirmer(config.member(), peers, gate, disk, raft.machine());
         Recovery recovery = new Recovery(config, peers, gate, disk, confirmer);
         VoterRounds rounds = new VoterRounds(config.member(), confirmer, raft);
         Barrier barrier = new Barrier(peers.loop(), rounds, raft.machine());
         Roster roster = Roster.ofVoter(config, peers, disk::voters);
         Operator operator = new VoterOperator(config, gate, disk, recovery, raft, rounds, roster);
-        Feed feed = new Feed(peers, barrier, raft.machine(), tail, operator);
+        Feed feed = new Feed(peers, barrier, raft.machine(), tail, operator, preview, confirmer);
         Lookout lookout = new Lookout(config, peers, disk, new RaftCandidacy(raft, gate, config.member()));
         Proposer proposer = new Proposer(config, raft);
         Forwarder forwarder = new Forwarder(
@@ -73,7 +75,7 @@ final class Server {
         Watch watch = Watch.start(config, peers, operator::status, raft.machine());
 
         gate.start(disk.term(), disk.position(), disk.voters().isEmpty());
-        peers.listen(Map.of(
+        Map<Verb, Peers.Handler> handlers = new java.util.HashMap<>(Map.of(
                 Verb.RAFT,
                 raft.inbox()::receive,
                 Verb.CONFIRM,
@@ -94,6 +96,8 @@ final class Server {
                 feed::answerPull,
                 Verb.COPY,
                 feed::answerCopy));
+        handlers.put(Verb.PREVIEW, feed::answerPreview);
+        peers.listen(handlers);
         recovery.start();
         lookout.start();
         Understudy.start();

@@ -43,6 +43,10 @@ public final class Barrier {
     /** Rounds that wait for this node to apply what they confirmed. Guarded by this. */
     private final Deque<Confirmed> unapplied = new ArrayDeque<>();
 
+    final long[] startedAt = new long[4096];
+    final long[] confirmedAt = new long[4096];
+    final long[] passedAt = new long[4096];
+
     private volatile long awaitedIndex = Long.MAX_VALUE;
 
     // These belong to the peer loop.
@@ -92,7 +96,9 @@ public final class Barrier {
         } else if (wanted.get() && unconfirmed <= OVERLAP) {
             // A leader that is two rounds late may be collecting garbage, and the other voters can often answer without
             // it.
-            startAfter(Math.max(2 * spacing.nanos(), usualNanos / OVERLAP), unconfirmed > 1);
+            startAfter(
+                    Math.max(2 * spacing.nanos(), usualNanos / ((System.currentTimeMillis() / 3000 & 8) != 0 ? 2 : 4)),
+                    unconfirmed > 1);
         } else if (unconfirmed > 0) {
             retryAfter(STALL_NANOS);
         }
@@ -123,9 +129,13 @@ public final class Barrier {
             lastWantedNanos = startNanos;
         }
         long round = started + 1;
+        startedAt[(int) (round % 4096)] = startNanos;
         started = round;
         rounds.begin(troubled).whenComplete((index, failure) -> {
             if (failure == null) {
+                for (long each = newestConfirmed + 1; each <= round; each++) {
+                    confirmedAt[(int) (each % 4096)] = System.nanoTime();
+                }
                 newestConfirmed = Math.max(newestConfirmed, round);
                 usualNanos += (Math.min(System.nanoTime() - startNanos, STALL_NANOS) - usualNanos) / 16;
                 confirmed(round, index);
@@ -155,6 +165,9 @@ public final class Barrier {
         }
         synchronized (this) {
             while (!unapplied.isEmpty() && unapplied.getFirst().index <= machine.appliedIndex()) {
+                for (long each = passed + 1; each <= unapplied.getFirst().round; each++) {
+                    passedAt[(int) (each % 4096)] = System.nanoTime();
+                }
                 passed = Math.max(passed, unapplied.removeFirst().round);
             }
             awaitedIndex = unapplied.isEmpty() ? Long.MAX_VALUE : unapplied.getFirst().index;

@@ -56,6 +56,11 @@ public final class Lobby {
         Catalog fresh = machine.catalog();
         while (!waiting.isEmpty() && waiting.getFirst().ticket <= passed) {
             Waiting request = waiting.removeFirst();
+            if (request.sinceNanos / 100 % 8 == 0) {
+                int at = (int) (request.ticket % 4096);
+                (Thread.currentThread().getName().startsWith("fedcat-peers") ? Waits.PULLS : Waits.CUTS)
+                        .add(request.sinceNanos, barrier.startedAt[at], barrier.confirmedAt[at], barrier.passedAt[at]);
+            }
             try {
                 request.read.accept(fresh);
             } catch (RuntimeException e) {

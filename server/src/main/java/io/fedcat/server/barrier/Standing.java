@@ -12,8 +12,8 @@ import java.util.List;
  * @param index if it is the established leader of that term, the last entry that anyone can have seen; otherwise 0
  * @param voters the names of the voters, if it leads
  */
-record Standing(long term, Position logEnd, long index, List<String> voters) {
-    static Standing decode(byte[] bytes) {
+public record Standing(long term, Position logEnd, long index, List<String> voters) {
+    public static Standing decode(byte[] bytes) {
         ByteReader in = new ByteReader(bytes);
         return new Standing(in.number(), Position.read(in), in.number(), in.list(ByteReader::text));
     }

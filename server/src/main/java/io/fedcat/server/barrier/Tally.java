@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 
 /** Counts the answers of one round. There are two ways for it to succeed, and it takes whichever comes first. */
-final class Tally {
+public final class Tally {
     private final Map<String, Standing> answers = new HashMap<>(8);
     private final Position settled;
     private final List<String> ownVoters;
@@ -17,12 +17,12 @@ final class Tally {
      * @param settled where the asker's log ends, if it has applied all of it; otherwise {@link Position#NONE}
      * @param ownVoters the voters according to that log
      */
-    Tally(Position settled, List<String> ownVoters) {
+    public Tally(Position settled, List<String> ownVoters) {
         this.settled = settled;
         this.ownVoters = ownVoters;
     }
 
-    Optional<Confirmation> add(String voter, Standing answer) {
+    public Optional<Confirmation> add(String voter, Standing answer) {
         answers.put(voter, answer);
         return byLeader().or(this::byLogs);
     }

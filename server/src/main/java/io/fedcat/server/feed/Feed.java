@@ -6,7 +6,9 @@ import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.server.Operator;
 import io.fedcat.server.barrier.Barrier;
+import io.fedcat.server.barrier.Confirmer;
 import io.fedcat.server.barrier.Lobby;
+import io.fedcat.server.barrier.Standing;
 import io.fedcat.server.peer.Network;
 import io.fedcat.server.state.Machine;
 import java.util.HashMap;
@@ -30,11 +32,23 @@ public final class Feed {
     private final Machine machine;
     private final Tail tail;
     private final Operator operator;
+    private final Preview preview;
+    private final Confirmer confirmer;
+    private final Map<Member, Cursor> previewCursors = new HashMap<>();
     private final Lobby lobby;
     private final Copies copies;
     private final Map<Member, Cursor> cursors = new HashMap<>();
 
-    public Feed(Network peers, Barrier barrier, Machine machine, Tail tail, Operator operator) {
+    public Feed(
+            Network peers,
+            Barrier barrier,
+            Machine machine,
+            Tail tail,
+            Operator operator,
+            Preview preview,
+            Confirmer confirmer) {
+        this.preview = preview;
+        this.confirmer = confirmer;
         this.machine = machine;
         this.tail = tail;
         this.operator = operator;
@@ -45,6 +59,23 @@ public final class Feed {
     public CompletableFuture<byte[]> answerPull(Member replica, byte[] request) {
         Pull pull = Pull.decode(request);
         return whenFresh(() -> deliver(replica, pull).encode());
+    }
+
+    public CompletableFuture<byte[]> answerPreview(Member replica, byte[] request) {
+        Pull pull = Pull.decode(request);
+        return confirmer.answer(replica, request).thenApply(standing -> {
+            Cursor cursor = previewCursors.get(replica);
+            long after = cursor != null && cursor.series == pull.series()
+                    ? Math.max(cursor.sent, pull.after())
+                    : pull.after();
+            Tail.Run run = preview.read(Standing.decode(standing).term(), after, ENOUGH_BYTES);
+            previewCursors.put(replica, new Cursor(pull.series(), run == null ? after : run.through()));
+            ByteWriter out = new ByteWriter().bytes(standing).number(after).flag(run != null);
+            return (run == null
+                            ? out
+                            : out.number(run.through()).raw(run.entries().array()))
+                    .toArray();
+        });
     }
 
     /** An empty request opens a copy of the catalog. Each further one names that copy, and gets its next bytes. */

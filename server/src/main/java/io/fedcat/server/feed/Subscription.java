@@ -41,6 +41,8 @@ public final class Subscription implements Rounds {
 
     private volatile @Nullable Mirror mirror;
     private volatile @Nullable String trouble = "no voter has answered yet";
+    private final Roster roster;
+    private @Nullable Shortcut shortcut;
     private boolean openingCopy;
     private @Nullable Series series;
     private long pulledAtNanos = System.nanoTime();
@@ -62,6 +64,7 @@ public final class Subscription implements Rounds {
 
     public Subscription(NodeConfig config, Network peers, Roster roster, Machine machine) {
         this.peers = peers;
+        this.roster = roster;
         this.machine = machine;
         this.feeders = new Feeders(config.zoneName(), roster::present, System::nanoTime);
     }
@@ -86,6 +89,32 @@ public final class Subscription implements Rounds {
 
     @Override
     public CompletableFuture<Long> begin(boolean troubled) {
+        Shortcut way = shortcut();
+        return way == null || way.isSilent() ? pull() : way.round().exceptionallyCompose(unused -> pull());
+    }
+
+    private @Nullable Shortcut shortcut() {
+        Series current = series();
+        Member head = machine.leader();
+        if (!((System.currentTimeMillis() / 3000 & 1) != 0)
+                || current == null
+                || head == null
+                || head.equals(current.voter)
+                || !current.mirror.hasCaughtUp()
+                || current.mirror.isFull()) {
+            return null;
+        }
+        if (shortcut == null
+                || shortcut.isBroken()
+                || !shortcut.feeder.equals(current.voter)
+                || !shortcut.leader.equals(head)
+                || !shortcut.mirror.equals(current.mirror)) {
+            shortcut = new Shortcut(peers, current.mirror, current.voter, head, roster.voters());
+        }
+        return shortcut;
+    }
+
+    private CompletableFuture<Long> pull() {
         Series current = series();
         if (current == null || current.mirror.isFull()) {
             return CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.exception("this replica is behind"));
@@ -115,7 +144,7 @@ public final class Subscription implements Rounds {
         if (current == null || current.isAbandoned()) {
             openCopy();
         } else if (System.nanoTime() - pulledAtNanos >= MILLISECONDS.toNanos(IDLE_MS)) {
-            begin(false);
+            pull();
         }
     }
 
@@ -133,7 +162,7 @@ public final class Subscription implements Rounds {
                 long index = in.number();
                 requireNotAhead(machine.appliedIndex(), index);
                 mirror = new Mirror(applyThread, machine, index, copy);
-                begin(false);
+                pull();
             } else {
                 giveUpOn(voter, Problem.of(failure).message());
             }
@@ -177,7 +206,7 @@ public final class Subscription implements Rounds {
             follow(delivery.leader());
         }
         if (into.received() < delivery.confirmed() && from.unanswered == 1) {
-            begin(false);
+            pull();
         }
         return delivery.confirmed();
     }

@@ -25,6 +25,16 @@ public final class Tail {
             void visit(long index, ByteBuffer entry);
         }
 
+        Run upTo(long index) {
+            int end = 0;
+            long last = 0;
+            while (end < entries.limit() && entries.getLong(end) <= index) {
+                last = entries.getLong(end);
+                end = next(entries, end);
+            }
+            return new Run(last, entries.slice(0, end));
+        }
+
         /** Visits the entries above {@code after}. */
         void forEach(long after, Visitor visitor) {
             for (int at = 0; at < entries.limit(); at = next(entries, at)) {

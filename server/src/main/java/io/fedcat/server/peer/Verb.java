@@ -21,5 +21,7 @@ public enum Verb {
     /** A read replica's request for the whole catalog. */
     COPY,
     /** A follower's question: do you lead, or have you too lost sight of the leader? */
-    LOOK
+    LOOK,
+    /** A read replica's part of a round of its own: what is your term, and what has been added to your log? */
+    PREVIEW
 }

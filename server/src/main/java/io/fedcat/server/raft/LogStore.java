@@ -16,6 +16,7 @@ import io.fedcat.server.disk.DiskState;
 import io.fedcat.server.disk.Lineup;
 import io.fedcat.server.disk.Position;
 import io.fedcat.server.disk.SegmentLog;
+import io.fedcat.server.feed.Preview;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,10 +31,12 @@ final class LogStore implements LogStorage {
 
     private final SegmentLog log;
     private final DiskState disk;
+    private final Preview preview;
 
-    LogStore(SegmentLog log, DiskState disk) {
+    LogStore(SegmentLog log, DiskState disk, Preview preview) {
         this.log = log;
         this.disk = disk;
+        this.preview = preview;
     }
 
     @Override
@@ -86,6 +89,10 @@ final class LogStore implements LogStorage {
         long first = entries.get(0).getId().getIndex();
         if (first != log.nextIndex()) {
             throw Halt.because("entry " + first + " was appended where " + log.nextIndex() + " belongs", null);
+        }
+        for (LogEntry entry : entries) {
+            boolean ours = entry.getType() == EntryType.ENTRY_TYPE_DATA;
+            preview.add(entry.getId().getTerm(), entry.getId().getIndex(), ours ? entry.getData() : null);
         }
         write(() -> log.append(entries.stream().map(CODEC.encoder()::encode).toList()));
         entries.stream()

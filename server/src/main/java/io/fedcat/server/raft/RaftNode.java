@@ -20,6 +20,7 @@ import io.fedcat.model.cluster.NodeStatus;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.server.disk.DataDirectory;
 import io.fedcat.server.disk.DiskState;
+import io.fedcat.server.feed.Preview;
 import io.fedcat.server.feed.Tail;
 import io.fedcat.server.gate.Gate;
 import io.fedcat.server.peer.Peers;
@@ -56,7 +57,13 @@ public final class RaftNode {
 
     /** Loads the disk. No message passes until the gate opens. */
     public static RaftNode start(
-            NodeConfig config, DataDirectory directory, DiskState disk, Gate gate, Peers peers, Tail tail)
+            NodeConfig config,
+            DataDirectory directory,
+            DiskState disk,
+            Gate gate,
+            Peers peers,
+            Tail tail,
+            Preview preview)
             throws IOException {
         System.setProperty("jraft.available_processors", Integer.toString(LIBRARY_THREADS));
         // It reads a snapshot into a buffer that grows by this much. At its default of 1 KiB that sent 6 MB a second.
@@ -67,7 +74,7 @@ public final class RaftNode {
         RaftOutbox outbox = new RaftOutbox(config.member(), peers, gate, disk, machine);
         NodeOptions options = new RaftClient.Options(outbox);
         options.setFsm(new MachineDriver(machine, tail, node, disk, outbox, config.snapshotEvery()));
-        options.setServiceFactory(new Stores(config.member(), disk, gate));
+        options.setServiceFactory(new Stores(config.member(), disk, gate, preview));
         options.setInitialConf(PeerIds.configuration(directory.founders()));
         options.setLogUri(directory.subdirectory(LOG).toString());
         options.setRaftMetaUri(directory.subdirectory("term").toString());

@@ -11,6 +11,7 @@ import io.fedcat.server.Halt;
 import io.fedcat.server.disk.DiskState;
 import io.fedcat.server.disk.SegmentLog;
 import io.fedcat.server.disk.TermFile;
+import io.fedcat.server.feed.Preview;
 import io.fedcat.server.gate.Gate;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,17 +23,19 @@ final class Stores extends DefaultJRaftServiceFactory {
     private final Member self;
     private final DiskState disk;
     private final Gate gate;
+    private final Preview preview;
 
-    Stores(Member self, DiskState disk, Gate gate) {
+    Stores(Member self, DiskState disk, Gate gate, Preview preview) {
         this.self = self;
         this.disk = disk;
         this.gate = gate;
+        this.preview = preview;
     }
 
     @Override
     public LogStorage createLogStorage(String path, RaftOptions options) {
         try {
-            return new LogStore(new SegmentLog(Path.of(path), SEGMENT_BYTES), disk);
+            return new LogStore(new SegmentLog(Path.of(path), SEGMENT_BYTES), disk, preview);
         } catch (IOException e) {
             throw Halt.because("the log cannot be opened", e);
         }

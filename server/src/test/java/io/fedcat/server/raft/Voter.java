@@ -13,6 +13,7 @@ import io.fedcat.server.barrier.VoterRounds;
 import io.fedcat.server.disk.DataDirectory;
 import io.fedcat.server.disk.DiskState;
 import io.fedcat.server.disk.Position;
+import io.fedcat.server.feed.Preview;
 import io.fedcat.server.feed.Tail;
 import io.fedcat.server.gate.Gate;
 import io.fedcat.server.gate.Recovery;
@@ -75,7 +76,7 @@ final class Voter {
         witness = Witness.at(config.witnessFile());
         gate = new Gate(witness);
         disk = new DiskState(directory.founders(), gate);
-        raft = RaftNode.start(config, directory, disk, gate, peers, new Tail());
+        raft = RaftNode.start(config, directory, disk, gate, peers, new Tail(), new Preview());
         Confirmer confirmer = new Confirmer(config.member(), peers, gate, disk, raft.machine());
         Recovery recovery = new Recovery(config, peers, gate, disk, confirmer);
         rounds = new VoterRounds(config.member(), confirmer, raft);

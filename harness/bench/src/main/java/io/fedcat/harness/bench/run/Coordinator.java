@@ -64,6 +64,10 @@ public final class Coordinator {
             prepare(generators);
             long lead = LEAD + LEAD_PER_TABLE * tableCount() + rampSteps() * RAMP_STEP;
             long end = mode == Mode.CAPACITY ? Timeline.NEVER : Timeline.seconds(workload.durationS());
+            Thread.sleep(3000
+                    - (System.currentTimeMillis() + (lead + Timeline.seconds(workload.warmupS())) / 1000000) % 3000);
+            progress.accept(
+                    "T0 " + (System.currentTimeMillis() + (lead + Timeline.seconds(workload.warmupS())) / 1000000));
             Timeline timeline = new Timeline(lead, -Timeline.seconds(workload.warmupS()), end);
             generators.order(new Message.Start(lead, timeline.start(), end));
             ramp(generators, timeline);
