@@ -1,5 +1,6 @@
 package io.fedcat.server;
 
+import org.slf4j.LoggerFactory;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.server.security.Exposure;
@@ -27,7 +28,11 @@ public final class ServerMain {
     public static void run(Path configFile) throws IOException, InterruptedException {
         Thread.setDefaultUncaughtExceptionHandler(
                 (thread, e) -> Halt.because("thread " + thread.getName() + " died", e));
+        // Logging takes nearly as long to set up as the configuration to read, and neither needs the other.
+        Thread logging = new Thread(LoggerFactory::getILoggerFactory, "fedcat-logging");
+        logging.start();
         NodeConfig config = ConfigFile.read(configFile);
+        logging.join();
         Exposure.check(config);
         Runnable leave = config.replica() ? ReadReplica.start(config)::leave : Server.start(config, configFile)::leave;
         OldGarbage.keepSmall();

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Segment {
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
+    private static final int READ_AHEAD_BYTES = 64 << 10;
     private static final Pattern NAME = Pattern.compile("\\d{19}\\.log");
 
     private final Path path;
@@ -32,6 +33,11 @@ final class Segment {
     private int[] offsets = new int[1024];
 
     private int count;
+
+    /** The bytes last read, from {@code windowStart} on. A restart reads every record twice, and in order. */
+    private byte[] window = {};
+
+    private int windowStart;
 
     /** Opens or creates the file, and takes in its records up to the first that is not whole. */
     Segment(Path directory, long firstIndex) throws IOException {
@@ -90,10 +96,7 @@ final class Segment {
             return null;
         }
         int slot = (int) (index - firstIndex);
-        byte[] stored = new byte[offsets[slot + 1] - offsets[slot]];
-        file.seek(offsets[slot]);
-        file.readFully(stored);
-        byte[] record = readRecord(ByteBuffer.wrap(stored), index);
+        byte[] record = readRecord(bytesBetween(offsets[slot], offsets[slot + 1]), index);
         if (record == null) {
             throw new IOException("Entry " + index + " in " + path + " fails its checksum.");
         }
@@ -103,6 +106,7 @@ final class Segment {
     /** Durably removes the records from {@code index} on, and whatever else follows the ones before it. */
     synchronized void truncate(long index) throws IOException {
         count = (int) (index - firstIndex);
+        window = new byte[0];
         file.setLength(bytes());
         file.getFD().sync();
     }
@@ -126,6 +130,17 @@ final class Segment {
 
     private static String nameFor(long firstIndex) {
         return String.format(Locale.ROOT, "%019d.log", firstIndex);
+    }
+
+    private ByteBuffer bytesBetween(int start, int end) throws IOException {
+        if (start < windowStart || end > windowStart + window.length) {
+            byte[] read = new byte[Math.max(end - start, Math.min(READ_AHEAD_BYTES, bytes() - start))];
+            file.seek(start);
+            file.readFully(read);
+            window = read;
+            windowStart = start;
+        }
+        return ByteBuffer.wrap(window, start - windowStart, end - start);
     }
 
     private void endsAt(int offset) {
