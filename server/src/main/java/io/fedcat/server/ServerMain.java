@@ -1,12 +1,12 @@
 package io.fedcat.server;
 
-import org.slf4j.LoggerFactory;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.server.security.Exposure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CountDownLatch;
+import org.slf4j.LoggerFactory;
 
 /** The process of one node. */
 public final class ServerMain {

@@ -4,7 +4,13 @@ import io.fedcat.model.cluster.NodeStatus;
 
 /** What the {@link Lookout} needs of this node's part in the Raft group. None of it may block. */
 public interface Candidacy {
+    /** This many entries take a JVM that has just started longer to apply than an election takes. */
+    int LONG_REPLAY = 1000;
+
     NodeStatus.Role role();
+
+    /** Whether it would have to apply more than {@link #LONG_REPLAY} entries before it could serve as the leader. */
+    boolean isReplaying(long lastIndex);
 
     /** Whether it could lead now: it has caught up since it started, and is not installing a snapshot. */
     boolean isFit();

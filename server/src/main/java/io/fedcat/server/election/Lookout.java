@@ -30,6 +30,9 @@ public final class Lookout {
     private static final byte[] QUESTION = {};
     private static final long TIMEOUT_MS = 1000;
 
+    /** Time for one follower's election to reach the next. */
+    private static final int LOOKS_PER_TURN = 5;
+
     private final Member self;
     private final Network peers;
     private final DiskState disk;
@@ -46,6 +49,9 @@ public final class Lookout {
 
     /** Counted in looks and not in time, so that a node's own pause is not held against the leader. */
     private int silentLooks;
+
+    /** For how many looks this node could have served in place of a leader that replays. */
+    private int readyLooks;
 
     private long lastLookNanos = System.nanoTime();
 
@@ -104,11 +110,12 @@ public final class Lookout {
     }
 
     private void hear(Member voter, Stance stance) {
-        if (stance.mood() == Stance.Mood.LEADS && stance.term() >= term) {
+        if (stance.isLeader() && stance.term() >= term) {
             if (voter.equals(leader)) {
                 tolerance.paused(silentLooks);
             }
             trust(voter);
+            relieveIfReplaying(stance);
             return;
         }
         heard.put(voter.name(), stance);
@@ -118,6 +125,34 @@ public final class Lookout {
                 && heard.size() >= disk.voters().size() - 2) {
             standIfHeir();
         }
+    }
+
+    /**
+     * After an outage, the longest log may be on a voter that has just restarted. Once it has been elected and has passed
+     * that log on, up to the entry that opens its term, a follower that has applied it all is sure to win. Such followers take turns, by their names.
+     */
+    private void relieveIfReplaying(Stance elected) {
+        boolean ready = elected.mood() == Stance.Mood.REPLAYS
+                && elected.logEnd().term() == term
+                && elected.logEnd().equals(disk.position())
+                && !isReplaying();
+        readyLooks = ready ? readyLooks + 1 : 0;
+        if (ready && readyLooks > LOOKS_PER_TURN * followersBeforeThis(elected.voter())) {
+            LOG.info("The leader of term {} is still applying its log, so this node stands", term);
+            readyLooks = 0;
+            candidacy.stand(term);
+        }
+    }
+
+    private long followersBeforeThis(String elected) {
+        return disk.voters().stream()
+                .map(Member::name)
+                .filter(name -> !name.equals(elected) && name.compareTo(self.name()) < 0)
+                .count();
+    }
+
+    private boolean isReplaying() {
+        return candidacy.isReplaying(disk.position().index());
     }
 
     private void standIfHeir() {
@@ -141,7 +176,7 @@ public final class Lookout {
 
     private Stance stance() {
         Stance.Mood mood = switch (candidacy.role()) {
-            case LEADER -> Stance.Mood.LEADS;
+            case LEADER -> isReplaying() ? Stance.Mood.REPLAYS : Stance.Mood.LEADS;
             case CANDIDATE -> Stance.Mood.STANDS;
             default -> doubts() ? Stance.Mood.DOUBTS : Stance.Mood.CONTENT;
         };

@@ -16,6 +16,8 @@ record Stance(String voter, long term, Mood mood, Position logEnd) {
     /** The last two want a new leader. Between equal logs, one that stands already goes first. */
     enum Mood {
         LEADS,
+        /** It has been elected, but serves nobody until it has applied its long log. */
+        REPLAYS,
         CONTENT,
         DOUBTS,
         STANDS
@@ -36,6 +38,10 @@ record Stance(String voter, long term, Mood mood, Position logEnd) {
         ByteWriter out = new ByteWriter(32).number(term).number(MOODS.indexOf(mood));
         logEnd.write(out);
         return out.toArray();
+    }
+
+    boolean isLeader() {
+        return mood == Mood.LEADS || mood == Mood.REPLAYS;
     }
 
     boolean wantsElection() {

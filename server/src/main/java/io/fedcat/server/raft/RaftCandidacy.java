@@ -19,6 +19,11 @@ public record RaftCandidacy(RaftNode raft, Gate gate, Member self) implements Ca
     }
 
     @Override
+    public boolean isReplaying(long lastIndex) {
+        return raft.machine().leadership() == null && lastIndex - raft.machine().appliedIndex() > LONG_REPLAY;
+    }
+
+    @Override
     public void stand(long term) {
         String id = PeerIds.of(self).toString();
         TimeoutNowRequest request = TimeoutNowRequest.newBuilder()

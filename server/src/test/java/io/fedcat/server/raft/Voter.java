@@ -13,6 +13,8 @@ import io.fedcat.server.barrier.VoterRounds;
 import io.fedcat.server.disk.DataDirectory;
 import io.fedcat.server.disk.DiskState;
 import io.fedcat.server.disk.Position;
+import io.fedcat.server.election.Candidacy;
+import io.fedcat.server.election.Lookout;
 import io.fedcat.server.feed.Tail;
 import io.fedcat.server.gate.Gate;
 import io.fedcat.server.gate.Recovery;
@@ -28,6 +30,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** One node of a {@link Group}. It has no clients and does not tick, so its log grows only when a test says so. */
 @SuppressWarnings("NullAway.Init") // The rest is set when it starts.
@@ -48,6 +51,11 @@ final class Voter {
     Gate gate;
     DiskState disk;
     RaftNode raft;
+    Candidacy candidacy;
+
+    /** It answers the others, but does not look until a test starts it. */
+    Lookout lookout;
+
     private DataDirectory directory;
     private Witness witness;
     private Peers peers;
@@ -79,12 +87,22 @@ final class Voter {
         Confirmer confirmer = new Confirmer(config.member(), peers, gate, disk, raft.machine());
         Recovery recovery = new Recovery(config, peers, gate, disk, confirmer);
         rounds = new VoterRounds(config.member(), confirmer, raft);
+        candidacy = new RaftCandidacy(raft, gate, config.member());
+        lookout = new Lookout(config, peers, disk, candidacy);
         gate.start(disk.term(), disk.position(), false);
         gate.learn(leastTerm, Position.NONE);
-        peers.listen(Map.of(Verb.RAFT, this::receive, Verb.CONFIRM, confirmer::answer, Verb.REPORT, (asker, query) -> {
-            reportsGiven.incrementAndGet();
-            return recovery.answer(asker, query);
-        }));
+        peers.listen(Map.of(
+                Verb.RAFT,
+                this::receive,
+                Verb.CONFIRM,
+                confirmer::answer,
+                Verb.LOOK,
+                lookout::answer,
+                Verb.REPORT,
+                (asker, query) -> {
+                    reportsGiven.incrementAndGet();
+                    return recovery.answer(asker, query);
+                }));
         running = true;
     }
 
@@ -98,11 +116,13 @@ final class Voter {
 
     /** Commits entries one by one, so that each is an append of its own. */
     void write(int entries) {
-        Leadership leadership = requireNonNull(raft.machine().leadership(), "it no longer leads");
-        Command.Tick tick = new Command.Tick(0, 0, 1);
         for (int i = 0; i < entries; i++) {
-            raft.propose(leadership, List.of(tick), Entries.tick(tick)).join();
+            tick().join();
         }
+    }
+
+    void writeAtOnce(int entries) {
+        Stream.generate(this::tick).limit(entries).toList().forEach(CompletableFuture::join);
     }
 
     /** Drops all the entries that it holds now. The library keeps its log back to the snapshot before the last. */
@@ -142,6 +162,12 @@ final class Voter {
             witness.close();
             directory.close();
         }
+    }
+
+    private CompletableFuture<?> tick() {
+        Leadership leadership = requireNonNull(raft.machine().leadership(), "it no longer leads");
+        Command.Tick tick = new Command.Tick(0, 0, 1);
+        return raft.propose(leadership, List.of(tick), Entries.tick(tick));
     }
 
     private CompletableFuture<byte[]> receive(Member sender, byte[] request) {
