@@ -118,4 +118,6 @@ Two cases lose nothing, but stop service until an operator vouches:
   could hide its log from them, but if a second disk were bad, that would throw away saved commits that it still holds.
 
 Ending either by itself means that a voter which knows of a loss votes or stands before it has caught up. We would rather stop.
+The other way out is to copy the log from a peer while nobody leads. That is a second protocol of replication, which writes
+under the library's feet, for two rare stalls that one command ends. We looked again, and left them.
 [Testing the gate](testing-the-gate.md) says how the second was found.
