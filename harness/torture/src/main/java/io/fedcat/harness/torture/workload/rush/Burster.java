@@ -1,7 +1,9 @@
 package io.fedcat.harness.torture.workload.rush;
 
 import io.fedcat.harness.torture.history.Pace;
+import io.fedcat.harness.torture.wire.Node;
 import io.fedcat.harness.torture.wire.Wire;
+import io.fedcat.harness.torture.wire.Writes;
 import io.fedcat.harness.torture.workload.Dice;
 import io.fedcat.harness.torture.workload.JavaClient;
 import io.fedcat.harness.torture.workload.Tables;
@@ -34,9 +36,10 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * Sends up to 131 commits at once to a wide paper table. Its lists of columns and manifests grow long and
+ * Sends up to 258 commits at once to a wide paper table. Its lists of columns and manifests grow long and
  * lose items in the middle, which is where a delta is hardest to get right.
  *
  * @param client one that picks its own nodes, and so retries as it does for its users
@@ -56,18 +59,28 @@ record Burster(Wire wire, JavaClient client, TableName table, LongConsumer onSav
         wire.cut(NAME, table, random).ifPresent(cut -> {
             List<Change> changes = new ArrayList<>(moves(cut.table(), random));
             changes.add(alter(cut.table(), random));
-            claim(Tables.LOG, ClaimKind.WRITE).ifPresent(token -> changes.add(publish(cut.table(), token, random)));
+            claim(Tables.LOG, ClaimKind.WRITE)
+                    .ifPresent(token -> changes.addAll(publishes(cut.table(), token, random)));
             if (random.nextInt(MOST_MANIFESTS) < files(cut.table()).manifests().size() / 2) {
                 claim(Tables.FILES, ClaimKind.WRITE).ifPresent(token -> changes.add(fold(cut.table(), token, random)));
             }
             Collections.shuffle(changes, random);
-            changes.stream().map(this::send).toList().forEach(CompletableFuture::join);
+            Node node = wire.anyNode(random);
+            boolean overHttp = Dice.oneIn(3, random);
+            changes.stream()
+                    .map(change -> Commit.of(NAME, change))
+                    .map(commit -> overHttp ? post(commit, node) : send(commit))
+                    .toList()
+                    .forEach(CompletableFuture::join);
         });
     }
 
-    private CompletableFuture<?> send(Change change) {
-        return client.send(Commit.of(NAME, change))
-                .thenAccept(saved -> saved.ifPresent(receipt -> onSaved.accept(receipt.version())));
+    private CompletableFuture<?> post(Commit commit, Node node) {
+        return wire.writes().send(NAME, node, Writes.Letter.of(wire.writes().newId(), commit));
+    }
+
+    private CompletableFuture<?> send(Commit commit) {
+        return client.send(commit).thenAccept(saved -> saved.ifPresent(receipt -> onSaved.accept(receipt.version())));
     }
 
     private Optional<Long> claim(String source, ClaimKind kind) {
@@ -96,8 +109,8 @@ record Burster(Wire wire, JavaClient client, TableName table, LongConsumer onSav
                 .toList();
     }
 
-    /** Steps of every size up to five bytes, on most lanes. */
-    private Change publish(Table seen, long token, Random random) {
+    /** Steps of every size up to five bytes, on most lanes: in one commit, or in one for each. */
+    private List<Change> publishes(Table seen, long token, Random random) {
         LaneBounds log = seen.source(Tables.LOG).lanes();
         long longest = 1L << random.nextInt(36);
         List<LaneRange> ranges = IntStream.range(0, LANES)
@@ -105,7 +118,10 @@ record Burster(Wire wire, JavaClient client, TableName table, LongConsumer onSav
                 .mapToObj(lane ->
                         new LaneRange(lane, log.end().get(lane), log.end().get(lane) + 1 + random.nextLong(longest), 0))
                 .toList();
-        return new Publish(table, Tables.LOG, token, seen.schema().id(), ranges);
+        Stream<List<LaneRange>> parts = Dice.oneIn(3, random) ? ranges.stream().map(List::of) : Stream.of(ranges);
+        return parts.<Change>map(part ->
+                        new Publish(table, Tables.LOG, token, seen.schema().id(), part))
+                .toList();
     }
 
     private Change alter(Table seen, Random random) {

@@ -12,8 +12,11 @@ import java.util.concurrent.atomic.AtomicLong;
  * one is likeliest to be behind.
  */
 final class Hoppers {
-    /** With the time that a thread takes to wake, about 4,000 cuts a second. */
-    private static final Duration PAUSE = Duration.ofNanos(180_000);
+    /** 4,000 cuts a second. */
+    private static final Duration EVERY = Duration.ofNanos(250_000);
+
+    /** How many turns are made up for when the thread wakes late. */
+    private static final int MOST_OWED = 40;
 
     private final AtomicLong newest = new AtomicLong();
     private final List<CutStream> streams;
@@ -25,7 +28,13 @@ final class Hoppers {
     }
 
     void join(Crew crew) {
-        crew.hire("hoppers", PAUSE, random -> askAll());
+        AtomicLong lastTurn = new AtomicLong();
+        crew.hire("hoppers", EVERY.dividedBy(2), random -> {
+            long turn = System.nanoTime() / EVERY.toNanos();
+            for (long owed = Math.min(turn - lastTurn.getAndSet(turn), MOST_OWED); owed > 0; owed--) {
+                askAll();
+            }
+        });
     }
 
     /** Takes a version from a cut or a receipt. */
