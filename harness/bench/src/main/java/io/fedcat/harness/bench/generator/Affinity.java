@@ -4,6 +4,7 @@ import io.fedcat.harness.bench.subject.Programs;
 import io.fedcat.model.claim.LaneSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -37,22 +38,52 @@ public final class Affinity {
     }
 
     public static void moveThisProcess(List<Integer> cores) {
-        taskset("-apc", cores, Long.toString(ProcessHandle.current().pid()));
+        run(
+                "taskset",
+                "-apc",
+                text(cores),
+                Long.toString(ProcessHandle.current().pid()));
     }
 
     /** Threads that it starts afterwards get the same cores. */
     static void moveThisThread(List<Integer> cores) {
         try {
             Path thread = Files.readSymbolicLink(Path.of("/proc/thread-self"));
-            taskset("-pc", cores, thread.getFileName().toString());
+            run("taskset", "-pc", text(cores), thread.getFileName().toString());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    private static void taskset(String options, List<Integer> cores, String id) {
+    /** Lets the optimising compiler's threads use any of these cores, but only while nothing else wants it. */
+    static void compileWhenIdle(List<Integer> cores) {
+        if (Programs.find("chrt").isEmpty()) {
+            return;
+        }
+        try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
+            for (Path thread : threads) {
+                if (nameOf(thread).startsWith("C2 Compiler")) {
+                    String id = thread.getFileName().toString();
+                    run("chrt", "--idle", "--pid", "0", id);
+                    run("taskset", "-pc", text(cores), id);
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static String nameOf(Path thread) {
         try {
-            new ProcessBuilder("taskset", options, text(cores), id)
+            return Files.readString(thread.resolve("comm"));
+        } catch (IOException hasEnded) {
+            return "";
+        }
+    }
+
+    private static void run(String... command) {
+        try {
+            new ProcessBuilder(command)
                     .redirectErrorStream(true)
                     .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                     .start()

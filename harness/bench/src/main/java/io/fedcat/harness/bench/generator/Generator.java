@@ -169,6 +169,7 @@ final class Generator {
         if (plan.share().count() > 1 && plan.sharedFile() == null) {
             Threads.start("announcer", this::announce);
         }
+        readerThreads.forEach(thread -> thread.recordCpu(meter, run));
         writers.start(run, plan.workload(), popularity, plan.tireless());
         crowd.startSlowClients(run);
     }

@@ -31,7 +31,7 @@ public final class GeneratorProcess {
             "-XX:+UnlockExperimentalVMOptions",
             "-XX:+IgnoreUnrecognizedVMOptions",
             "-XX:ShenandoahGCHeuristics=static",
-            "-XX:ShenandoahMinFreeThreshold=35",
+            "-XX:ShenandoahMinFreeThreshold=40",
             "-XX:-ShenandoahPacing");
 
     private GeneratorProcess() {}
@@ -52,10 +52,17 @@ public final class GeneratorProcess {
                 "-Xms" + heapBytes,
                 "-Xmx" + heapBytes,
                 "-XX:+AlwaysPreTouch",
+                // All of the compiler's threads must be there at the start, to be given their cores.
+                "-XX:-UseDynamicNumberOfCompilerThreads",
+                // As on a node. With less inlining the compiler finishes much sooner.
+                "-XX:FreqInlineSize=100",
+                "-XX:MaxInlineLevel=9",
+                "-XX:InlineSmallCode=1000",
                 "-XX:ActiveProcessorCount=" + (seats.readers().size() + seats.otherThreads()),
                 // It warns that the limit on mappings might be too low for a full heap, which it never is here.
                 "-Xlog:gc=error"));
         options.addAll(collector());
+        options.add("-XX:ConcGCThreads=" + seats.otherThreads());
         options.addAll(ownOptions());
         command.addAll(Jvm.command(
                 options,

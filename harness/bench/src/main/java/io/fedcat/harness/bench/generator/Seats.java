@@ -15,10 +15,14 @@ import java.util.stream.Stream;
  * @param pinned false if the cores are only counted
  */
 public record Seats(List<Integer> readers, List<Integer> others, int otherThreads, boolean pinned) {
+    /** One for a generator's writers and one for its collector. A collector that falls behind stops it for seconds. */
+    private static final int OTHERS_EACH = 2;
+
     /** @param tireless whether the run is one of commits, whose writers need most of the cores */
     public static Seats of(List<Integer> cores, boolean mayPin, Share generator, boolean tireless) {
         int generators = generator.count();
-        int mostForReaders = Math.max(1, tireless ? cores.size() / 10 : 4 * cores.size() / 5);
+        int besideOthers = Math.max(generators, cores.size() - OTHERS_EACH * generators);
+        int mostForReaders = Math.max(1, tireless ? cores.size() / 10 : Math.min(4 * cores.size() / 5, besideOthers));
         int each = Math.max(1, mostForReaders / generators);
         int forReaders = Math.min(each * generators, mostForReaders);
         List<Integer> readers = IntStream.range(0, each)

@@ -8,6 +8,7 @@ package io.fedcat.harness.bench.measure;
  */
 public record Series(Measure measure, String kind, String part) {
     public static final Series LATE = of(Measure.LATE);
+    public static final Series READERS_CPU = of(Measure.READERS_CPU);
     public static final Series HANDOFF_LAG = of(Measure.HANDOFF_LAG);
 
     public static final String SAVED = "saved";
@@ -19,6 +20,8 @@ public record Series(Measure measure, String kind, String part) {
         WATCHED_CUT,
         /** From a cut's intended time until its client was asked. Each cut that is offered has one. */
         LATE,
+        /** The CPU time that one thread of readers took in a second. */
+        READERS_CPU,
         /** From a workload commit's first attempt to its outcome. */
         COMMIT,
         /** The same for folds, seals, top-ups and claims. */

@@ -13,7 +13,7 @@ import java.util.function.ToDoubleFunction;
  *
  * @param mostP99Ms the wait that a rate had to stay within
  * @param cutsPerS the highest rate that passed, or 0
- * @param limitedByGenerator whether the next rate up was sent late, so that the system may be able to do more
+ * @param limitedByGenerator whether the next rate up was sent late or filled the readers' threads, so that the system may be able to do more
  */
 public record Capacity(double mostP99Ms, double cutsPerS, boolean limitedByGenerator, List<Verdict> steps) {
     public static final double MOST_P99_MS = 10;
@@ -34,6 +34,7 @@ public record Capacity(double mostP99Ms, double cutsPerS, boolean limitedByGener
             boolean writersKeptUp,
             double generatorLateP99Ms,
             boolean sentLate,
+            boolean readersWereFull,
             boolean passed) {
         public static Verdict of(Step step, Results results) {
             Figures figures = Figures.of(results, step.window);
@@ -47,6 +48,7 @@ public record Capacity(double mostP99Ms, double cutsPerS, boolean limitedByGener
                     keptUp,
                     figures.generatorLateP99Ms(),
                     sentLate,
+                    figures.readersWereFull(),
                     p99Ms <= step.mostP99Ms && keptUp && !sentLate);
         }
     }
@@ -63,7 +65,7 @@ public record Capacity(double mostP99Ms, double cutsPerS, boolean limitedByGener
         boolean limited = verdicts.stream()
                 .filter(verdict -> verdict.cutsPerS > highest)
                 .min(Comparator.comparingDouble(Verdict::cutsPerS))
-                .map(Verdict::sentLate)
+                .map(verdict -> verdict.sentLate || verdict.readersWereFull)
                 .orElse(false);
         return new Capacity(steps.get(0).mostP99Ms, highest, limited, verdicts);
     }

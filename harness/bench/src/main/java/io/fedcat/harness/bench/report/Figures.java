@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
  * All that is measured, for one stretch of a run.
  *
  * @param background the folder's commits, seals, top-ups of row stores, and requests for claims
+ * @param readersBusy how much of its time a thread of readers was busy, from 0 to 1: the median over threads and seconds
  * @param events counts of such things as movers' crashes and corrections that came too late
  */
 public record Figures(
@@ -32,10 +33,12 @@ public record Figures(
         List<Double> publishLagP99MsByGroup,
         double handoffLagP99Ms,
         double generatorLateP99Ms,
+        double readersBusy,
         Map<String, Long> events,
         List<Load> nodes,
         List<Load> generators) {
     private static final double MOST_LATE_MS = 1;
+    private static final double FULL = 0.9;
     private static final List<String> KINDS = List.of("warm", "cold", "one_shot");
 
     /** A process's mean use of cores, its greatest memory and disk, and what it sent if it says. */
@@ -78,6 +81,7 @@ public record Figures(
                         .toList(),
                 all.sum(Series.HANDOFF_LAG, window).percentile(99),
                 all.sum(Series.LATE, window).percentile(99),
+                Math.min(100, Math.round(all.sum(Series.READERS_CPU, window).percentile(50) / 10)) / 100.0,
                 events,
                 results.nodes().stream().map(log -> Load.of(log, window)).toList(),
                 results.generators().stream().map(log -> Load.of(log, window)).toList());
@@ -86,6 +90,11 @@ public record Figures(
     /** Whether the generator was too late for the figures to be those of the intended load. */
     boolean sentLate() {
         return generatorLateP99Ms > MOST_LATE_MS;
+    }
+
+    /** Whether replies queued in the generator, so that the waits are limits from above. */
+    boolean readersWereFull() {
+        return readersBusy >= FULL;
     }
 
     static double cores(List<Load> processes) {

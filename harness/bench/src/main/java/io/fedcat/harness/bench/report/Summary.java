@@ -61,8 +61,12 @@ public final class Summary {
                                 .orElse(0)
                         >> 20));
         lines.add(format(
-                "generator  %.1f cores; sent %s late at p99; checked %,d cuts",
-                Figures.cores(all.generators()), ms(all.generatorLateP99Ms()), report.cutsChecked()));
+                "generator  %.1f cores, readers %.0f%% busy%s; sent %s late at p99; checked %,d cuts",
+                Figures.cores(all.generators()),
+                100 * all.readersBusy(),
+                all.readersWereFull() ? " (the waits are partly theirs)" : "",
+                ms(all.generatorLateP99Ms()),
+                report.cutsChecked()));
         report.faults()
                 .forEach(fault -> lines.add(format(
                         "fault      %s at %.1f s: no cut for %,d ms, no commit for %,d ms, longest wait %s",

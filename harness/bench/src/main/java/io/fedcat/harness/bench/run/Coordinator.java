@@ -12,6 +12,7 @@ import io.fedcat.harness.bench.schedule.Share;
 import io.fedcat.harness.bench.schedule.Timeline;
 import io.fedcat.harness.bench.subject.Cluster;
 import io.fedcat.harness.bench.workload.Group;
+import io.fedcat.harness.bench.workload.Readers;
 import io.fedcat.harness.bench.workload.Workload;
 import io.fedcat.local.Probe;
 import java.io.IOException;
@@ -40,8 +41,11 @@ public final class Coordinator {
      */
     private static final double MOST_CUTS_PER_S_AT_ONCE = 60_000;
 
+    /** More clients take several generators, each of which compiles everything again. */
+    private static final int MOST_CLIENTS_AT_ONCE = 10_000;
+
     private static final int RAMP_STEPS = 3;
-    private static final long RAMP_STEP = Timeline.seconds(3);
+    private static final long RAMP_STEP = Timeline.seconds(5);
 
     /** Lets a step's last cuts end before the next step is due. */
     private static final long RAMP_PAUSE = Timeline.millis(200);
@@ -65,11 +69,11 @@ public final class Coordinator {
     public Report run() throws IOException, InterruptedException {
         try (Generators generators = new Generators(results)) {
             prepare(generators);
-            long lead = LEAD + LEAD_PER_TABLE * tableCount() + rampSteps() * RAMP_STEP;
+            long lead = LEAD + LEAD_PER_TABLE * tableCount();
             long end = mode == Mode.CAPACITY ? Timeline.NEVER : Timeline.seconds(workload.durationS());
-            Timeline timeline = new Timeline(lead, -Timeline.seconds(workload.warmupS()), end);
+            Timeline timeline = new Timeline(lead, warmupStart() - rampSteps() * RAMP_STEP, end);
             generators.order(new Message.Start(lead, timeline.start(), end));
-            ramp(generators, timeline);
+            ramp(generators);
             List<Capacity.Step> steps = play(generators, timeline);
             progress.accept("checking the last answers");
             generators.order(new Message.Stop());
@@ -104,13 +108,20 @@ public final class Coordinator {
         generators.order(new Message.Connect());
     }
 
-    private int rampSteps() {
-        return mode == Mode.LOAD && workload.readers().cutsPerS() > MOST_CUTS_PER_S_AT_ONCE ? RAMP_STEPS : 0;
+    private long warmupStart() {
+        return -Timeline.seconds(workload.warmupS());
     }
 
-    private void ramp(Generators generators, Timeline timeline) throws IOException, InterruptedException {
+    private int rampSteps() {
+        Readers readers = workload.readers();
+        boolean tooMuchAtOnce =
+                readers.cutsPerS() > MOST_CUTS_PER_S_AT_ONCE || readers.clients() > MOST_CLIENTS_AT_ONCE;
+        return mode == Mode.LOAD && tooMuchAtOnce ? RAMP_STEPS : 0;
+    }
+
+    private void ramp(Generators generators) throws IOException, InterruptedException {
         for (int stepsLeft = rampSteps(); stepsLeft > 0; stepsLeft--) {
-            long start = timeline.start() - stepsLeft * RAMP_STEP;
+            long start = warmupStart() - stepsLeft * RAMP_STEP;
             double rate = workload.readers().cutsPerS() / (1 << stepsLeft);
             generators.order(new Message.Send(new Offer(rate, start, start + RAMP_STEP - RAMP_PAUSE)));
         }
@@ -136,8 +147,7 @@ public final class Coordinator {
             }
             monitor.showProgress(results, progress);
             faults.ifPresent(FaultDealer::start);
-            generators.order(
-                    new Message.Send(new Offer(workload.readers().cutsPerS(), timeline.start(), timeline.end())));
+            generators.order(new Message.Send(new Offer(workload.readers().cutsPerS(), warmupStart(), timeline.end())));
             // The last second's usage is read at its end.
             timeline.sleepUntil(Timeline.seconds(Math.ceil(workload.durationS()) + 0.3));
             return List.of();

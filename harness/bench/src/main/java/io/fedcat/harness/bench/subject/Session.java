@@ -1,15 +1,19 @@
 package io.fedcat.harness.bench.subject;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fedcat.model.claim.Claim;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.Receipt;
 import io.fedcat.model.request.Request;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.TableName;
+import io.netty.util.internal.ThreadExecutorMap;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
 
 /** One client. It is called only on its {@link #thread}, and its futures complete there. */
 public interface Session {
@@ -19,6 +23,12 @@ public interface Session {
     /** How many tables a client may remember. */
     int HELD_TABLES = 64;
 
+    /** The event loop behind the {@link #thread} that calls this, for its timers. */
+    static ScheduledExecutorService currentLoop() {
+        return requireNonNull(ThreadExecutorMap.currentExecutor(), "expected a client's thread; found another");
+    }
+
+    /** One of Netty's event loops. */
     Executor thread();
 
     /** Tries for about {@link #PATIENCE}, and then fails. */

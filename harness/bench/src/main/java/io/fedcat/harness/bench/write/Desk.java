@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
 
 /** One table's writers' way to the catalog. All that passes is timed and recorded, and answers come on their thread. */
@@ -49,8 +50,10 @@ final class Desk {
     final SimulatedStores stores;
 
     private final CheckedClient client;
+    private final ScheduledExecutorService loop = Session.currentLoop();
     private Timeline timeline = new Timeline(0, -Timeline.NEVER, Timeline.NEVER);
 
+    /** It must be made on the session's thread. */
     Desk(TablePlan plan, Workshop workshop, Session session, CheckedClient client, TableRecord record) {
         this.plan = plan;
         this.workshop = workshop;
@@ -81,7 +84,7 @@ final class Desk {
                     step.run();
                 }
             };
-            workshop.timer().schedule(() -> execute(unlessOver), time - timeline.now(), NANOSECONDS);
+            loop.schedule(() -> execute(unlessOver), time - timeline.now(), NANOSECONDS);
         }
     }
 
