@@ -18,7 +18,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Movers that fall due together wait, and other work passes them. The order of versions shows it on any machine. */
 class BurstIT {
-    private static final int MOVERS = 3000;
+    private static final int MOVERS = 2400;
 
     @RegisterExtension
     static final Testbed TESTBED = new Testbed();

@@ -83,7 +83,7 @@ class WriteRoutingLongIT {
         long token = events.claim(Events.LOG, ClaimKind.MOVE);
         long before = taken(cluster.nodes());
 
-        // They wait at the leader for up to five times the client's patience.
+        // They wait at the leader for up to ten times the client's patience.
         CompletableFuture.allOf(IntStream.range(0, 256)
                         .mapToObj(lane -> events.send(events.handOff(token, lane, 0, 1)))
                         .toArray(CompletableFuture<?>[]::new))

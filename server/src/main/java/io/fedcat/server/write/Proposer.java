@@ -58,14 +58,13 @@ public final class Proposer {
     /** Completes once the request is applied and revealed. */
     CompletableFuture<Step> submit(Identity sender, Submission submission) {
         long bytes = submission.bytes().length + Headroom.growth(submission.request());
-        long delayNanos;
         try {
-            delayNanos = throttle.delayNanos(submission.id(), submission.request(), System.nanoTime());
             headroom.admit(submission.request(), bytes);
         } catch (CatalogException full) {
             return CompletableFuture.failedFuture(full);
         }
         Sent sent = new Sent(sender, submission);
+        long delayNanos = throttle.delayNanos(submission.id(), submission.request(), System.nanoTime());
         return delayNanos == 0
                 ? batcher.submit(sent, bytes)
                 : CompletableFuture.completedFuture(sent)

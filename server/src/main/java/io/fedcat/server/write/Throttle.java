@@ -2,7 +2,6 @@ package io.fedcat.server.write;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.Request;
 import io.fedcat.model.request.RequestId;
 import io.fedcat.model.table.TableName;
@@ -15,13 +14,13 @@ import java.util.Map;
  * query waits for a cut. Other requests are never held back.
  */
 final class Throttle {
-    private static final int LEAST_FOR_A_TABLE = 400;
-    private static final int LEAST_FOR_ALL = 5000;
+    private static final int LEAST_FOR_A_TABLE = 200;
+    private static final int LEAST_FOR_ALL = 2500;
 
     /** Requests go in groups, which share an entry. A table's readers then see fewer versions, and share their replies. */
     private static final long BEAT_NANOS = MILLISECONDS.toNanos(10);
 
-    /** A node must answer soon after this. */
+    /** A node must answer soon after this. Later turns wrap round, since a refusal would bring a storm of retries. */
     private static final long LONGEST_NANOS = MILLISECONDS.toNanos(1000);
 
     /** More than can have a burst, or be waiting, at one time. */
@@ -38,11 +37,7 @@ final class Throttle {
         all = new Ramp(LEAST_FOR_ALL, nowNanos);
     }
 
-    /**
-     * How long a request must wait before it is proposed.
-     *
-     * @throws io.fedcat.model.error.CatalogException {@code overloaded}, if that is too long
-     */
+    /** How long a request must wait before it is proposed. */
     long delayNanos(RequestId id, Request<?> request, long nowNanos) {
         TableName table = Batcher.tableOf(request);
         return table != null && request.byMover() ? turn(id, new Line(table, request.getClass()), nowNanos) : 0;
@@ -55,10 +50,7 @@ final class Throttle {
             return Math.max(0, due - nowNanos);
         }
         Ramp own = lines.computeIfAbsent(line, unused -> new Ramp(LEAST_FOR_A_TABLE, nowNanos));
-        long delay = Math.max(own.delayNanos(nowNanos), all.delayNanos(nowNanos));
-        if (delay > LONGEST_NANOS) {
-            throw ErrorCode.OVERLOADED.exception("too many movers have fallen due at once");
-        }
+        long delay = Math.max(own.delayNanos(nowNanos), all.delayNanos(nowNanos)) % LONGEST_NANOS;
         own.take(nowNanos);
         all.take(nowNanos);
         if (delay > 0) {

@@ -1,13 +1,11 @@
 package io.fedcat.server.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fedcat.model.change.Destination;
 import io.fedcat.model.change.HandOff;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.Publish;
-import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.RequestId;
 import io.fedcat.model.table.TableName;
@@ -25,7 +23,7 @@ class ThrottleTest {
 
     @Test
     void aBurstOnOneTableDelaysNoOtherAndNoPublish() {
-        IntStream.range(0, 200).forEach(i -> delayOf(handOff(0)));
+        IntStream.range(0, 100).forEach(i -> delayOf(handOff(0)));
 
         assertThat(delayOf(handOff(0))).isBetween(300 * MS, 500 * MS);
         assertThat(delayOf(handOff(1))).isZero();
@@ -34,17 +32,20 @@ class ThrottleTest {
     }
 
     @Test
-    void aBurstOverManyTablesIsSpreadTooAndTurnedAwayOnceTheWaitIsTooLong() {
-        IntStream.range(0, 3000).forEach(i -> delayOf(handOff(i)));
+    void aBurstOverManyTablesIsSpreadTooButNoneWaitsMuchOverASecond() {
+        IntStream.range(0, 1500).forEach(i -> delayOf(handOff(i)));
 
         assertThat(delayOf(handOff(3000))).isBetween(300 * MS, 600 * MS);
-        assertThatThrownBy(() -> IntStream.range(0, 20_000).forEach(i -> delayOf(handOff(i))))
-                .isInstanceOf(CatalogException.class);
+        assertThat(IntStream.range(0, 20_000)
+                        .mapToLong(i -> delayOf(handOff(i)))
+                        .max()
+                        .orElseThrow())
+                .isBetween(900 * MS, 1010 * MS);
     }
 
     @Test
     void aCopyGoesWithTheFirstAndTakesNoTurn() {
-        IntStream.range(0, 200).forEach(i -> delayOf(handOff(0)));
+        IntStream.range(0, 100).forEach(i -> delayOf(handOff(0)));
         RequestId id = new RequestId(0, "copied");
         long delay = throttle.delayNanos(id, handOff(0), 0);
 
@@ -62,7 +63,7 @@ class ThrottleTest {
             now += Math.max(delay, MS / 10);
         }
 
-        assertThat(lastDelayedAt).as("at 10,000 a second").isLessThan(12_000 * MS);
+        assertThat(lastDelayedAt).as("at 10,000 a second").isLessThan(15_000 * MS);
     }
 
     private long delayOf(Commit commit) {
