@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param confirmed the entry that the voter's barrier confirmed for the request
  * @param leader the member that it follows; empty if none
- * @param run the entries above {@code after}; absent if the voter no longer has them
+ * @param run the entries above {@code after}, which may go beyond {@code confirmed}; absent if the voter no longer has them
  */
 record Delivery(long confirmed, String leader, long after, Tail.@Nullable Run run) {
     static Delivery decode(byte[] bytes) {

@@ -66,7 +66,8 @@ public final class Feed {
         long after =
                 cursor != null && cursor.series == pull.series() ? Math.max(cursor.sent, pull.after()) : pull.after();
         long confirmed = barrier.fresh().index();
-        Tail.Run run = tail.read(after, confirmed, ENOUGH_BYTES);
+        // Entries that are still held back go too, so that the replica has applied them by the time they are revealed.
+        Tail.Run run = tail.read(after, machine.appliedIndex(), ENOUGH_BYTES);
         if (cursors.size() >= MOST_CURSORS) {
             cursors.clear();
         }

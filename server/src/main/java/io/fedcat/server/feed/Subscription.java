@@ -42,6 +42,7 @@ public final class Subscription implements Rounds {
     private volatile @Nullable Mirror mirror;
     private volatile @Nullable String trouble = "no voter has answered yet";
     private boolean openingCopy;
+    private long newestConfirmed;
     private @Nullable Series series;
     private long pulledAtNanos = System.nanoTime();
     private String leader = "";
@@ -95,9 +96,10 @@ public final class Subscription implements Rounds {
         if (current.unanswered++ == 0) {
             current.silentSinceNanos = sentNanos;
         }
+        long confirmedBefore = newestConfirmed;
         Pull pull = new Pull(current.id, current.mirror.received());
         return peers.call(current.voter, Verb.FEED, pull.encode(), TIMEOUT_MS)
-                .thenApply(reply -> take(current, pull, Delivery.decode(reply)))
+                .thenApply(reply -> take(current, confirmedBefore, Delivery.decode(reply)))
                 .whenComplete((confirmed, failure) -> {
                     current.unanswered--;
                     current.silentSinceNanos = System.nanoTime();
@@ -125,13 +127,14 @@ public final class Subscription implements Rounds {
             return;
         }
         openingCopy = true;
+        long confirmedBefore = newestConfirmed;
         peers.call(voter, Verb.COPY, new byte[0], TIMEOUT_MS).whenComplete((reply, failure) -> {
             openingCopy = false;
             if (failure == null) {
                 ByteReader in = new ByteReader(reply);
                 Download copy = new Download(peers, voter, in.number());
                 long index = in.number();
-                requireNotAhead(machine.appliedIndex(), index);
+                requireNotAhead(confirmedBefore, index);
                 mirror = new Mirror(applyThread, machine, index, copy);
                 begin(false);
             } else {
@@ -162,8 +165,9 @@ public final class Subscription implements Rounds {
         series = null;
     }
 
-    private long take(Series from, Pull pull, Delivery delivery) {
-        requireNotAhead(pull.after(), delivery.confirmed());
+    private long take(Series from, long confirmedBefore, Delivery delivery) {
+        requireNotAhead(confirmedBefore, delivery.confirmed());
+        newestConfirmed = Math.max(newestConfirmed, delivery.confirmed());
         Mirror into = from.mirror;
         Tail.Run run = delivery.run();
         if (run == null && delivery.after() == into.received() && !into.isAbandoned()) {
@@ -172,7 +176,7 @@ public final class Subscription implements Rounds {
         if (run == null || delivery.after() > into.received()) {
             throw ErrorCode.UNAVAILABLE.exception("entries after %d are missing", into.received());
         }
-        into.add(run, run.through() == delivery.confirmed());
+        into.add(run, run.through() >= delivery.confirmed());
         if (from.equals(series)) {
             follow(delivery.leader());
         }
@@ -190,9 +194,10 @@ public final class Subscription implements Rounds {
     }
 
     /** Only an operator who vouches for disks that lack saved commits can bring this about. */
-    private static void requireNotAhead(long held, long confirmed) {
-        if (held > confirmed) {
-            throw Halt.because("it holds entry " + held + ", but the voters' log ends at " + confirmed, null);
+    private static void requireNotAhead(long confirmedBefore, long confirmed) {
+        if (confirmedBefore > confirmed) {
+            throw Halt.because(
+                    "it has served entry " + confirmedBefore + ", but the voters' log ends at " + confirmed, null);
         }
     }
 }
