@@ -63,6 +63,11 @@
       <artifactId>micrometer-registry-prometheus</artifactId>
       <version>1.18.0</version>
     </dependency>
+    <dependency>
+      <groupId>net.java.dev.jna</groupId>
+      <artifactId>jna</artifactId>
+      <version>5.19.1</version>
+    </dependency>
     <!-- Elsewhere the JDK's own TLS is used, which is slower. -->
     <dependency>
       <groupId>io.netty</groupId>

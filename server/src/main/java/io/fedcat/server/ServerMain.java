@@ -2,6 +2,7 @@ package io.fedcat.server;
 
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.error.CatalogException;
+import io.fedcat.server.cores.Placement;
 import io.fedcat.server.security.Exposure;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -36,6 +37,7 @@ public final class ServerMain {
         Exposure.check(config);
         Runnable leave = config.replica() ? ReadReplica.start(config)::leave : Server.start(config, configFile)::leave;
         OldGarbage.keepSmall();
+        Placement.start();
         Runtime.getRuntime().addShutdownHook(new Thread(leave, "fedcat-shutdown"));
         new CountDownLatch(1).await();
     }
