@@ -60,7 +60,7 @@ final class Exchange {
             giveUp();
             return;
         }
-        long patienceMs = patience.forCall(call, nodes.hasStandby());
+        long patienceMs = patience.forCall(call, nodes.hasStandby(), asked.size());
         // A node that is deciding other writes has this one in its queue, which a copy would only lengthen.
         if (call.isWrite() && last != null && asked.contains(last) && last.msSinceDecided() < patienceMs) {
             advanceAfter(patienceMs - last.msSinceDecided());

@@ -16,14 +16,18 @@ final class Patience {
 
     private static final long MOST_MS = 1500;
     private static final int TIMES_USUAL = 6;
+    private static final int TIMES_FOR_EACH_SILENT = 3;
 
     private long usualReadNanos;
     private long usualWriteNanos;
 
-    long forCall(Call call, boolean hasStandby) {
+    /** @param silent how many other nodes owe an answer to the same call */
+    long forCall(Call call, boolean hasStandby, int silent) {
         long least = hasStandby && call.isCut() ? LEAST_WITH_STANDBY_MS : LEAST_MS;
         long usualMs = NANOSECONDS.toMillis(TIMES_USUAL * (call.isWrite() ? usualWriteNanos : usualReadNanos));
-        return call.extraMs() + Math.min(MOST_MS, Math.max(least, usualMs));
+        // When several are silent it is likelier that all are slow, and connecting to each in turn would keep them so.
+        double times = call.isWrite() ? 1 : Math.pow(TIMES_FOR_EACH_SILENT, silent);
+        return call.extraMs() + (long) Math.min(MOST_MS, times * Math.max(least, usualMs));
     }
 
     /** Notes how long a call took in all, whichever node answered it. */
@@ -32,7 +36,7 @@ final class Patience {
             return;
         }
         // Capped, so that one long wait, as for a lost node, does not make the next one long too.
-        long counted = Math.min(nanos, MILLISECONDS.toNanos(2 * forCall(call, false)));
+        long counted = Math.min(nanos, MILLISECONDS.toNanos(2 * forCall(call, false, 0)));
         if (call.isWrite()) {
             usualWriteNanos += (counted - usualWriteNanos) / 16;
         } else {
