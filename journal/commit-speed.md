@@ -46,7 +46,7 @@ collector stopped it for 10 ms ten times a second.
 The leader had one pool of room, first come first served. One flooded table could take it all, and then renewals were turned
 away too. Now each table has a line, the lines take turns, and a line may hold only as much as is still free. Renewals go
 first, in room of their own. A client keeps at most 1,024 commits under way, so its own renewals never wait behind them at a
-node. `BacklogTest` checks the lines. We have not measured them on a cluster.
+node. `BacklogTest` checks the lines. [bursts-of-commits.md](bursts-of-commits.md) measures them on a cluster.
 
 ## What a commit costs
 
@@ -63,8 +63,8 @@ node. `BacklogTest` checks the lines. We have not measured them on a cluster.
 | hand off under an older schema, with 10,000 columns | | **884** |
 | take over 1 of 16,384 claims | 5.1 | 9.2 |
 
-The noise is as large as the small differences. One cliff is left: work that was in flight across a change of schema is checked
-against every field. And a commit is never interrupted, so one of 131,072 ranges holds up everything behind it.
+The noise is as large as the small differences. Work that was in flight across a change of schema was checked against every
+field, which [it no longer is](bursts-of-commits.md#what-an-alter-costs). A commit is never interrupted, so one of 131,072 ranges holds up everything behind it.
 
 ## Wrong guesses
 
