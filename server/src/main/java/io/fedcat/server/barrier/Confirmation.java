@@ -2,6 +2,7 @@ package io.fedcat.server.barrier;
 
 import io.fedcat.server.disk.Position;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param committed that entry or a later one, which the asker may apply but not serve
  * @param leader the name of the leader that said so; null if the voters' logs showed it without one
+ * @param answered the names of the voters whose answers sufficed
  */
 public record Confirmation(
-        Position revealed, Position committed, @Nullable String leader, List<String> voters) {}
+        Position revealed, Position committed, @Nullable String leader, List<String> voters, Set<String> answered) {}

@@ -12,7 +12,9 @@ import io.fedcat.server.peer.Verb;
 import io.fedcat.server.state.Leadership;
 import io.fedcat.server.state.Machine;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -23,12 +25,16 @@ import org.jspecify.annotations.Nullable;
 public final class Confirmer {
     private static final long TIMEOUT_MS = 1000;
 
+    /** A frozen voter would otherwise owe thousands of answers, and giving them all up would stall the loop. */
+    private static final int MOST_OWED = 128;
+
     private final Member self;
     private final Network peers;
     private final Gate gate;
     private final DiskState disk;
     private final Machine machine;
 
+    private final Map<Member, Integer> owed = new HashMap<>();
     private Position newestRevealed = Position.NONE;
 
     public Confirmer(Member self, Network peers, Gate gate, DiskState disk, Machine machine) {
@@ -53,19 +59,15 @@ public final class Confirmer {
         return CompletableFuture.completedFuture(standing(cleared, disk.view()).encode());
     }
 
-    /** A round among the voters. If the leader and this node made a majority last time, it asks only the leader. */
+    /** A round among those who made the majority last time, if there was one with a leader, and otherwise among all. */
     CompletableFuture<Confirmation> confirmAfter(@Nullable Confirmation last) {
         List<Member> voters = disk.voters();
-        boolean leaderSuffices = last != null
-                && voters.size() <= 3
-                && last.leader() != null
-                && !self.name().equals(last.leader());
         return confirm(
-                last != null && leaderSuffices
-                        ? voters.stream()
-                                .filter(voter -> voter.name().equals(last.leader()))
-                                .toList()
-                        : voters);
+                last == null || last.leader() == null
+                        ? voters
+                        : voters.stream()
+                                .filter(voter -> last.answered().contains(voter.name()))
+                                .toList());
     }
 
     /** A round among these nodes and this one. It fails once all have answered or failed without making a majority. */
@@ -75,8 +77,8 @@ public final class Confirmer {
         byte[] question = new ByteWriter().number(machine.appliedIndex()).toArray();
         List<CompletableFuture<?>> questions = new ArrayList<>(nodes.size());
         for (Member node : nodes) {
-            if (!node.equals(self)) {
-                questions.add(peers.call(node, Verb.CONFIRM, question, TIMEOUT_MS)
+            if (!node.equals(self) && owed.getOrDefault(node, 0) < MOST_OWED) {
+                questions.add(ask(node, question)
                         .thenAccept(answer ->
                                 tally.add(node.name(), Standing.decode(answer)).ifPresent(result::complete)));
             }
@@ -87,6 +89,13 @@ public final class Confirmer {
             }
         });
         return result.thenApply(this::remember);
+    }
+
+    private CompletableFuture<byte[]> ask(Member node, byte[] question) {
+        owed.merge(node, 1, Integer::sum);
+        return peers.call(node, Verb.CONFIRM, question, TIMEOUT_MS)
+                .whenComplete((answer, failure) ->
+                        owed.computeIfPresent(node, (same, count) -> count > 1 ? count - 1 : null));
     }
 
     private Confirmation remember(Confirmation confirmation) {

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** Counts the answers of one round. There are two ways for it to succeed, and it takes whichever comes first. */
@@ -39,7 +40,8 @@ final class Tally {
                         new Position(leader.term(), leader.revealed()),
                         new Position(leader.term(), leader.committed()),
                         each.getKey(),
-                        leader.voters()));
+                        leader.voters(),
+                        Set.copyOf(answers.keySet())));
             }
         }
         return Optional.empty();
@@ -55,7 +57,9 @@ final class Tally {
     private Optional<Confirmation> byLogs() {
         boolean agreed = settled.index() > 0
                 && isMajority(ownVoters, voter -> voter.logEnd().equals(settled));
-        return agreed ? Optional.of(new Confirmation(settled, settled, null, ownVoters)) : Optional.empty();
+        return agreed
+                ? Optional.of(new Confirmation(settled, settled, null, ownVoters, Set.copyOf(answers.keySet())))
+                : Optional.empty();
     }
 
     private boolean isMajority(List<String> voters, Predicate<Standing> agrees) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.server.disk.Position;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class TallyTest {
@@ -17,7 +18,7 @@ class TallyTest {
 
         assertThat(tally.add("b", follower(4, END))).isEmpty();
         assertThat(tally.add("a", new Standing(4, new Position(4, 13), 11, 12, THREE)))
-                .contains(new Confirmation(new Position(4, 11), new Position(4, 12), "a", THREE));
+                .contains(new Confirmation(new Position(4, 11), new Position(4, 12), "a", THREE, Set.of("a", "b")));
     }
 
     @Test
@@ -52,7 +53,8 @@ class TallyTest {
         Tally tally = new Tally(END, THREE);
         tally.add("b", follower(5, END));
 
-        assertThat(tally.add("c", follower(5, END))).contains(new Confirmation(END, END, null, THREE));
+        assertThat(tally.add("c", follower(5, END)))
+                .contains(new Confirmation(END, END, null, THREE, Set.of("b", "c")));
     }
 
     @Test
