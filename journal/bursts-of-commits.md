@@ -110,6 +110,16 @@ table afterwards; creating one, changing its sources and loading a snapshot stil
 a second, half of which add a column, had a p99 of 1.5 ms over 35 s. Four such tables with 300 a second collapsed: a reply averaged 70 kB, and
 the p99 was 1.4 s (both on a shared machine, one run each). Successive columns' positions differ little, but a packed field must stand alone.
 
+## Other corners
+
+One run each.
+
+| What | Machine | Cuts/s | Cut p99, ms |
+|---|---|---|---|
+| Eight tables that publish every millisecond, with 20,000 corrections a second offered, all in the range being moved. About 2,100 commits a second were saved, since a table's corrections go one at a time | quiet | 50,000 | 5.2 |
+| 16,384 aligned movers on the one table that is read, at the least rate of 400 | quiet | 20,000 | 21 |
+| 200,000 tables that all publish, 20,000 times a second together | shared | 20,000 | 10.3 |
+
 ## Not done
 
 Zero-filled log segments with `fdatasync` would save a commit about 0.2 ms. No cut waits for a disk: a follower applies an entry
