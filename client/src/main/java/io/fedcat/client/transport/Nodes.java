@@ -79,7 +79,10 @@ final class Nodes {
             }
             return at(call.isWrite() ? writer : reader);
         }
-        int from = known.indexOf(last.url());
+        // Two silent nodes may mean a lost zone. Going on in order, more slowly each time, no call would get past it.
+        int from = busy.size() < 2
+                ? known.indexOf(last.url())
+                : ThreadLocalRandom.current().nextInt(known.size());
         for (int step = 1; step <= known.size(); step++) {
             NodeConnections node = at(known.get((from + step) % known.size()));
             if (!busy.contains(node)) {
