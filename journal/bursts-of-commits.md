@@ -33,7 +33,7 @@ took to get onto each event loop. The guess was right, and less than half of the
 | Working ahead, and 6,000 requests a second of any kind | no commit was saved after the first second |
 
 Working ahead removed nearly all the waiting for the apply thread, and the p99 hardly moved. The leader's
-[holding back of entries](read-barrier.md) does the same job, so we did not keep it, nor compare the two.
+[holding back of entries](holding-back.md) does the same job, so we did not keep it, nor compare the two.
 
 The last row was a collapse. Renewals filled the entries, we take it mostly as copies, and claims of 2 s could not be kept.
 So a limit must apply to movers alone, and a slow leader must not be sent more work for being slow.

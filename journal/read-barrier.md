@@ -24,7 +24,7 @@ What ReadIndex proves is that a majority were in no later term than the leader's
 Nothing requires the leader to do the asking. A follower knows its own term, so with three voters the leader's answer alone
 makes a majority. We did not build the other two, so the figures are not a like-for-like comparison.
 
-Two details make it work.
+Two details made it work. [Holding entries back](holding-back.md) has since replaced the first.
 
 - **The leader reports what anyone can have seen, not what it has applied.** A follower may apply an entry first. So the
   transport notes each commit index before it is sent.
@@ -65,6 +65,6 @@ the same by reading. The follower had served something that the *leader* did not
 through the leader went back. Each rule was safe alone; we had not checked that the second kept what the first relies on.
 The review also found that it could hold off elections for ever, by handing the library one heartbeat after another.
 
-The rule now needs the entry to be applied (`c727ee7`). The stronger version can be had with a write-back, in which the
+The rule then needed the entry to be applied (`c727ee7`), and now needs it to be [revealed](holding-back.md). The stronger version can be had with a write-back, in which the
 voters that agreed remember it and make later rounds wait. That adds state which must survive restarts to the most
 delicate code we have, so we have left it until failures under heavy writing are the measured problem.

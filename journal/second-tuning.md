@@ -20,6 +20,8 @@ wait for timeouts of 300 ms. They now sleep until they are due.
 
 ## The scheduler was not the problem
 
+*That was wrong: see [thread-placement.md](thread-placement.md).*
+
 At 170,000 cuts/s on 2 cores, the peer loop spent more time waiting for a core than running. So we expected that
 helping it to one would cut the tail. Cut p99 in ms; the trials are in `b71a7e2`, removed in `562594e`.
 
