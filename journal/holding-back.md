@@ -49,7 +49,11 @@ The p99 of the wait for entries is now zero. We did not compare this with workin
   One that has begun no round for 5 ms is not waited for either. These times decide who waits, and never what is answered.
 - **Reading with no leader needs more.** Equal logs used to confirm any entry that the asker had applied. Now it must
   have heard that the entry was revealed, or the next read through the leader could go back. A busy node hears within a
-  millisecond. One that has had no read since the last entry waits for the election.
+  millisecond. One whose readers have gone runs a round five times a second for the purpose, and
+  waits for the election if an entry has come since.
+
+An independent review found that our first rule for forgetting old catalogs could starve a follower whose leader was slow to
+apply, and that a node kept the catalog of its last read for ever. It keeps them longer now while it has readers.
 
 ## A silent voter
 

@@ -34,6 +34,7 @@ final class ReadReplica {
         Machine machine = new Machine(config.member(), System::nanoTime);
         Roster roster = Roster.ofReplica(config, peers);
         Subscription subscription = new Subscription(config, peers, roster, machine);
+        Barrier barrier = new Barrier(peers.loop(), subscription, machine);
         Operator operator = new ReplicaOperator(config, machine, subscription, roster);
         Watch watch = Watch.start(config, peers, operator::status, machine);
         peers.listen(Map.of(Verb.STATUS, watch.roll()::answer));
@@ -41,7 +42,7 @@ final class ReadReplica {
                 config,
                 new Services(
                         machine,
-                        new Barrier(peers.loop(), subscription, machine),
+                        barrier,
                         new Forwarder(config.member(), peers, machine, null),
                         operator,
                         roster,
@@ -49,6 +50,7 @@ final class ReadReplica {
                         watch));
         roster.start(operator);
         subscription.start();
+        barrier.keepUpWhileIdle();
         LOG.info(
                 "{} of cluster {} is listening at {}, as a read replica",
                 config.member().name(),

@@ -96,6 +96,7 @@ final class Server {
                 feed::answerCopy));
         recovery.start();
         lookout.start();
+        barrier.keepUpWhileIdle();
         Understudy.start();
         roster.start(operator);
         proposer.startTicking();

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +31,11 @@ public final class Barrier {
     /** On a slow network, this many rounds are spread over the time of one, so that no request waits out the round before. */
     private static final int OVERLAP = 4;
 
+    /** While any read waits, rounds start far more often than this. */
+    private static final long IDLE_NANOS = MILLISECONDS.toNanos(200);
+
+    private static final long IDLE_CHECK_MS = 50;
+
     private record Confirmed(long round, long index) {}
 
     private final EventLoop loop;
@@ -43,7 +47,7 @@ public final class Barrier {
     private volatile long started;
     private volatile long passed;
     private volatile Applied fresh = new Applied(0, Catalog.EMPTY);
-    private final AtomicInteger underWay = new AtomicInteger();
+    private volatile long lastStartNanos = System.nanoTime();
 
     /** Rounds that wait for this node to apply what they confirmed. Guarded by this. */
     private final Deque<Confirmed> unapplied = new ArrayDeque<>();
@@ -57,7 +61,7 @@ public final class Barrier {
     private long newestFailed = -1;
     private long usualNanos;
     private final Spacing spacing = new Spacing();
-    private long lastStartNanos = System.nanoTime();
+
     private long lastWantedNanos = System.nanoTime();
 
     public Barrier(EventLoop loop, Rounds rounds, Machine machine) {
@@ -66,6 +70,22 @@ public final class Barrier {
         this.machine = machine;
         machine.onApply(this::applied);
         applied();
+    }
+
+    /**
+     * Has a node whose readers have gone run a round now and then. It would otherwise keep the catalog of its last read in memory,
+     * and could not answer without a leader, since it would not know that its last entry was revealed.
+     */
+    public void keepUpWhileIdle() {
+        loop.scheduleWithFixedDelay(
+                () -> {
+                    if (isIdle() && passed > 0 && fresh.index() < machine.appliedIndex()) {
+                        ticket();
+                    }
+                },
+                IDLE_CHECK_MS,
+                IDLE_CHECK_MS,
+                MILLISECONDS);
     }
 
     /** The number of a round that has not begun yet, and will. */
@@ -89,6 +109,10 @@ public final class Barrier {
 
     void onPass(Runnable listener) {
         listeners.add(listener);
+    }
+
+    private boolean isIdle() {
+        return System.nanoTime() - lastStartNanos > IDLE_NANOS;
     }
 
     /** Decides when the next round starts, if one is needed. */
@@ -136,7 +160,7 @@ public final class Barrier {
         }
         long round = started + 1;
         started = round;
-        underWay.incrementAndGet();
+
         rounds.begin(troubled).whenComplete((index, failure) -> {
             if (failure == null) {
                 newestConfirmed = Math.max(newestConfirmed, round);
@@ -145,7 +169,7 @@ public final class Barrier {
             } else {
                 newestFailed = Math.max(newestFailed, round);
             }
-            underWay.decrementAndGet();
+
             plan();
         });
         plan();
@@ -164,7 +188,7 @@ public final class Barrier {
 
     private void applied() {
         synchronized (this) {
-            recent.add(machine.applied(), System.nanoTime(), underWay.get() > 0);
+            recent.add(machine.applied(), System.nanoTime(), !isIdle());
         }
         pass();
     }

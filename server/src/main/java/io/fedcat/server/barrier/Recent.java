@@ -15,8 +15,8 @@ final class Recent {
     /** Well over the time that the leader holds an entry back. */
     private static final long KEPT_NANOS = MILLISECONDS.toNanos(100);
 
-    /** A slow round reports an old entry. */
-    private static final long KEPT_DURING_ROUND_NANOS = KEPT_NANOS + Barrier.PATIENCE_NANOS;
+    /** A slow round, or a leader that is slow to apply, reports an old entry. */
+    private static final long KEPT_FOR_READERS_NANOS = KEPT_NANOS + Barrier.PATIENCE_NANOS;
 
     private record Superseded(Applied entry, long atNanos) {}
 
@@ -31,11 +31,11 @@ final class Recent {
         return newest.index();
     }
 
-    void add(Applied entry, long nowNanos, boolean duringRound) {
+    void add(Applied entry, long nowNanos, boolean hasReaders) {
         if (entry.index() > newest.index()) {
             older.add(new Superseded(newest, nowNanos));
             newest = entry;
-            while (nowNanos - older.getFirst().atNanos > (duringRound ? KEPT_DURING_ROUND_NANOS : KEPT_NANOS)) {
+            while (nowNanos - older.getFirst().atNanos > (hasReaders ? KEPT_FOR_READERS_NANOS : KEPT_NANOS)) {
                 older.removeFirst();
             }
         }

@@ -73,6 +73,37 @@ class BarrierTest {
         assertServed(ticket, 6);
     }
 
+    @Test
+    void aNodeThatIsWellAheadOfItsLeaderGoesOnServing() throws InterruptedException {
+        apply(1);
+        apply(2);
+        apply(3);
+        Thread.sleep(150); // The leader is still applying the second.
+        barrier.ticket();
+        confirm(1);
+        apply(4);
+        long ticket = barrier.ticket();
+
+        confirm(2);
+
+        assertServed(ticket, 2);
+    }
+
+    @Test
+    void aNodeWhoseReadersHaveGoneLetsGoOfTheirCatalog() throws InterruptedException {
+        barrier.keepUpWhileIdle();
+        apply(1);
+        long ticket = barrier.ticket();
+        confirm(1);
+        apply(2);
+
+        while (barrier.fresh().index() < 2) {
+            confirm(2);
+        }
+
+        assertServed(ticket, 2);
+    }
+
     private void apply(long index) {
         machine.apply(1, index, List.of());
     }
