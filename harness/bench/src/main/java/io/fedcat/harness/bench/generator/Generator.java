@@ -11,6 +11,7 @@ import io.fedcat.harness.bench.measure.Meter;
 import io.fedcat.harness.bench.measure.Usage;
 import io.fedcat.harness.bench.measure.Watch;
 import io.fedcat.harness.bench.read.Crowd;
+import io.fedcat.harness.bench.read.Ramp;
 import io.fedcat.harness.bench.read.ReaderThread;
 import io.fedcat.harness.bench.read.ReadingRoom;
 import io.fedcat.harness.bench.schedule.Draws;
@@ -123,6 +124,10 @@ final class Generator {
 
     void obey(Message order) throws InterruptedException {
         if (order instanceof Message.Prepare) {
+            // Only where it must be, since on a machine that is busy with other work the compiler would never run.
+            if (seats.pinned() && Ramp.isNeededFor(plan.workload().readers())) {
+                Affinity.compileWhenIdle(seats.all());
+            }
             writers.createTables(
                     plan.share().of(tables.size()).mapToObj(tables::get).toList());
         } else if (order instanceof Message.Connect) {

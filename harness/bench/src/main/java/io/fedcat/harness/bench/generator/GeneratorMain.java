@@ -40,9 +40,6 @@ public final class GeneratorMain {
 
     private void serve(Seats seats) throws IOException {
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> report(failure));
-        if (seats.pinned()) {
-            Affinity.compileWhenIdle(seats.all());
-        }
         ExecutorService orders = Threads.single("orders");
         Message message = link.receive();
         Generator generator = new Generator((Message.Prepare) message, seats, link, this::report);

@@ -6,13 +6,13 @@ import io.fedcat.harness.bench.generator.Message;
 import io.fedcat.harness.bench.generator.Seats;
 import io.fedcat.harness.bench.measure.Usage;
 import io.fedcat.harness.bench.read.Offer;
+import io.fedcat.harness.bench.read.Ramp;
 import io.fedcat.harness.bench.report.Capacity;
 import io.fedcat.harness.bench.report.Report;
 import io.fedcat.harness.bench.schedule.Share;
 import io.fedcat.harness.bench.schedule.Timeline;
 import io.fedcat.harness.bench.subject.Cluster;
 import io.fedcat.harness.bench.workload.Group;
-import io.fedcat.harness.bench.workload.Readers;
 import io.fedcat.harness.bench.workload.Workload;
 import io.fedcat.local.Probe;
 import java.io.IOException;
@@ -35,21 +35,6 @@ public final class Coordinator {
     /** The search for capacity goes far above the workload's own rate, and its garbage must fit too. */
     private static final long CAPACITY_HEAP_BYTES = 4L << 30;
 
-    /**
-     * A generator has thousands of clients to one compiler, and cannot meet a higher rate than this with code that is not
-     * compiled yet. It is led up to one before the warm-up, in steps that double.
-     */
-    private static final double MOST_CUTS_PER_S_AT_ONCE = 60_000;
-
-    /** More clients take several generators, each of which compiles everything again. */
-    private static final int MOST_CLIENTS_AT_ONCE = 10_000;
-
-    private static final int RAMP_STEPS = 3;
-    private static final long RAMP_STEP = Timeline.seconds(5);
-
-    /** Lets a step's last cuts end before the next step is due. */
-    private static final long RAMP_PAUSE = Timeline.millis(200);
-
     private final Workload workload;
     private final Mode mode;
     private final double mostP99Ms;
@@ -69,11 +54,15 @@ public final class Coordinator {
     public Report run() throws IOException, InterruptedException {
         try (Generators generators = new Generators(results)) {
             prepare(generators);
+            List<Offer> ramp = mode == Mode.LOAD ? Ramp.stepsOf(workload) : List.of();
             long lead = LEAD + LEAD_PER_TABLE * tableCount();
             long end = mode == Mode.CAPACITY ? Timeline.NEVER : Timeline.seconds(workload.durationS());
-            Timeline timeline = new Timeline(lead, warmupStart() - rampSteps() * RAMP_STEP, end);
+            Timeline timeline = new Timeline(
+                    lead, ramp.isEmpty() ? warmupStart() : ramp.get(0).start(), end);
             generators.order(new Message.Start(lead, timeline.start(), end));
-            ramp(generators);
+            for (Offer step : ramp) {
+                generators.order(new Message.Send(step));
+            }
             List<Capacity.Step> steps = play(generators, timeline);
             progress.accept("checking the last answers");
             generators.order(new Message.Stop());
@@ -110,21 +99,6 @@ public final class Coordinator {
 
     private long warmupStart() {
         return -Timeline.seconds(workload.warmupS());
-    }
-
-    private int rampSteps() {
-        Readers readers = workload.readers();
-        boolean tooMuchAtOnce =
-                readers.cutsPerS() > MOST_CUTS_PER_S_AT_ONCE || readers.clients() > MOST_CLIENTS_AT_ONCE;
-        return mode == Mode.LOAD && tooMuchAtOnce ? RAMP_STEPS : 0;
-    }
-
-    private void ramp(Generators generators) throws IOException, InterruptedException {
-        for (int stepsLeft = rampSteps(); stepsLeft > 0; stepsLeft--) {
-            long start = warmupStart() - stepsLeft * RAMP_STEP;
-            double rate = workload.readers().cutsPerS() / (1 << stepsLeft);
-            generators.order(new Message.Send(new Offer(rate, start, start + RAMP_STEP - RAMP_PAUSE)));
-        }
     }
 
     private List<Capacity.Step> play(Generators generators, Timeline timeline)
