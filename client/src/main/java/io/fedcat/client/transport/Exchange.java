@@ -123,13 +123,7 @@ final class Exchange {
     private void advanceAfter(long delayMs) {
         cancelTimer();
         timer = loop.after(
-                Math.min(delayMs, NANOSECONDS.toMillis(deadlineNanos - System.nanoTime()) + 1),
-                this::advanceAfterReading);
-    }
-
-    /** A loop that was busy or paused has not looked for the reply yet, and must not take that for the node's silence. */
-    private void advanceAfterReading() {
-        timer = loop.after(0, this::advance);
+                Math.min(delayMs, NANOSECONDS.toMillis(deadlineNanos - System.nanoTime()) + 1), this::advance);
     }
 
     private void giveUp() {
