@@ -19,9 +19,6 @@ final class Pacer {
     /** A thread that has fallen behind must still get to its replies. */
     private static final int MOST_IN_A_ROW = 64;
 
-    private static final long SPIN = 200_000;
-    private static final long LOOK = 20_000;
-
     private final ScheduledExecutorService thread;
     private final Timeline timeline;
     private final Queue<CutStream> streams = new PriorityQueue<>(Comparator.comparingLong(CutStream::nextAt));
@@ -63,14 +60,7 @@ final class Pacer {
             if (nextAt() == Timeline.NEVER) {
                 allSent.complete(null);
             } else {
-                long now = timeline.now();
-                long left = nextAt() - now;
-                if (left < SPIN) {
-                    for (long until = now + Math.min(left, LOOK); timeline.now() < until; ) {
-                        Thread.onSpinWait();
-                    }
-                }
-                thread.schedule(this::wake, left < SPIN ? 0 : left, NANOSECONDS);
+                thread.schedule(this::wake, nextAt() - timeline.now(), NANOSECONDS);
             }
         } catch (RuntimeException e) {
             allSent.completeExceptionally(e);
