@@ -48,6 +48,7 @@ lists that were rebuilt. What is left still follows the table's size: the checks
 **A client with many tables keeps each small one as one array.** Packed lists alone were not enough: at half of the fleet's
 rate, marking still took each generator's collector 2.5 s a cycle. With this it took 0.7 s, offered the full rate. A warm cut of
 such a table pays a few microseconds to decode and encode it. A client with up to eight tables pays nothing.
+[Later](sending-on-time.md) we kept that form only for a table that has been used once.
 
 ## Deltas against whole cuts
 
