@@ -23,6 +23,10 @@ import io.fedcat.server.peer.Peers;
 import io.fedcat.server.peer.Verb;
 import io.fedcat.server.state.Entries;
 import io.fedcat.server.state.Leadership;
+import io.fedcat.server.write.Forwarder;
+import io.fedcat.server.write.Membership;
+import io.fedcat.server.write.Office;
+import io.fedcat.server.write.Proposer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -59,6 +63,7 @@ final class Voter {
     private DataDirectory directory;
     private Witness witness;
     private Peers peers;
+    private Recovery recovery;
     private VoterRounds rounds;
     private volatile boolean running;
 
@@ -85,7 +90,7 @@ final class Voter {
         disk = new DiskState(directory.founders(), gate);
         raft = RaftNode.start(config, directory, disk, gate, peers, new Tail());
         Confirmer confirmer = new Confirmer(config.member(), peers, gate, disk, raft.machine());
-        Recovery recovery = new Recovery(config, peers, gate, disk, confirmer);
+        recovery = new Recovery(config, peers, gate, disk, confirmer);
         rounds = new VoterRounds(config.member(), confirmer, raft);
         candidacy = new RaftCandidacy(raft, gate, config.member());
         lookout = new Lookout(config, peers, disk, candidacy);
@@ -119,6 +124,13 @@ final class Voter {
         for (int i = 0; i < entries; i++) {
             tick().join();
         }
+    }
+
+    /** The way in for clients' requests. */
+    Forwarder forwarder() {
+        Proposer proposer = new Proposer(config, raft);
+        Office office = new Office(proposer, new Membership(Path.of("unread"), raft, proposer, recovery));
+        return new Forwarder(config.member(), peers, raft.machine(), office);
     }
 
     void writeAtOnce(int entries) {
