@@ -32,8 +32,8 @@ So `cores/Placement` always gives short slices, and pins only while the node use
 them as loops. These kernels are set to pack threads on few virtual cores, so others may gain less. The ceiling and
 ZooKeeper get no such help in our comparisons.
 
-Rounds every 125 µs take 0.05 to 0.1 ms off the median, for about 0.25 of a core on each node. We kept that for nodes that
-are under 40% busy.
+Rounds every 125 µs take 0.05 to 0.1 ms off the median, for about 0.25 of a core on each node. We kept that for nodes whose
+cores are under 40% busy. At first that counted only their own work, so a node that others had starved ran rounds at the full rate.
 
 ## What lost
 

@@ -15,10 +15,10 @@ final class Spacing {
 
     private static final int MOST_DOUBLINGS = 3;
 
-    private final Busyness busyness = new Busyness();
+    private final Busyness busyness = Busyness.OF_THIS_PROCESS;
 
     long nanos() {
-        double doublings = (busyness.share() - IDLE_SHARE) / DOUBLING_SHARE;
+        double doublings = (busyness.anyones() - IDLE_SHARE) / DOUBLING_SHARE;
         return Math.round(IDLE_NANOS * Math.pow(2, Math.min(MOST_DOUBLINGS, Math.max(0, doublings))));
     }
 }

@@ -3,28 +3,86 @@ package io.fedcat.server.cores;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.fedcat.model.claim.LaneSet;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.OptionalLong;
+import java.util.concurrent.Executors;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** The share of its cores that this process has been using. One thread may ask. */
+/** How much of this process's cores has been in use lately, from 0 to 1. A thread of its own keeps it up to date. */
 public final class Busyness {
-    /** The system counts a process's time in hundredths of a second. */
-    private static final long SAMPLE_NANOS = MILLISECONDS.toNanos(200);
+    /** The system counts time in hundredths of a second, so shorter samples would be coarse. */
+    private static final long SAMPLE_MS = 200;
+
+    private static final long TICK_NANOS = MILLISECONDS.toNanos(10);
+    private static final Pattern ALLOWED = Pattern.compile("Cpus_allowed_list:\\s*(\\S+)");
+    private static final Pattern CORE = Pattern.compile("cpu(\\d+) \\d+ \\d+ \\d+ (\\d+) (\\d+)");
+
+    public static final Busyness OF_THIS_PROCESS = new Busyness();
+
+    /** @param idleNanos for each core on average; absent where the system does not say */
+    private record Sample(long atNanos, long usedNanos, OptionalLong idleNanos) {}
 
     private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     private final int cores = Runtime.getRuntime().availableProcessors();
 
-    private long sampledAtNanos = System.nanoTime();
-    private long usedNanos = system.getProcessCpuTime();
-    private double share;
+    private @Nullable Sample last;
+    private volatile double own;
+    private volatile double anyones;
 
-    public double share() {
-        long now = System.nanoTime();
-        if (now - sampledAtNanos >= SAMPLE_NANOS) {
-            long used = system.getProcessCpuTime();
-            share = (double) (used - usedNanos) / cores / (now - sampledAtNanos);
-            sampledAtNanos = now;
-            usedNanos = used;
+    private Busyness() {
+        Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("fedcat-busyness", true))
+                .scheduleWithFixedDelay(this::update, SAMPLE_MS, SAMPLE_MS, MILLISECONDS);
+    }
+
+    double own() {
+        return own;
+    }
+
+    /** With what others use of them. A node on a crowded machine uses little, and yet has nothing to spare. */
+    public double anyones() {
+        return anyones;
+    }
+
+    private void update() {
+        Sample before = last;
+        Sample now = new Sample(System.nanoTime(), system.getProcessCpuTime(), idleNanos());
+        last = now;
+        if (before != null) {
+            double elapsed = now.atNanos - before.atNanos;
+            double used = (now.usedNanos - before.usedNanos) / elapsed / cores;
+            own = used;
+            anyones = now.idleNanos.isPresent() && before.idleNanos.isPresent()
+                    ? Math.max(used, 1 - (now.idleNanos.getAsLong() - before.idleNanos.getAsLong()) / elapsed)
+                    : used;
         }
-        return share;
+    }
+
+    private static OptionalLong idleNanos() {
+        try {
+            Matcher allowed = ALLOWED.matcher(Files.readString(Path.of("/proc/self/status")));
+            if (!allowed.find()) {
+                return OptionalLong.empty();
+            }
+            // The kernel writes sets of cores the way that we write sets of lanes.
+            LaneSet ours = LaneSet.parse(allowed.group(1));
+            return CORE
+                    .matcher(Files.readString(Path.of("/proc/stat")))
+                    .results()
+                    .filter(core -> ours.contains(Integer.parseInt(core.group(1))))
+                    .mapToLong(core -> Long.parseLong(core.group(2)) + Long.parseLong(core.group(3)))
+                    .average()
+                    .stream()
+                    .mapToLong(ticks -> Math.round(ticks * TICK_NANOS))
+                    .findAny();
+        } catch (IOException notLinux) {
+            return OptionalLong.empty();
+        }
     }
 }

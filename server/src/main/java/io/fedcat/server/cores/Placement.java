@@ -54,13 +54,14 @@ public final class Placement {
 
         // Its first thread is never pinned, so it shows which cores the process has been given.
         LinuxThread first = new LinuxThread((int) ProcessHandle.current().pid(), "");
-        Busyness busyness = new Busyness();
+
         boolean pinned = false;
         while (true) {
             Thread.sleep(CHECK_MS);
             BitSet cores = first.cores();
             // With more cores than loops, it most likely shares them with others who would choose the same ones.
-            boolean busy = cores.cardinality() == loops.size() && busyness.share() > (pinned ? UNPIN_BELOW : PIN_ABOVE);
+            boolean busy = cores.cardinality() == loops.size()
+                    && Busyness.OF_THIS_PROCESS.own() > (pinned ? UNPIN_BELOW : PIN_ABOVE);
             if (busy && !pinned) {
                 pin(loops, cores);
             } else if (pinned && !busy) {
