@@ -71,7 +71,6 @@ final class NodeConnections {
     }
 
     private Future<HttpClientConnection> connect() {
-
         return dialler.connect(url).compose(connection -> {
             if (closed) {
                 connection.close();

@@ -61,7 +61,6 @@ public final class Barrier {
     private long newestFailed = -1;
     private long usualNanos;
     private final Spacing spacing = new Spacing();
-
     private long lastWantedNanos = System.nanoTime();
 
     public Barrier(EventLoop loop, Rounds rounds, Machine machine) {
@@ -73,8 +72,8 @@ public final class Barrier {
     }
 
     /**
-     * Has a node whose readers have gone run a round now and then. It would otherwise keep the catalog of its last read in memory,
-     * and could not answer without a leader, since it would not know that its last entry was revealed.
+     * Has a node whose readers have gone run a round now and then. It would otherwise keep the catalog of its last read
+     * in memory, and could not answer without a leader, since it would not know that its last entry was revealed.
      */
     public void keepUpWhileIdle() {
         loop.scheduleWithFixedDelay(
@@ -160,7 +159,6 @@ public final class Barrier {
         }
         long round = started + 1;
         started = round;
-
         rounds.begin(troubled).whenComplete((index, failure) -> {
             if (failure == null) {
                 newestConfirmed = Math.max(newestConfirmed, round);
@@ -169,7 +167,6 @@ public final class Barrier {
             } else {
                 newestFailed = Math.max(newestFailed, round);
             }
-
             plan();
         });
         plan();

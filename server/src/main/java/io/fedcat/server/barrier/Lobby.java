@@ -25,7 +25,6 @@ public final class Lobby {
 
     public Lobby(ScheduledExecutorService loop, Barrier barrier) {
         this.barrier = barrier;
-
         barrier.onPass(() -> {
             if (needsWaking.getAndSet(false)) {
                 loop.execute(this::admit);

@@ -92,7 +92,6 @@ public final class Recovery {
 
     /** What keeps this voter from answering clients, or null if nothing does. */
     public @Nullable String waitingFor() {
-
         if (gate.isCleared()) {
             return null;
         }

@@ -20,7 +20,6 @@ final class RaftOutbox {
     private final Peers peers;
     private final Gate gate;
     private final DiskState disk;
-
     private final Recount recount;
     private final SnapshotSends snapshots = new SnapshotSends();
 
@@ -28,7 +27,6 @@ final class RaftOutbox {
         this.peers = peers;
         this.gate = gate;
         this.disk = disk;
-
         this.recount = new Recount(self, peers, disk);
     }
 
@@ -63,7 +61,6 @@ final class RaftOutbox {
     }
 
     private void note(AppendEntriesRequest append) {
-
         int count = append.getEntriesCount();
         if (count > 0) {
             disk.sending(new Position(append.getEntries(count - 1).getTerm(), append.getPrevLogIndex() + count));

@@ -36,8 +36,8 @@ public final class Machine {
     private volatile CompletableFuture<Void> nextLeader = new CompletableFuture<>();
 
     public Machine(Member self, LongSupplier nanos) {
-        this.nanos = nanos;
         this.self = self;
+        this.nanos = nanos;
     }
 
     /** It may be stale, or not revealed yet. Clients get theirs from the read barrier. */
