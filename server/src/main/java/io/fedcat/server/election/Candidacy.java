@@ -1,5 +1,6 @@
 package io.fedcat.server.election;
 
+import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeStatus;
 
 /** What the {@link Lookout} needs of this node's part in the Raft group. None of it may block. */
@@ -8,6 +9,9 @@ public interface Candidacy {
     int LONG_REPLAY = 1000;
 
     NodeStatus.Role role();
+
+    /** Whether that voter has sent it entries or a heartbeat, as the leader of that term. */
+    boolean isLedBy(Member voter, long term);
 
     /** Whether it would have to apply more than {@link #LONG_REPLAY} entries before it could serve as the leader. */
     boolean isReplaying(long lastIndex);

@@ -87,6 +87,13 @@ public final class Lookout {
             trust(null);
             return;
         }
+        if (leader == null) {
+            // One that dies before it has answered a look is then known to be gone, and not just silent.
+            leader = disk.voters().stream()
+                    .filter(voter -> candidacy.isLedBy(voter, term))
+                    .findAny()
+                    .orElse(null);
+        }
         standIfHeir();
         heard.clear();
         silentLooks++;

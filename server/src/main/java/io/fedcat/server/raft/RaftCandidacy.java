@@ -14,6 +14,11 @@ public record RaftCandidacy(RaftNode raft, Gate gate, Member self) implements Ca
     }
 
     @Override
+    public boolean isLedBy(Member voter, long term) {
+        return raft.inbox().isLedBy(voter, term);
+    }
+
+    @Override
     public boolean isFit() {
         return gate.isCleared() && !raft.inbox().isInstallingSnapshot();
     }

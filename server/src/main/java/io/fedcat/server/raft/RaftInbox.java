@@ -44,7 +44,7 @@ public final class RaftInbox {
     private final AtomicInteger installsUnderWay = new AtomicInteger();
 
     /** An append from the latest leader, less its entries. */
-    private AppendEntriesRequest lastHeard = AppendEntriesRequest.getDefaultInstance();
+    private volatile AppendEntriesRequest lastHeard = AppendEntriesRequest.getDefaultInstance();
 
     /** An entry that is known to be committed, but had not reached this log when that became known. */
     private @Nullable Position earlyNews;
@@ -78,6 +78,12 @@ public final class RaftInbox {
             }
         });
         return reply;
+    }
+
+    boolean isLedBy(Member voter, long term) {
+        AppendEntriesRequest heard = lastHeard;
+        return heard.getTerm() == term
+                && heard.getServerId().equals(PeerIds.of(voter).toString());
     }
 
     boolean isInstallingSnapshot() {
