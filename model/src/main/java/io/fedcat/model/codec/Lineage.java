@@ -40,8 +40,12 @@ public final class Lineage {
             };
         }
 
+        public void write(ByteWriter out) {
+            part.write(out, base, table);
+        }
+
         public byte[] encode(ByteWriter scratch) {
-            return scratch.refill(out -> part.write(out, base, table));
+            return scratch.refill(this::write);
         }
     }
 

@@ -9,12 +9,15 @@ import org.jspecify.annotations.Nullable;
  * differences all take the same number of bytes, so that reading them needs no branch, and checking them no reading.
  */
 final class VectorDelta {
+    /** A new array for each vector was an eighth of the garbage that serving cuts made. */
+    private static final ThreadLocal<long[]> DIFFERENCES = ThreadLocal.withInitial(() -> new long[LaneVector.CHUNK]);
+
     private VectorDelta() {}
 
     static void write(ByteWriter out, LaneVector base, LaneVector target) {
         out.number(target.size());
         int lane = target.nextDifference(base, 0);
-        long[] differences = new long[lane < target.size() ? Math.min(LaneVector.CHUNK, target.size()) : 0];
+        long[] differences = DIFFERENCES.get();
         for (int done = 0; lane < target.size(); lane = target.nextDifference(base, done)) {
             done = lane + writeRun(out, lane - done, differences, target.subtract(base, lane, differences));
         }

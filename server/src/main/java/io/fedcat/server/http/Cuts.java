@@ -73,7 +73,7 @@ final class Cuts {
         for (Wanted each : wanted) {
             rights.require(Privilege.READ, each.table());
             catalog.requireNotLost(each.held());
-            out.raw(encoded.binary(catalog.find(each.table()), each.held()));
+            encoded.writeBinary(catalog.find(each.table()), each.held(), out);
         }
         metrics.cutServed(out.size() - start);
     }

@@ -41,13 +41,18 @@ final class EncodedTables {
     private final ByteWriter scratch = new ByteWriter();
     private long bytes;
 
-    /** The shortest {@link CutPart} for a client whose copy last changed at {@code held}. */
-    byte[] binary(@Nullable Table table, long held) {
+    /** Writes the shortest {@link CutPart} for a client whose copy last changed at {@code held}. */
+    void writeBinary(@Nullable Table table, long held, ByteWriter out) {
         if (table == null || table.changedAt() == held) {
-            return table == null ? ABSENT : UNCHANGED;
+            out.raw(table == null ? ABSENT : UNCHANGED);
+            return;
         }
         EncodedTable kept = kept(table, LEAST_TABLE_BYTES);
-        return kept == null ? Lineage.of(table).forHolderOf(held).encode(scratch) : kept.forHolderOf(held, scratch);
+        if (kept == null) {
+            Lineage.of(table).forHolderOf(held).write(out);
+        } else {
+            out.raw(kept.forHolderOf(held, scratch));
+        }
     }
 
     byte[] json(Table table) {
