@@ -19,6 +19,9 @@ public final class HoldBack {
     /** A follower that has begun no round for this long has no readers, or has stopped. */
     private static final long QUIET_NANOS = MILLISECONDS.toNanos(5);
 
+    /** One whose rounds are usually further apart has too few readers to be worth a wait, and would be slow to report. */
+    private static final long BUSY_GAP_NANOS = MILLISECONDS.toNanos(3);
+
     private static final long LONGEST_NANOS = MILLISECONDS.toNanos(20);
 
     /** A follower that needed longer is not waited for during this time, so that it cannot slow many commits. */
@@ -29,10 +32,24 @@ public final class HoldBack {
     private static final class Follower {
         long appliedIndex;
         long askedAtNanos;
+        long usualGapNanos;
         long ignoredUntilNanos;
+
+        Follower(long nowNanos) {
+            askedAtNanos = nowNanos;
+            ignoredUntilNanos = nowNanos;
+        }
+
+        void asked(long index, long nowNanos) {
+            // Capped, so that one pause does not make a busy follower look idle.
+            usualGapNanos += (Math.min(nowNanos - askedAtNanos, LONGEST_NANOS) - usualGapNanos) / 16;
+            askedAtNanos = nowNanos;
+            appliedIndex = index;
+        }
 
         boolean needsTimeFor(Held held, long nowNanos) {
             return appliedIndex < held.entry.index()
+                    && usualGapNanos < BUSY_GAP_NANOS
                     && nowNanos - askedAtNanos < QUIET_NANOS
                     && nowNanos - ignoredUntilNanos >= 0;
         }
@@ -64,14 +81,7 @@ public final class HoldBack {
     /** A follower has begun a round, having applied this much. */
     public synchronized void asked(String name, long appliedIndex) {
         long now = nanos.getAsLong();
-        Follower follower = followers.get(name);
-        if (follower == null) {
-            follower = new Follower();
-            follower.ignoredUntilNanos = now;
-            followers.put(name, follower);
-        }
-        follower.appliedIndex = appliedIndex;
-        follower.askedAtNanos = now;
+        followers.computeIfAbsent(name, unused -> new Follower(now)).asked(appliedIndex, now);
     }
 
     synchronized void add(Applied entry) {

@@ -64,6 +64,18 @@ class HoldBackTest {
     }
 
     @Test
+    void aFollowerWithFewReadersIsNotWaitedFor() {
+        for (int round = 0; round < 20; round++) {
+            nanos += MILLISECONDS.toNanos(6);
+            holdBack.asked("b", 1);
+        }
+
+        holdBack.add(entry(2));
+
+        assertThat(revealed()).isEqualTo(2);
+    }
+
+    @Test
     void aSlowFollowerDelaysOneEntryAndNotTheNext() {
         holdBack.asked("b", 1);
         holdBack.add(entry(2));
