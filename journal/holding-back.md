@@ -47,6 +47,10 @@ The p99 of the wait for entries is now zero. We did not compare this with workin
   Tidewater's commit p99 went from about 5.7 ms to between 7 and 9. Between distant voters it is up to two round trips more.
 - **A slow follower could slow all writers.** So it is waited for for 20 ms at most, and after that not at all for a second.
   One that has begun no round for 5 ms is not waited for either. These times decide who waits, and never what is answered.
+- **Hand-offs a second fell.** At first the leader also waited for followers with 170 reads a second, which are slow to report.
+  It now waits only for those whose rounds are usually under 3 ms apart. On a shared machine, alternating, that took
+  `--mode commits` from 55,620 / 55,872 / 58,374 to 59,153 / 57,197 / 61,300. We did not find out what the leader's throttle, the
+  thread that sends outcomes and [pinning](thread-placement.md) each cost there.
 - **Reading with no leader needs more.** Equal logs used to confirm any entry that the asker had applied. Now it must
   have heard that the entry was revealed, or the next read through the leader could go back. A busy node hears within a
   millisecond. One whose readers have gone runs a round five times a second for the purpose, and
