@@ -20,8 +20,9 @@ little about fedcat, and the run is void.
 | Collector's pauses | median 22 ms, one in ten over 55 ms, longest 449 ms. No full collection. In an earlier run at half the machine's load, about 10 ms |
 | Elections that no fault caused | five |
 
-We have not run the peak of 50,000 commits a second on these tables. At this run's 100 bytes a commit, five minutes of it add
-1.5 GB, which fits. Ten minutes add 3.2 GB, which needs a heap of 8 GiB.
+The peak of 50,000 commits a second later ran for eleven minutes on VMs, in a heap of 12 GiB. A replica then held 4.5 GiB, against
+1.5 GiB for the Fleet. We thought of compressing the history's chunks. Reading a table's past would then unpack a chunk for each
+of its commits, so we did not build it.
 
 ## What the runs found
 
@@ -38,6 +39,9 @@ same freeze then cost 6.1 s of cuts and 6.9 s of commits.
 
 **Garbage made the leader turn commits away.** It measures the old generation, and asked for a collection only at 90% of its
 limit. Now it asks halfway between the limit and the least that it has seen since the last one.
+
+That measure was wrong for ZGC and Shenandoah, which have no old generation and let garbage fill the heap. The Fleet under
+Shenandoah reached 4,500 of 5,120 MiB before each cycle, and 1,779 after. There the leader now goes by what the last cycle left.
 
 ## When to snapshot
 

@@ -36,6 +36,8 @@ late. The figures above are with that fallback taken out.
 
 The price of having no disk is that each restart copies the catalog: 7 s for the Fleet.
 
+[A later try](a-replicas-wait.md) at one round trip took the entries from a follower.
+
 ## Overlapping rounds
 
 With one round at a time, a read waits out the round before its own, and at a replica that happens twice. So where rounds
@@ -76,6 +78,24 @@ voters and replicas within a third of each other's processor, and we tried no ot
 Our first search for capacity used Tidewater's one table, and reported 1,130,165 cuts a second from three nodes. A client
 merges its overlapping cuts, so with waits of 20 ms most of those never reached a node. `scaling.json` spreads the cuts over
 60 tables, so that a node encodes nearly every one. [docs/scaling.md](../docs/scaling.md) has the results.
+
+That curve was limited by the generators, so we made the nodes small. Nodes of one core collapsed. With two cores, 1,500
+clients each and a limit of 200 ms, merging let the rate double while the wait hardly moved. With 3,000 clients each and
+100 ms there is a clear knee. Even then, 20 generators gave 185,065 cuts a second on 24 nodes and 41 gave 261,722, on a
+later build.
+
+## What small nodes found
+
+**Clients stopped the voters.** When every node was slow, each client asked one more every 100 ms, and so connected to all of
+them. That used up the nodes' open files. Two of three voters halted, because they could not write their term. A node now turns
+clients away in time (`bfe1912`).
+
+**The storm kept itself going.** With 72,000 clients on 24 cold nodes, one of two runs failed its cuts until the rate had been
+cut to a sixteenth. A client now waits three times longer for each silent node (`a2aac08`), and none of the four runs after that
+collapsed. But a client's ranking begins with its own zone, so no call would then get past six silent nodes. After two, it now
+picks the next by chance (`666f37a`). We found that by reading, and have not lost so large a zone.
+
+## The first Fleet
 
 The first try of the Fleet's writers, on nodes of 4 cores, collapsed within seconds: the collector promoted some 250 MB a second,
 and elections followed. It was the same on replicas, which ruled out Raft. We had expected the fan-out to be the limit, and it
