@@ -49,8 +49,9 @@ The p99 of the wait for entries is now zero. We did not compare this with workin
   One that has begun no round for 5 ms is not waited for either. These times decide who waits, and never what is answered.
 - **Hand-offs a second fell.** At first the leader also waited for followers with 170 reads a second, which are slow to report.
   It now waits only for those whose rounds are usually under 3 ms apart. On a shared machine, alternating, that took
-  `--mode commits` from 55,620 / 55,872 / 58,374 to 59,153 / 57,197 / 61,300. We did not find out what the leader's throttle, the
-  thread that sends outcomes and [pinning](thread-placement.md) each cost there.
+  `--mode commits` from 55,620 / 55,872 / 58,374 to 59,153 / 57,197 / 61,300. That is still below the rate before this round of tuning, and we have
+  not found out why. In a profile of the leader there, the event loops take 28%, applying 28%, the collector 11% and snapshots 6%; the
+  throttle takes under 3%. It uses only 1.55 of its 2 cores, so the movers are waiting for something. [Pinning](thread-placement.md) is a suspect.
 - **Reading with no leader needs more.** Equal logs used to confirm any entry that the asker had applied. Now it must
   have heard that the entry was revealed, or the next read through the leader could go back. A busy node hears within a
   millisecond. One whose readers have gone runs a round five times a second for the purpose, and
@@ -72,3 +73,5 @@ while it owes 128 answers. One run each, on a shared machine:
 |---|---|---|
 | `follower-faults` | 5.1 | 3.2 |
 | `tidewater-failover` | 4.8 | 3.4 |
+
+On the quiet machine `tidewater-failover` then had 5.1 to 6.3 ms, which is what it had before. So there something else sets its p99.
