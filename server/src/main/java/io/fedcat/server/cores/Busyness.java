@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.OptionalLong;
 import java.util.concurrent.Executors;
 import java.util.regex.Matcher;
@@ -26,6 +27,11 @@ public final class Busyness {
 
     public static final Busyness OF_THIS_PROCESS = new Busyness();
 
+    interface Listener {
+        /** @param ownShare how much of those cores this process has used since the last sample */
+        void sampled(BitSet allowedCores, double ownShare);
+    }
+
     /** @param idleNanos for each core on average; absent where the system does not say */
     private record Sample(long atNanos, long usedNanos, OptionalLong idleNanos) {}
 
@@ -33,16 +39,17 @@ public final class Busyness {
     private final int cores = Runtime.getRuntime().availableProcessors();
 
     private @Nullable Sample last;
-    private volatile double own;
     private volatile double anyones;
+    private volatile Listener listener = (allowedCores, ownShare) -> {};
 
     private Busyness() {
         Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("fedcat-busyness", true))
                 .scheduleWithFixedDelay(this::update, SAMPLE_MS, SAMPLE_MS, MILLISECONDS);
     }
 
-    double own() {
-        return own;
+    /** Replaces the listener, which is called on this one's thread. */
+    void onSample(Listener next) {
+        listener = next;
     }
 
     /** With what others use of them. A node on a crowded machine uses little, and yet has nothing to spare. */
@@ -52,37 +59,47 @@ public final class Busyness {
 
     private void update() {
         Sample before = last;
-        Sample now = new Sample(System.nanoTime(), system.getProcessCpuTime(), idleNanos());
+        BitSet allowed = allowedCores();
+        Sample now = new Sample(System.nanoTime(), system.getProcessCpuTime(), idleNanos(allowed));
         last = now;
         if (before != null) {
             double elapsed = now.atNanos - before.atNanos;
             double used = (now.usedNanos - before.usedNanos) / elapsed / cores;
-            own = used;
             anyones = now.idleNanos.isPresent() && before.idleNanos.isPresent()
                     ? Math.max(used, 1 - (now.idleNanos.getAsLong() - before.idleNanos.getAsLong()) / elapsed)
                     : used;
+            listener.sampled(allowed, used);
         }
     }
 
-    private static OptionalLong idleNanos() {
-        try {
-            Matcher allowed = ALLOWED.matcher(Files.readString(Path.of("/proc/self/status")));
-            if (!allowed.find()) {
-                return OptionalLong.empty();
-            }
+    /** Those of the process's first thread, which is never pinned. None where the system does not say. */
+    static BitSet allowedCores() {
+        BitSet cores = new BitSet();
+        Matcher allowed = ALLOWED.matcher(read("/proc/self/status"));
+        if (allowed.find()) {
             // The kernel writes sets of cores the way that we write sets of lanes.
-            LaneSet ours = LaneSet.parse(allowed.group(1));
-            return CORE
-                    .matcher(Files.readString(Path.of("/proc/stat")))
-                    .results()
-                    .filter(core -> ours.contains(Integer.parseInt(core.group(1))))
-                    .mapToLong(core -> Long.parseLong(core.group(2)) + Long.parseLong(core.group(3)))
-                    .average()
-                    .stream()
-                    .mapToLong(ticks -> Math.round(ticks * TICK_NANOS))
-                    .findAny();
+            LaneSet.parse(allowed.group(1)).stream().forEach(cores::set);
+        }
+        return cores;
+    }
+
+    private static OptionalLong idleNanos(BitSet cores) {
+        return CORE
+                .matcher(read("/proc/stat"))
+                .results()
+                .filter(core -> cores.get(Integer.parseInt(core.group(1))))
+                .mapToLong(core -> Long.parseLong(core.group(2)) + Long.parseLong(core.group(3)))
+                .average()
+                .stream()
+                .mapToLong(ticks -> Math.round(ticks * TICK_NANOS))
+                .findAny();
+    }
+
+    private static String read(String file) {
+        try {
+            return Files.readString(Path.of(file));
         } catch (IOException notLinux) {
-            return OptionalLong.empty();
+            return "";
         }
     }
 }

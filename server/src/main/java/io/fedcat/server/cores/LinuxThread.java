@@ -33,8 +33,6 @@ record LinuxThread(int id, String name) {
 
         long syscall(long number, long thread, byte[] attributes, long third, long fourth) throws LastErrorException;
 
-        int sched_getaffinity(int thread, long bytes, byte[] mask) throws LastErrorException;
-
         int sched_setaffinity(int thread, long bytes, byte[] mask) throws LastErrorException;
     }
 
@@ -57,12 +55,6 @@ record LinuxThread(int id, String name) {
             }
         }
         return threads;
-    }
-
-    BitSet cores() {
-        byte[] mask = new byte[MASK_BYTES];
-        C.LIBRARY.sched_getaffinity(id, MASK_BYTES, mask);
-        return BitSet.valueOf(mask);
     }
 
     void keepTo(BitSet cores) {

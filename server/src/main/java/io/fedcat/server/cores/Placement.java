@@ -1,7 +1,6 @@
 package io.fedcat.server.cores;
 
 import com.sun.jna.LastErrorException;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.BitSet;
@@ -25,51 +24,43 @@ public final class Placement {
 
     private static final double PIN_ABOVE = 0.55;
     private static final double UNPIN_BELOW = 0.4;
-    private static final long CHECK_MS = 250;
+
+    private List<LinuxThread> loops = List.of();
+    private boolean pinned;
 
     private Placement() {}
 
     /** Call it once the loops are running. */
     public static void start() {
-        new DefaultThreadFactory("fedcat-placement", true)
-                .newThread(() -> {
-                    try {
-                        place();
-                    } catch (IOException | InterruptedException | LastErrorException | LinkageError e) {
-                        LOG.info(
-                                "The scheduler takes no hints here, so cuts may wait a little longer: {}",
-                                e.toString());
-                    }
-                })
-                .start();
+        if (LinuxThread.isSupported()) {
+            Busyness.OF_THIS_PROCESS.onSample(new Placement()::place);
+        }
     }
 
-    private static void place() throws IOException, InterruptedException {
-        if (!LinuxThread.isSupported()) {
-            return;
-        }
-        List<LinuxThread> loops = named(EVENT_LOOP);
-        loops.forEach(loop -> loop.useSlice(EVENT_SLICE));
-        named(PEER_LOOP).forEach(loop -> loop.useSlice(PEER_SLICE));
-
-        // Its first thread is never pinned, so it shows which cores the process has been given.
-        LinuxThread first = new LinuxThread((int) ProcessHandle.current().pid(), "");
-
-        boolean pinned = false;
-        while (true) {
-            Thread.sleep(CHECK_MS);
-            BitSet cores = first.cores();
-            // With more cores than loops, it most likely shares them with others who would choose the same ones.
-            boolean busy = cores.cardinality() == loops.size()
-                    && Busyness.OF_THIS_PROCESS.own() > (pinned ? UNPIN_BELOW : PIN_ABOVE);
-            if (busy && !pinned) {
-                pin(loops, cores);
-            } else if (pinned && !busy) {
-                // Threads that a pinned loop has started are pinned too.
-                unpin(LinuxThread.all(), cores);
+    private void place(BitSet cores, double ownShare) {
+        try {
+            if (loops.isEmpty()) {
+                loops = named(EVENT_LOOP);
+                loops.forEach(loop -> loop.useSlice(EVENT_SLICE));
+                named(PEER_LOOP).forEach(loop -> loop.useSlice(PEER_SLICE));
             }
-            pinned = busy;
+            pinWhileBusy(cores, ownShare);
+        } catch (IOException | LastErrorException | LinkageError e) {
+            LOG.info("The scheduler takes no hints here, so cuts may wait a little longer: {}", e.toString());
+            Busyness.OF_THIS_PROCESS.onSample((unusedCores, unusedShare) -> {});
         }
+    }
+
+    private void pinWhileBusy(BitSet cores, double ownShare) throws IOException {
+        // With more cores than loops, it most likely shares them with others who would choose the same ones.
+        boolean busy = cores.cardinality() == loops.size() && ownShare > (pinned ? UNPIN_BELOW : PIN_ABOVE);
+        if (busy && !pinned) {
+            pin(loops, cores);
+        } else if (pinned && !busy) {
+            // Threads that a pinned loop has started are pinned too.
+            unpin(LinuxThread.all(), cores);
+        }
+        pinned = busy;
     }
 
     private static void pin(List<LinuxThread> loops, BitSet cores) {

@@ -20,7 +20,7 @@ class LinuxThreadTest {
                 .filter(thread -> thread.id() == id)
                 .findAny()
                 .orElseThrow();
-        BitSet all = self.cores();
+        BitSet all = Busyness.allowedCores();
         String before = allowedCores();
         BitSet last = new BitSet();
         last.set(all.length() - 1);
