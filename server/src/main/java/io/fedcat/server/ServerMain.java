@@ -3,6 +3,7 @@ package io.fedcat.server;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.server.cores.Placement;
+import io.fedcat.server.heap.OldGarbage;
 import io.fedcat.server.security.Exposure;
 import java.io.IOException;
 import java.nio.file.Path;

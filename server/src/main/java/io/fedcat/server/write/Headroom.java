@@ -11,10 +11,9 @@ import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.AcquireClaim;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.Request;
+import io.fedcat.server.heap.OldHeap;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
-import java.lang.management.MemoryPoolMXBean;
-import java.lang.management.MemoryType;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -40,11 +39,7 @@ final class Headroom {
     private static final int BYTES_PER_FIELD = 100;
     private static final int BYTES_PER_ALTER = 4 << 20;
 
-    private final List<MemoryPoolMXBean> pools;
-
-    /** A collector without an eden, such as ZGC or Shenandoah, lets garbage fill the heap between its cycles. */
-    private final boolean hasEden;
-
+    private final OldHeap heap;
     private final long mostBytes;
 
     /** What has been let in since the last collection. It is still among the new objects, which are mostly garbage. */
@@ -56,18 +51,9 @@ final class Headroom {
     private long unmeasuredAtLastCheck;
     private long collectAtNanos = System.nanoTime();
 
-    Headroom(List<MemoryPoolMXBean> all) {
-        pools = all.stream()
-                .filter(pool -> pool.getType() == MemoryType.HEAP && !isEden(pool))
-                .toList();
-        hasEden = all.stream().anyMatch(Headroom::isEden);
-        // The catalog must fit the old generation, which under some collectors is only a part of the heap.
-        mostBytes = (long) (MOST_IN_USE
-                * pools.stream()
-                        .mapToLong(pool -> pool.getUsage().getMax())
-                        .filter(max -> max > 0)
-                        .max()
-                        .orElseGet(Runtime.getRuntime()::maxMemory));
+    Headroom(OldHeap heap) {
+        this.heap = heap;
+        mostBytes = (long) (MOST_IN_USE * heap.mostBytes());
         freeBytes = mostBytes;
     }
 
@@ -115,9 +101,7 @@ final class Headroom {
                 .mapToLong(GarbageCollectorMXBean::getCollectionCount)
                 .sum();
         long unmeasured = unmeasuredBytes.get();
-        long measured = pools.stream()
-                .mapToLong(pool -> (hasEden ? pool.getUsage() : pool.getCollectionUsage()).getUsed())
-                .sum();
+        long measured = heap.usedBytes();
         freeBytes = mostBytes - measured;
         // What was let in before the last check is measured if a collection has run since.
         if (collectionsNow != collections) {
@@ -140,9 +124,5 @@ final class Headroom {
             collectAtNanos = System.nanoTime() + COLLECT_EVERY_NANOS;
             System.gc();
         }
-    }
-
-    private static boolean isEden(MemoryPoolMXBean pool) {
-        return pool.getName().contains("Eden");
     }
 }

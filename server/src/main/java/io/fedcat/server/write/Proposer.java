@@ -11,13 +11,13 @@ import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.Submission;
 import io.fedcat.model.retention.Pin;
+import io.fedcat.server.heap.OldHeap;
 import io.fedcat.server.raft.RaftNode;
 import io.fedcat.server.state.Entries;
 import io.fedcat.server.state.Leadership;
 import io.fedcat.server.state.Machine;
 import io.fedcat.server.state.Sent;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -34,7 +34,7 @@ public final class Proposer {
     private final long retentionMs;
     private final RaftNode raft;
     private final Machine machine;
-    private final Headroom headroom = new Headroom(ManagementFactory.getMemoryPoolMXBeans());
+    private final Headroom headroom = new Headroom(OldHeap.OF_THIS_PROCESS);
     private final Throttle throttle = new Throttle(System.nanoTime());
     private final Batcher batcher;
 

@@ -8,6 +8,7 @@ import io.fedcat.model.claim.LaneSet;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.request.AcquireClaim;
 import io.fedcat.model.table.TableName;
+import io.fedcat.server.heap.OldHeap;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
 import java.lang.management.MemoryUsage;
@@ -36,7 +37,7 @@ class HeadroomTest {
     }
 
     private static void admitWith(MemoryPoolMXBean... pools) {
-        Headroom headroom = new Headroom(List.of(pools));
+        Headroom headroom = new Headroom(new OldHeap(List.of(pools)));
         headroom.check();
         headroom.admit(CLAIM, 1);
     }

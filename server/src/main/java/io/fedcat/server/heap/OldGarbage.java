@@ -1,8 +1,6 @@
-package io.fedcat.server;
+package io.fedcat.server.heap;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.lang.management.ManagementFactory;
-import java.lang.management.MemoryType;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 
@@ -10,7 +8,7 @@ import java.util.concurrent.TimeUnit;
  * Keeps the memory of a small catalog flat. History lives for ten minutes, so it dies in the old generation. The
  * collector looks there only once nearly half of the heap is taken, which on a large machine is many times what lives.
  */
-final class OldGarbage {
+public final class OldGarbage {
     private static final long STEP_BYTES = 16 << 20;
 
     /** Beyond this, marking is costly, and the collector's own timing is good enough. */
@@ -18,29 +16,21 @@ final class OldGarbage {
 
     private static final long CHECK_SECONDS = 100;
 
-    private long leastBytes = usedBytes();
+    private long leastBytes = OldHeap.OF_THIS_PROCESS.usedBytes();
 
     private OldGarbage() {}
 
-    static void keepSmall() {
+    public static void keepSmall() {
         Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("fedcat-old-garbage", true))
                 .scheduleWithFixedDelay(new OldGarbage()::check, CHECK_SECONDS, CHECK_SECONDS, TimeUnit.SECONDS);
     }
 
     private void check() {
-        long used = usedBytes();
+        long used = OldHeap.OF_THIS_PROCESS.usedBytes();
         leastBytes = Math.min(leastBytes, used);
         if (used >= leastBytes + STEP_BYTES && used < SMALL_BYTES) {
             leastBytes = used;
             System.gc(); // The node's options make it concurrent.
         }
-    }
-
-    private static long usedBytes() {
-        return ManagementFactory.getMemoryPoolMXBeans().stream()
-                .filter(pool ->
-                        pool.getType() == MemoryType.HEAP && !pool.getName().contains("Eden"))
-                .mapToLong(pool -> pool.getUsage().getUsed())
-                .sum();
     }
 }
