@@ -23,7 +23,7 @@ We built the last.
 
 ## The rule
 
-The code in `io.fedcat.server.gate` cites these clauses.
+The code in the server's `gate` and `recovery` packages cites these clauses.
 
 1. A voter starts **closed**, and no Raft message passes. It still tells anyone who asks its term, its log's position and
    an id drawn at this start.

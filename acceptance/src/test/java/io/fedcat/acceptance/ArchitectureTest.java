@@ -7,6 +7,7 @@ import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nam
 import static com.tngtech.archunit.lang.conditions.ArchConditions.be;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static java.util.Objects.requireNonNull;
 
 import com.tngtech.archunit.base.DescribedPredicate;
@@ -32,6 +33,7 @@ import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The arrows between the modules, as ARCHITECTURE.md draws them. */
 class ArchitectureTest {
@@ -75,6 +77,13 @@ class ArchitectureTest {
     @Test
     void everyClassIsInAModuleThatHasArrows() {
         classes().should(be(inModules(modules().stream()))).check(CLASSES);
+    }
+
+    /** The model is left out: its values keep their lists in the packed form that its codecs read and write. */
+    @ParameterizedTest
+    @ValueSource(strings = {"catalog", "server", "client"})
+    void noPackageUsesOneThatUsesIt(String module) {
+        slices().matching("io.fedcat.(**)").should().beFreeOfCycles().check(CLASSES.that(inModules(Stream.of(module))));
     }
 
     /** Replicas that apply the same log must reach the same state, so the list says what is allowed. */

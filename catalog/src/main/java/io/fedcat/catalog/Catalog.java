@@ -3,6 +3,7 @@ package io.fedcat.catalog;
 import io.fedcat.catalog.access.Access;
 import io.fedcat.catalog.access.Rights;
 import io.fedcat.catalog.history.Timeline;
+import io.fedcat.catalog.outcomes.Answer;
 import io.fedcat.catalog.outcomes.Outcomes;
 import io.fedcat.catalog.retention.StoreUse;
 import io.fedcat.catalog.tables.TableState;

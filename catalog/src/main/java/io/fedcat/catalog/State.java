@@ -2,6 +2,7 @@ package io.fedcat.catalog;
 
 import io.fedcat.catalog.access.Access;
 import io.fedcat.catalog.claims.Claims;
+import io.fedcat.catalog.error.BrokenInvariant;
 import io.fedcat.catalog.history.Versions;
 import io.fedcat.catalog.outcomes.Outcomes;
 import io.fedcat.catalog.restore.Restores;

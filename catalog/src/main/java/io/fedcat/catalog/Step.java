@@ -1,5 +1,6 @@
 package io.fedcat.catalog;
 
+import io.fedcat.catalog.outcomes.Answer;
 import io.fedcat.model.table.TableName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -15,6 +15,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fedcat.catalog.access.Rights;
+import io.fedcat.catalog.outcomes.Answer;
 import io.fedcat.model.Limits;
 import io.fedcat.model.access.AccessKey;
 import io.fedcat.model.access.Grant;

@@ -5,6 +5,7 @@ import static io.fedcat.catalog.Fixture.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fedcat.catalog.outcomes.Answer;
 import io.fedcat.catalog.snapshot.FrameWriter;
 import io.fedcat.model.change.Publish;
 import io.fedcat.model.claim.ClaimKind;

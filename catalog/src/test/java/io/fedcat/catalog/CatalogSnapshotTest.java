@@ -5,6 +5,7 @@ import static io.fedcat.catalog.Fixture.TTL_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fedcat.catalog.error.BrokenInvariant;
 import io.fedcat.catalog.snapshot.FrameWriter;
 import io.fedcat.catalog.tables.Tables;
 import io.fedcat.model.change.SchemaEdit;

@@ -3,6 +3,7 @@ package io.fedcat.catalog;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.fedcat.catalog.outcomes.Answer;
 import io.fedcat.model.change.Alter;
 import io.fedcat.model.change.Destination;
 import io.fedcat.model.change.Fold;

@@ -11,6 +11,7 @@ import static io.fedcat.model.error.ErrorCode.CLAIM_MISMATCH;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fedcat.catalog.outcomes.Answer;
 import io.fedcat.model.Limits;
 import io.fedcat.model.change.AttachSource;
 import io.fedcat.model.change.Destination;

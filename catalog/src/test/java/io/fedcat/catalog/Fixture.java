@@ -3,6 +3,7 @@ package io.fedcat.catalog;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fedcat.catalog.outcomes.Answer;
 import io.fedcat.model.change.Alter;
 import io.fedcat.model.change.Change;
 import io.fedcat.model.change.ColumnSpec;

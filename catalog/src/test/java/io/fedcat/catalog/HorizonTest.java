@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.fedcat.catalog.error.BrokenInvariant;
 import io.fedcat.model.Limits;
 import io.fedcat.model.change.AttachSource;
 import io.fedcat.model.change.DetachSource;

@@ -8,6 +8,7 @@ import static io.fedcat.model.error.ErrorCode.ID_REUSED;
 import static io.fedcat.model.error.ErrorCode.MALFORMED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fedcat.catalog.outcomes.Answer;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.Outcome;

@@ -5,8 +5,10 @@ import io.fedcat.server.barrier.Barrier;
 import io.fedcat.server.feed.Subscription;
 import io.fedcat.server.http.HttpApi;
 import io.fedcat.server.http.Services;
+import io.fedcat.server.http.ThisNode;
 import io.fedcat.server.peer.Peers;
 import io.fedcat.server.peer.Verb;
+import io.fedcat.server.process.Usage;
 import io.fedcat.server.roster.Roster;
 import io.fedcat.server.state.Machine;
 import io.fedcat.server.watch.Watch;
@@ -35,8 +37,8 @@ final class ReadReplica {
         Roster roster = Roster.ofReplica(config, peers);
         Subscription subscription = new Subscription(config, peers, roster, machine);
         Barrier barrier = new Barrier(peers.loop(), subscription, machine);
-        Operator operator = new ReplicaOperator(config, machine, subscription, roster);
-        Watch watch = Watch.start(config, peers, operator::status, machine);
+        ThisNode node = new ThisReplica(config, machine, subscription, roster);
+        Watch watch = Watch.start(config, peers, node::status, machine);
         peers.listen(Map.of(Verb.STATUS, watch.roll()::answer));
         HttpApi api = HttpApi.start(
                 config,
@@ -44,11 +46,11 @@ final class ReadReplica {
                         machine,
                         barrier,
                         new Forwarder(config.member(), peers, machine, null),
-                        operator,
+                        node,
                         roster,
                         new Usage(Path.of(config.dataDir()), peers),
                         watch));
-        roster.start(operator);
+        roster.start(node::status);
         subscription.start();
         barrier.keepUpWhileIdle();
         LOG.info(

@@ -11,14 +11,16 @@ import io.fedcat.server.election.Understudy;
 import io.fedcat.server.feed.Feed;
 import io.fedcat.server.feed.Tail;
 import io.fedcat.server.gate.Gate;
-import io.fedcat.server.gate.Recovery;
 import io.fedcat.server.gate.Witness;
 import io.fedcat.server.http.HttpApi;
 import io.fedcat.server.http.Services;
+import io.fedcat.server.http.ThisNode;
 import io.fedcat.server.peer.Peers;
 import io.fedcat.server.peer.Verb;
+import io.fedcat.server.process.Usage;
 import io.fedcat.server.raft.RaftCandidacy;
 import io.fedcat.server.raft.RaftNode;
+import io.fedcat.server.recovery.Recovery;
 import io.fedcat.server.roster.Roster;
 import io.fedcat.server.watch.Watch;
 import io.fedcat.server.write.Forwarder;
@@ -58,11 +60,11 @@ final class Server {
         RaftNode raft = RaftNode.start(config, directory, disk, gate, peers, tail);
         Confirmer confirmer = new Confirmer(config.member(), peers, gate, disk, raft.machine());
         Recovery recovery = new Recovery(config, peers, gate, disk, confirmer);
-        VoterRounds rounds = new VoterRounds(config.member(), confirmer, raft);
+        VoterRounds rounds = new VoterRounds(config.member(), confirmer, raft.machine(), raft.inbox()::learnCommit);
         Barrier barrier = new Barrier(peers.loop(), rounds, raft.machine());
         Roster roster = Roster.ofVoter(config, peers, disk::voters);
-        Operator operator = new VoterOperator(config, gate, disk, recovery, raft, rounds, roster);
-        Feed feed = new Feed(peers, barrier, raft.machine(), tail, operator);
+        ThisNode node = new ThisVoter(config, gate, disk, recovery, raft, rounds, roster);
+        Feed feed = new Feed(peers, barrier, raft.machine(), tail, node::requireServing);
         Lookout lookout = new Lookout(config, peers, disk, new RaftCandidacy(raft, gate, config.member()));
         Proposer proposer = new Proposer(config, raft);
         Forwarder forwarder = new Forwarder(
@@ -70,7 +72,7 @@ final class Server {
                 peers,
                 raft.machine(),
                 new Office(proposer, new Membership(configFile, raft, proposer, recovery)));
-        Watch watch = Watch.start(config, peers, operator::status, raft.machine());
+        Watch watch = Watch.start(config, peers, node::status, raft.machine());
 
         gate.start(disk.term(), disk.position(), disk.voters().isEmpty());
         peers.listen(Map.of(
@@ -98,7 +100,7 @@ final class Server {
         lookout.start();
         barrier.keepUpWhileIdle();
         Understudy.start();
-        roster.start(operator);
+        roster.start(node::status);
         proposer.startTicking();
         HttpApi api = HttpApi.start(
                 config,
@@ -106,7 +108,7 @@ final class Server {
                         raft.machine(),
                         barrier,
                         forwarder,
-                        operator,
+                        node,
                         roster,
                         new Usage(Path.of(config.dataDir()), peers),
                         watch));

@@ -1,6 +1,5 @@
 package io.fedcat.catalog.outcomes;
 
-import io.fedcat.catalog.Answer;
 import io.fedcat.catalog.collections.PackedMap;
 import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;

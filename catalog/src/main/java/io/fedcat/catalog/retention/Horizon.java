@@ -1,6 +1,6 @@
 package io.fedcat.catalog.retention;
 
-import io.fedcat.catalog.BrokenInvariant;
+import io.fedcat.catalog.error.BrokenInvariant;
 import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
 import io.fedcat.model.codec.ByteReader;

@@ -1,6 +1,6 @@
 package io.fedcat.catalog.snapshot;
 
-import io.fedcat.catalog.BrokenInvariant;
+import io.fedcat.catalog.error.BrokenInvariant;
 import io.fedcat.model.codec.ByteReader;
 import java.io.DataInputStream;
 import java.io.EOFException;

@@ -1,6 +1,6 @@
 package io.fedcat.catalog.tables;
 
-import io.fedcat.catalog.BrokenInvariant;
+import io.fedcat.catalog.error.BrokenInvariant;
 import io.fedcat.catalog.snapshot.Values;
 import io.fedcat.model.Limits;
 import io.fedcat.model.codec.ByteReader;

@@ -1,7 +1,7 @@
 package io.fedcat.catalog.tables;
 
-import io.fedcat.catalog.BrokenInvariant;
 import io.fedcat.catalog.collections.ShardedMap;
+import io.fedcat.catalog.error.BrokenInvariant;
 import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
 import io.fedcat.model.error.CatalogException;

@@ -3,11 +3,11 @@ package io.fedcat.catalog.simulation;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fedcat.catalog.Answer;
 import io.fedcat.catalog.Catalog;
 import io.fedcat.catalog.Command;
 import io.fedcat.catalog.Snapshots;
 import io.fedcat.catalog.Step;
+import io.fedcat.catalog.outcomes.Answer;
 import io.fedcat.model.Limits;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.report.TableList;

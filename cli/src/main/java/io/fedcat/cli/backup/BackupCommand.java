@@ -9,7 +9,7 @@ import io.fedcat.cli.support.Text;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.request.TakePin;
 import io.fedcat.model.table.TableName;
-import io.fedcat.server.ConfigFile;
+import io.fedcat.server.process.ConfigFile;
 import io.fedcat.server.raft.Restoring;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -2,8 +2,8 @@ package io.fedcat.client.transport;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.fedcat.client.ClientOptions;
 import io.fedcat.model.codec.Json;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -18,10 +18,10 @@ public final class Caller {
     private final Set<Exchange> underWay = new HashSet<>(4);
     private boolean closed;
 
-    public Caller(Loop loop, Dialler dialler, ClientOptions options) {
+    public Caller(Loop loop, Nodes nodes, Duration timeout) {
         this.loop = loop;
-        this.nodes = new Nodes(options, url -> new NodeConnections(loop, dialler, url));
-        this.timeoutNanos = options.timeout().toNanos();
+        this.nodes = nodes;
+        this.timeoutNanos = timeout.toNanos();
     }
 
     public <T> CompletableFuture<T> get(Query query, Class<T> type) {

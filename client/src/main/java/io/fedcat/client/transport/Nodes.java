@@ -1,6 +1,5 @@
 package io.fedcat.client.transport;
 
-import io.fedcat.client.ClientOptions;
 import io.fedcat.model.cluster.Listing;
 import java.net.URI;
 import java.util.HashMap;
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * the leader. A client that is away from home, or whose reads are slow, looks at one other node every few seconds, and
  * moves if that does better. So a node that comes, goes or slows down moves its own readers and no others.
  */
-final class Nodes {
+public final class Nodes {
     private static final long NEWS_EVERY_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final long PROBE_EVERY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -52,11 +51,12 @@ final class Nodes {
     private long newsDueNanos = System.nanoTime();
     private long probeDueNanos = System.nanoTime();
 
-    Nodes(ClientOptions options, Function<URI, NodeConnections> open) {
-        this.given = options.nodes();
-        this.discover = options.discover();
-        this.ranking = new Ranking(ThreadLocalRandom.current().nextLong(), options.zone());
-        this.open = open;
+    /** @param discover whether to use the nodes that the cluster names, besides those that are given */
+    public Nodes(Loop loop, Dialler dialler, List<URI> given, boolean discover, String zone) {
+        this.given = given;
+        this.discover = discover;
+        this.ranking = new Ranking(ThreadLocalRandom.current().nextLong(), zone);
+        this.open = url -> new NodeConnections(loop, dialler, url);
         known = ranking.of(given.stream().map(Listing::of).toList());
         reader = home();
         writer = home();

@@ -3,7 +3,6 @@ package io.fedcat.client.transport;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fedcat.client.ClientOptions;
 import java.net.URI;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -17,7 +16,7 @@ class NodesTest {
             .toList();
 
     @SuppressWarnings("NullAway") // Nothing is sent, so no connection needs its loop or its dialler.
-    private final Nodes nodes = new Nodes(ClientOptions.of(URLS), url -> new NodeConnections(null, null, url));
+    private final Nodes nodes = new Nodes(null, null, URLS, true, "");
 
     @Test
     void afterTwoSilentNodesAnyOtherMayBeNext() {

@@ -2,10 +2,10 @@ package io.fedcat.server.barrier;
 
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.error.ErrorCode;
-import io.fedcat.server.raft.RaftInbox;
-import io.fedcat.server.raft.RaftNode;
+import io.fedcat.server.disk.Position;
 import io.fedcat.server.state.Machine;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A voter's rounds, which it runs among the voters itself. */
@@ -13,16 +13,17 @@ public final class VoterRounds implements Rounds {
     private final Member self;
     private final Confirmer confirmer;
     private final Machine machine;
-    private final RaftInbox inbox;
+    private final Consumer<Position> learnCommit;
 
     private volatile boolean leftOut;
     private @Nullable Confirmation last;
 
-    public VoterRounds(Member self, Confirmer confirmer, RaftNode raft) {
+    /** @param learnCommit has this node apply an entry that a round found committed, ahead of the next heartbeat */
+    public VoterRounds(Member self, Confirmer confirmer, Machine machine, Consumer<Position> learnCommit) {
         this.self = self;
         this.confirmer = confirmer;
-        this.machine = raft.machine();
-        this.inbox = raft.inbox();
+        this.machine = machine;
+        this.learnCommit = learnCommit;
     }
 
     @Override
@@ -43,7 +44,7 @@ public final class VoterRounds implements Rounds {
             throw ErrorCode.UNAVAILABLE.exception("%s is not a voter", self.name());
         }
         if (machine.appliedIndex() < confirmation.committed().index() && machine.leadership() == null) {
-            inbox.learnCommit(confirmation.committed());
+            learnCommit.accept(confirmation.committed());
         }
         return confirmation.revealed().index();
     }

@@ -4,7 +4,6 @@ import io.fedcat.model.cluster.Member;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.error.CatalogException;
-import io.fedcat.server.Operator;
 import io.fedcat.server.barrier.Barrier;
 import io.fedcat.server.barrier.Lobby;
 import io.fedcat.server.peer.Network;
@@ -31,16 +30,17 @@ public final class Feed {
     private final Barrier barrier;
     private final Machine machine;
     private final Tail tail;
-    private final Operator operator;
+    private final Runnable requireServing;
     private final Lobby lobby;
     private final Copies copies;
     private final Map<Member, Cursor> cursors = new HashMap<>();
 
-    public Feed(Network peers, Barrier barrier, Machine machine, Tail tail, Operator operator) {
+    /** @param requireServing throws while this voter may not answer clients */
+    public Feed(Network peers, Barrier barrier, Machine machine, Tail tail, Runnable requireServing) {
         this.barrier = barrier;
         this.machine = machine;
         this.tail = tail;
-        this.operator = operator;
+        this.requireServing = requireServing;
         this.lobby = new Lobby(peers.loop(), barrier);
         this.copies = new Copies(peers.loop());
     }
@@ -78,7 +78,7 @@ public final class Feed {
     private CompletableFuture<byte[]> whenFresh(Supplier<byte[]> answer) {
         CompletableFuture<byte[]> reply = new CompletableFuture<>();
         try {
-            operator.requireServing();
+            requireServing.run();
             lobby.enter(unused -> reply.complete(answer.get()), reply::completeExceptionally);
         } catch (CatalogException e) {
             reply.completeExceptionally(e);

@@ -2,8 +2,8 @@ package io.fedcat.server.feed;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.fedcat.catalog.BrokenInvariant;
 import io.fedcat.catalog.CatalogSnapshot;
+import io.fedcat.catalog.error.BrokenInvariant;
 import io.fedcat.server.state.Entries;
 import io.fedcat.server.state.Machine;
 import java.io.IOException;

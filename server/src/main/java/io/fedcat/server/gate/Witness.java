@@ -2,8 +2,8 @@ package io.fedcat.server.gate;
 
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
-import io.fedcat.server.Halt;
 import io.fedcat.server.disk.Position;
+import io.fedcat.server.process.Halt;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;

@@ -8,7 +8,6 @@ import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.RequestKind;
-import io.fedcat.server.Operator;
 import io.fedcat.server.barrier.Lobby;
 import io.fedcat.server.security.Need;
 import io.fedcat.server.security.Security;
@@ -135,7 +134,7 @@ final class ApiLoop extends VerticleBase {
         Reads reads = endpoints.reads();
         Cuts cuts = endpoints.cuts();
         Writes writes = endpoints.writes();
-        Operator operator = services.operator();
+        ThisNode node = services.node();
         return switch (route) {
             case CUT -> cuts::ofTables;
             case TABLE_CUT -> cuts::ofTable;
@@ -163,12 +162,12 @@ final class ApiLoop extends VerticleBase {
                         writes.changeVoters(exchange, new VoterChange(Member.parse(exchange.pathPart("voter")), null));
             case REMOVE_VOTER ->
                 exchange -> writes.changeVoters(exchange, new VoterChange(null, exchange.pathPart("voter")));
-            case NODE, HEALTH -> exchange -> exchange.jsonUnlessStranger(operator::status);
+            case NODE, HEALTH -> exchange -> exchange.jsonUnlessStranger(node::status);
             case NODES -> exchange -> exchange.jsonLater(services.watch().roll().call(), context);
             case CONSOLE -> exchange -> Console.serve(exchange, Console.PAGE);
             case CONSOLE_FILE -> exchange -> Console.serve(exchange, exchange.pathPart("file"));
-            case VOUCH -> exchange -> exchange.jsonLater(operator.vouch(), context);
-            case SNAPSHOT -> exchange -> exchange.jsonLater(operator.snapshot(), context);
+            case VOUCH -> exchange -> exchange.jsonLater(node.vouch(), context);
+            case SNAPSHOT -> exchange -> exchange.jsonLater(node.snapshot(), context);
             case METRICS ->
                 exchange -> context.executeBlocking(metrics::scrape, false)
                         .onSuccess(text -> exchange.send(200, Metrics.MEDIA_TYPE, Buffer.buffer(text)))

@@ -6,7 +6,7 @@ import io.fedcat.catalog.Catalog;
 import io.fedcat.model.report.Clock;
 import io.fedcat.model.report.PinList;
 import io.fedcat.model.request.RequestKind;
-import io.fedcat.server.Usage;
+import io.fedcat.server.process.Usage;
 import io.fedcat.server.security.Security;
 import io.fedcat.server.state.Machine;
 import io.micrometer.core.instrument.Counter;
@@ -107,7 +107,7 @@ final class Metrics {
 
     private void ofReplication(Services services) {
         gauge("fedcat.applied.index", "The last log entry applied", machine::appliedIndex);
-        gauge("fedcat.term", "The Raft term", () -> services.operator().status().term());
+        gauge("fedcat.term", "The Raft term", () -> services.node().status().term());
         gauge(
                 "fedcat.voters",
                 "The voters that this node knows of",
@@ -117,7 +117,7 @@ final class Metrics {
         gauge(
                 "fedcat.cleared",
                 "1 once it has caught up after a start",
-                () -> services.operator().isCleared() ? 1 : 0);
+                () -> services.node().isCleared() ? 1 : 0);
         total("fedcat.barrier.rounds", "Majority rounds that reads have passed", services.barrier()::passed);
     }
 

@@ -13,7 +13,6 @@ import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.report.PinList;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
-import io.fedcat.server.Operator;
 import io.fedcat.server.barrier.Lobby;
 import io.fedcat.server.state.Machine;
 import io.fedcat.server.watch.Watch;
@@ -37,7 +36,7 @@ final class Reads {
     private final Context loop;
     private final Lobby lobby;
     private final Machine machine;
-    private final Operator operator;
+    private final ThisNode node;
     private final Watch watch;
     private final Drain drain;
 
@@ -45,7 +44,7 @@ final class Reads {
         this.loop = loop;
         this.lobby = lobby;
         this.machine = services.machine();
-        this.operator = services.operator();
+        this.node = services.node();
         this.watch = services.watch();
         this.drain = drain;
     }
@@ -61,7 +60,7 @@ final class Reads {
     }
 
     void whenFresh(Consumer<Catalog> reader, Consumer<Throwable> fail) {
-        operator.requireServing();
+        node.requireServing();
         lobby.enter(reader, fail);
     }
 

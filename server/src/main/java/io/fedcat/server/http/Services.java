@@ -1,8 +1,7 @@
 package io.fedcat.server.http;
 
-import io.fedcat.server.Operator;
-import io.fedcat.server.Usage;
 import io.fedcat.server.barrier.Barrier;
+import io.fedcat.server.process.Usage;
 import io.fedcat.server.roster.Roster;
 import io.fedcat.server.state.Machine;
 import io.fedcat.server.watch.Watch;
@@ -13,7 +12,7 @@ public record Services(
         Machine machine,
         Barrier barrier,
         Forwarder forwarder,
-        Operator operator,
+        ThisNode node,
         Roster roster,
         Usage usage,
         Watch watch) {}

@@ -98,7 +98,7 @@ final class Writes {
     }
 
     private Forwarder forwarder() {
-        services.operator().requireServing();
+        services.node().requireServing();
         return services.forwarder();
     }
 

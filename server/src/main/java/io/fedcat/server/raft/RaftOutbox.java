@@ -9,9 +9,9 @@ import io.fedcat.model.error.ErrorCode;
 import io.fedcat.server.disk.DiskState;
 import io.fedcat.server.disk.Position;
 import io.fedcat.server.gate.Gate;
-import io.fedcat.server.gate.Recount;
 import io.fedcat.server.peer.Peers;
 import io.fedcat.server.peer.Verb;
+import io.fedcat.server.recovery.Recount;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 

@@ -7,11 +7,11 @@ import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import com.alipay.sofa.jraft.storage.SnapshotStorage;
 import io.fedcat.model.cluster.Member;
-import io.fedcat.server.Halt;
 import io.fedcat.server.disk.DiskState;
 import io.fedcat.server.disk.SegmentLog;
 import io.fedcat.server.disk.TermFile;
 import io.fedcat.server.gate.Gate;
+import io.fedcat.server.process.Halt;
 import java.io.IOException;
 import java.nio.file.Path;
 

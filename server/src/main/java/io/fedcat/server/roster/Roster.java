@@ -9,7 +9,6 @@ import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.cluster.NodeStatus;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
-import io.fedcat.server.Operator;
 import io.fedcat.server.peer.Network;
 import io.fedcat.server.peer.Verb;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -69,12 +68,12 @@ public final class Roster {
         return new Roster(config, peers, null);
     }
 
-    public void start(Operator operator) {
+    public void start(Supplier<NodeStatus> ownStatus) {
         // A node's role is behind the library's lock, which the peer loop must not wait for.
         Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("fedcat-roster", true))
                 .scheduleWithFixedDelay(
                         () -> {
-                            NodeStatus.Role role = operator.status().role();
+                            NodeStatus.Role role = ownStatus.get().role();
                             peers.loop().execute(() -> announce(role));
                         },
                         0,

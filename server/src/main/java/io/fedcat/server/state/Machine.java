@@ -4,7 +4,6 @@ import io.fedcat.catalog.Catalog;
 import io.fedcat.catalog.Command;
 import io.fedcat.catalog.Step;
 import io.fedcat.model.cluster.Member;
-import io.fedcat.server.watch.Refusals;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

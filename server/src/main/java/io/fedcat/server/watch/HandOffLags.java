@@ -40,14 +40,14 @@ public final class HandOffLags {
     /** By the table's id, since a name can come back. */
     private final Map<Long, Seen> tables = new ConcurrentHashMap<>();
 
-    private volatile Map<SourceKind, Backlog> backlogs = Map.of();
+    private volatile Map<SourceKind, Arrears> arrears = Map.of();
 
-    public void watch(Supplier<Catalog> catalog) {
+    void watch(Supplier<Catalog> catalog) {
         keepLooking(
                 Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("fedcat-lags", true)), catalog, 0);
     }
 
-    public List<Activity.Lag> of(long tableId, long nowMs) {
+    List<Activity.Lag> of(long tableId, long nowMs) {
         return Stream.ofNullable(tables.get(tableId))
                 .flatMap(seen -> seen.sources.stream())
                 .map(lag -> new Activity.Lag(lag.source(), lag.lagMs(nowMs)))
@@ -55,8 +55,8 @@ public final class HandOffLags {
     }
 
     /** As of the last look, so that asking costs the same however many tables there are. */
-    public Backlog of(SourceKind kind) {
-        return backlogs.getOrDefault(kind, Backlog.NONE);
+    public Arrears of(SourceKind kind) {
+        return arrears.getOrDefault(kind, Arrears.NONE);
     }
 
     private void look(Catalog catalog) {
@@ -80,10 +80,10 @@ public final class HandOffLags {
             Table table = catalog.find(each.getValue().name);
             return table == null || table.id() != each.getKey();
         });
-        backlogs = tables.values().stream()
+        arrears = tables.values().stream()
                 .flatMap(seen -> seen.sources.stream())
                 .filter(lag -> lag.positions() > 0)
-                .collect(groupingBy(SourceLag::kind, collectingAndThen(toList(), Backlog::of)));
+                .collect(groupingBy(SourceLag::kind, collectingAndThen(toList(), Arrears::of)));
     }
 
     private void keepLooking(ScheduledExecutorService thread, Supplier<Catalog> catalog, long lastWorkNanos) {

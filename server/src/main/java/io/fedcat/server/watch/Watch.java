@@ -7,6 +7,7 @@ import io.fedcat.model.report.Activity;
 import io.fedcat.model.table.TableName;
 import io.fedcat.server.peer.Peers;
 import io.fedcat.server.state.Machine;
+import io.fedcat.server.state.Refusals;
 import java.util.List;
 import java.util.function.Supplier;
 

@@ -4,10 +4,10 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.error.ErrorCode;
-import io.fedcat.server.ConfigFile;
 import io.fedcat.server.barrier.Barrier;
-import io.fedcat.server.gate.Recovery;
+import io.fedcat.server.process.ConfigFile;
 import io.fedcat.server.raft.RaftNode;
+import io.fedcat.server.recovery.Recovery;
 import io.fedcat.server.state.Leadership;
 import java.io.IOException;
 import java.nio.file.Path;

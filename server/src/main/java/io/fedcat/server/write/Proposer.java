@@ -11,7 +11,7 @@ import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.Submission;
 import io.fedcat.model.retention.Pin;
-import io.fedcat.server.heap.OldHeap;
+import io.fedcat.server.process.OldHeap;
 import io.fedcat.server.raft.RaftNode;
 import io.fedcat.server.state.Entries;
 import io.fedcat.server.state.Leadership;

@@ -2,8 +2,8 @@ package io.fedcat.server.write;
 
 import static java.util.Objects.requireNonNull;
 
-import io.fedcat.catalog.Answer;
 import io.fedcat.catalog.Step;
+import io.fedcat.catalog.outcomes.Answer;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.codec.Json;

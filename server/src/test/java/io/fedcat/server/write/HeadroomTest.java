@@ -8,7 +8,7 @@ import io.fedcat.model.claim.LaneSet;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.request.AcquireClaim;
 import io.fedcat.model.table.TableName;
-import io.fedcat.server.heap.OldHeap;
+import io.fedcat.server.process.OldHeap;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
 import java.lang.management.MemoryUsage;

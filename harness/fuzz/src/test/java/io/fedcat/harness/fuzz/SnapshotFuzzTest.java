@@ -3,9 +3,9 @@ package io.fedcat.harness.fuzz;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
-import io.fedcat.catalog.BrokenInvariant;
 import io.fedcat.catalog.Catalog;
 import io.fedcat.catalog.CatalogSnapshot;
+import io.fedcat.catalog.error.BrokenInvariant;
 import io.fedcat.catalog.snapshot.FrameWriter;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;

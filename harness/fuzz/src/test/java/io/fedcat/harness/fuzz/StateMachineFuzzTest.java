@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
-import io.fedcat.catalog.Answer;
 import io.fedcat.catalog.Catalog;
 import io.fedcat.catalog.CatalogSnapshot;
 import io.fedcat.catalog.Step;
+import io.fedcat.catalog.outcomes.Answer;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;

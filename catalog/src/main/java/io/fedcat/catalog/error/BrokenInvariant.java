@@ -1,4 +1,4 @@
-package io.fedcat.catalog;
+package io.fedcat.catalog.error;
 
 /** The state is not one that the rules can produce. A node that sees this must stop rather than answer from it. */
 public final class BrokenInvariant extends RuntimeException {

@@ -5,13 +5,13 @@ import io.fedcat.model.cluster.NodeStatus;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.server.feed.Subscription;
+import io.fedcat.server.http.ThisNode;
 import io.fedcat.server.roster.Roster;
 import io.fedcat.server.state.Machine;
 import java.util.concurrent.CompletableFuture;
 
-/** What an operator can ask of a read replica. */
-record ReplicaOperator(NodeConfig config, Machine machine, Subscription subscription, Roster roster)
-        implements Operator {
+/** What a read replica can say and do by itself. */
+record ThisReplica(NodeConfig config, Machine machine, Subscription subscription, Roster roster) implements ThisNode {
     @Override
     public NodeStatus status() {
         return new NodeStatus(

@@ -1,4 +1,4 @@
-package io.fedcat.server.heap;
+package io.fedcat.server.process;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.Executors;

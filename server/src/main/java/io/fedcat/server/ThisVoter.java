@@ -6,38 +6,22 @@ import io.fedcat.model.error.ErrorCode;
 import io.fedcat.server.barrier.VoterRounds;
 import io.fedcat.server.disk.DiskState;
 import io.fedcat.server.gate.Gate;
-import io.fedcat.server.gate.Recovery;
+import io.fedcat.server.http.ThisNode;
 import io.fedcat.server.raft.RaftNode;
+import io.fedcat.server.recovery.Recovery;
 import io.fedcat.server.roster.Roster;
 import java.util.concurrent.CompletableFuture;
 
-/** What an operator can ask of a voter. */
-final class VoterOperator implements Operator {
-    private final NodeConfig config;
-    private final Gate gate;
-    private final DiskState disk;
-    private final Recovery recovery;
-    private final RaftNode raft;
-    private final VoterRounds rounds;
-    private final Roster roster;
-
-    VoterOperator(
-            NodeConfig config,
-            Gate gate,
-            DiskState disk,
-            Recovery recovery,
-            RaftNode raft,
-            VoterRounds rounds,
-            Roster roster) {
-        this.rounds = rounds;
-        this.roster = roster;
-        this.config = config;
-        this.gate = gate;
-        this.disk = disk;
-        this.recovery = recovery;
-        this.raft = raft;
-    }
-
+/** What a voter can say and do by itself. */
+record ThisVoter(
+        NodeConfig config,
+        Gate gate,
+        DiskState disk,
+        Recovery recovery,
+        RaftNode raft,
+        VoterRounds rounds,
+        Roster roster)
+        implements ThisNode {
     @Override
     public NodeStatus status() {
         return new NodeStatus(

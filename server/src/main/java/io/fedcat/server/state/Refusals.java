@@ -1,10 +1,10 @@
-package io.fedcat.server.watch;
+package io.fedcat.server.state;
 
 import static java.util.stream.Collectors.toSet;
 
-import io.fedcat.catalog.Answer;
 import io.fedcat.catalog.Command;
 import io.fedcat.catalog.Step;
+import io.fedcat.catalog.outcomes.Answer;
 import io.fedcat.model.change.Change;
 import io.fedcat.model.report.Activity.Refusal;
 import io.fedcat.model.request.Commit;
@@ -28,7 +28,7 @@ public final class Refusals {
     private final Map<RequestId, Kept> kept = new LinkedHashMap<>();
 
     /** Runs on the apply thread, and takes no lock unless a commit was refused. */
-    public void note(Command command, Step step) {
+    void note(Command command, Step step) {
         if (step.answer() instanceof Answer.Decided decided
                 && decided.outcome() instanceof Outcome.Refused<?> refused
                 && command instanceof Command.Submit submit

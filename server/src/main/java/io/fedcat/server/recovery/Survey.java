@@ -1,4 +1,4 @@
-package io.fedcat.server.gate;
+package io.fedcat.server.recovery;
 
 import io.fedcat.model.cluster.Member;
 import io.fedcat.server.disk.Position;

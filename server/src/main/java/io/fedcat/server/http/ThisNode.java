@@ -1,10 +1,10 @@
-package io.fedcat.server;
+package io.fedcat.server.http;
 
 import io.fedcat.model.cluster.NodeStatus;
 import java.util.concurrent.CompletableFuture;
 
-/** What an operator can ask of this node alone. */
-public interface Operator {
+/** What this node can say and do by itself, without a majority. */
+public interface ThisNode {
     NodeStatus status();
 
     /** Whether it has caught up since it started. */

@@ -1,4 +1,4 @@
-package io.fedcat.server;
+package io.fedcat.server.process;
 
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

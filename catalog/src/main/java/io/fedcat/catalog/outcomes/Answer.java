@@ -1,4 +1,4 @@
-package io.fedcat.catalog;
+package io.fedcat.catalog.outcomes;
 
 import io.fedcat.model.error.Problem;
 import io.fedcat.model.request.Outcome;

@@ -1,4 +1,4 @@
-package io.fedcat.server.gate;
+package io.fedcat.server.recovery;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -7,6 +7,7 @@ import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.server.barrier.Confirmer;
 import io.fedcat.server.disk.DiskState;
+import io.fedcat.server.gate.Gate;
 import io.fedcat.server.peer.Network;
 import java.security.SecureRandom;
 import java.util.HashMap;

@@ -1,4 +1,4 @@
-package io.fedcat.server.heap;
+package io.fedcat.server.process;
 
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;

@@ -1,4 +1,4 @@
-package io.fedcat.server;
+package io.fedcat.server.process;
 
 import io.fedcat.server.peer.Peers;
 import java.io.File;
@@ -18,7 +18,7 @@ public final class Usage {
     private final Path dataDirectory;
     private final Peers peers;
 
-    Usage(Path dataDirectory, Peers peers) {
+    public Usage(Path dataDirectory, Peers peers) {
         this.dataDirectory = dataDirectory;
         this.peers = peers;
     }

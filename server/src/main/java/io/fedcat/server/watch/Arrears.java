@@ -8,13 +8,13 @@ import java.util.List;
  *
  * @param worst the few that have waited longest, so that 100,000 tables make no more series than ten do
  */
-public record Backlog(double positions, List<SourceLag> worst) {
-    static final Backlog NONE = new Backlog(0, List.of());
+public record Arrears(double positions, List<SourceLag> worst) {
+    static final Arrears NONE = new Arrears(0, List.of());
 
     private static final int MOST_NAMED = 10;
 
-    static Backlog of(List<SourceLag> sources) {
-        return new Backlog(
+    static Arrears of(List<SourceLag> sources) {
+        return new Arrears(
                 sources.stream().mapToDouble(SourceLag::positions).sum(),
                 sources.stream()
                         .sorted(Comparator.comparingLong(SourceLag::earliestMs))

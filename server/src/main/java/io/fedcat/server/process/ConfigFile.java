@@ -1,4 +1,4 @@
-package io.fedcat.server;
+package io.fedcat.server.process;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.dataformat.yaml.YAMLFactory;
