@@ -62,7 +62,10 @@ public final class PackedMap {
 
     /** @param key one that is not in the map */
     public PackedMap plus(byte[] key, byte[] value) {
-        byte[] entry = new ByteWriter().bytes(key).bytes(value).toArray();
+        byte[] entry = new ByteWriter(key.length + value.length + 16)
+                .bytes(key)
+                .bytes(value)
+                .toArray();
         synchronized (index) {
             boolean newest = index.count == count;
             int end = length + entry.length;

@@ -9,8 +9,12 @@ import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.error.ErrorCode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
+import org.pcollections.ConsPStack;
 import org.pcollections.TreePMap;
 
 /**
@@ -18,8 +22,7 @@ import org.pcollections.TreePMap;
  * millions of versions are a few thousand objects to the garbage collector, and are forgotten a chunk at a time.
  */
 public final class Versions {
-    private static final byte[][] NO_ENTRIES = {};
-    public static final Versions EMPTY = new Versions(TreePMap.empty(), NO_ENTRIES, 0, 0);
+    public static final Versions EMPTY = after(0);
 
     private static final int CHUNK_ENTRIES = 256;
     private static final int CHUNK_BYTES = 1 << 20;
@@ -27,13 +30,13 @@ public final class Versions {
     /** By the last version in each. */
     private final TreePMap<Long, Chunk> chunks;
 
-    /** The entries after the last chunk, too few to make another. */
-    private final byte[][] loose;
+    /** The entries after the last chunk, too few to make another, newest first. */
+    private final ConsPStack<byte[]> loose;
 
     private final int looseBytes;
     private final long last;
 
-    private Versions(TreePMap<Long, Chunk> chunks, byte[][] loose, int looseBytes, long last) {
+    private Versions(TreePMap<Long, Chunk> chunks, ConsPStack<byte[]> loose, int looseBytes, long last) {
         this.chunks = chunks;
         this.loose = loose;
         this.looseBytes = looseBytes;
@@ -42,7 +45,7 @@ public final class Versions {
 
     /** No entries, but the next one follows that version. */
     public static Versions after(long last) {
-        return new Versions(TreePMap.empty(), NO_ENTRIES, 0, last);
+        return new Versions(TreePMap.empty(), ConsPStack.empty(), 0, last);
     }
 
     /** The catalog's version. */
@@ -58,7 +61,7 @@ public final class Versions {
     }
 
     private long firstLoose() {
-        return last - loose.length + 1;
+        return last - loose.size() + 1;
     }
 
     public void requireReached(long version) {
@@ -70,12 +73,12 @@ public final class Versions {
 
     /** Adds the entry of the next version. */
     public Versions plus(byte[] entry) {
-        byte[][] more = Arrays.copyOf(loose, loose.length + 1);
-        more[loose.length] = entry;
+        ConsPStack<byte[]> more = loose.plus(entry);
         int bytes = looseBytes + entry.length;
-        return more.length < CHUNK_ENTRIES && bytes < CHUNK_BYTES
+        return more.size() < CHUNK_ENTRIES && bytes < CHUNK_BYTES
                 ? new Versions(chunks, more, bytes, last + 1)
-                : new Versions(chunks.plus(last + 1, Chunk.of(more, bytes)), NO_ENTRIES, 0, last + 1);
+                : new Versions(
+                        chunks.plus(last + 1, Chunk.of(oldestFirst(more), bytes)), ConsPStack.empty(), 0, last + 1);
     }
 
     public Versions forgetBelow(long horizon) {
@@ -96,7 +99,7 @@ public final class Versions {
 
     VersionEntry entry(long version) {
         if (version >= firstLoose()) {
-            return new VersionEntry(version, loose[(int) (version - firstLoose())], 0);
+            return new VersionEntry(version, loose.get((int) (last - version)), 0);
         }
         Map.Entry<Long, Chunk> found = requireNonNull(chunks.ceilingEntry(version));
         Chunk chunk = found.getValue();
@@ -107,7 +110,7 @@ public final class Versions {
     public void write(FrameWriter out) throws IOException {
         out.item().number(first());
         out.items(chunks.values(), (item, chunk) -> chunk.write(item));
-        out.items(Arrays.asList(loose), ByteWriter::bytes);
+        out.items(oldestFirst(loose), ByteWriter::bytes);
     }
 
     public static Versions read(FrameReader in) throws IOException {
@@ -117,11 +120,17 @@ public final class Versions {
             last += chunk.size();
             chunks = chunks.plus(last, chunk);
         }
-        Versions read = new Versions(chunks, NO_ENTRIES, 0, last);
+        Versions read = new Versions(chunks, ConsPStack.empty(), 0, last);
         for (byte[] entry : in.items(ByteReader::bytes)) {
             read = read.plus(entry);
         }
         return read;
+    }
+
+    private static List<byte[]> oldestFirst(ConsPStack<byte[]> entries) {
+        List<byte[]> reversed = new ArrayList<>(entries);
+        Collections.reverse(reversed);
+        return reversed;
     }
 
     private static final class Chunk {
@@ -133,12 +142,12 @@ public final class Versions {
             this.offsets = offsets;
         }
 
-        static Chunk of(byte[][] entries, int totalBytes) {
+        static Chunk of(List<byte[]> entries, int totalBytes) {
             ByteBuffer bytes = ByteBuffer.allocate(totalBytes);
-            int[] offsets = new int[entries.length];
-            for (int i = 0; i < entries.length; i++) {
+            int[] offsets = new int[entries.size()];
+            for (int i = 0; i < entries.size(); i++) {
                 offsets[i] = bytes.position();
-                bytes.put(entries[i]);
+                bytes.put(entries.get(i));
             }
             return new Chunk(bytes.array(), offsets);
         }

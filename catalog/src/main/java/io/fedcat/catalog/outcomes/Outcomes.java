@@ -25,6 +25,9 @@ import org.pcollections.TreePMap;
 public final class Outcomes {
     public static final Outcomes EMPTY = new Outcomes(TreePMap.empty(), 0, 0, 0);
 
+    /** Room for the key of a usual id, or for the outcome of a saved commit. */
+    private static final int USUAL_BYTES = 32;
+
     private static final long COHORT_MS = 250;
     private static final long MEMORY_MS = Duration.ofMinutes(15).toMillis();
     private static final int ENOUGH_ENTRIES = 1_000_000;
@@ -84,7 +87,7 @@ public final class Outcomes {
     }
 
     public Outcomes remember(RequestId id, int fingerprint, Outcome<?> outcome) {
-        ByteWriter value = new ByteWriter().signed(fingerprint);
+        ByteWriter value = new ByteWriter(USUAL_BYTES).signed(fingerprint);
         OutcomeCodec.write(value, outcome);
         PackedMap before = Objects.requireNonNullElseGet(cohorts.get(cohortEnd(id)), PackedMap::empty);
         PackedMap after = before.plus(key(id), value.toArray());
@@ -125,7 +128,10 @@ public final class Outcomes {
     }
 
     private static byte[] key(RequestId id) {
-        return new ByteWriter().number(id.bornMs() % COHORT_MS).text(id.nonce()).toArray();
+        return new ByteWriter(USUAL_BYTES)
+                .number(id.bornMs() % COHORT_MS)
+                .text(id.nonce())
+                .toArray();
     }
 
     private static Answer rejected(CatalogException reason) {

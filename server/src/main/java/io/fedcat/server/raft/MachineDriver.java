@@ -14,7 +14,6 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import io.fedcat.catalog.Catalog;
 import io.fedcat.catalog.Command;
-import io.fedcat.catalog.Step;
 import io.fedcat.server.disk.DiskState;
 import io.fedcat.server.disk.Lineup;
 import io.fedcat.server.disk.Position;
@@ -23,6 +22,7 @@ import io.fedcat.server.process.Halt;
 import io.fedcat.server.state.Entries;
 import io.fedcat.server.state.Leadership;
 import io.fedcat.server.state.Machine;
+import io.fedcat.server.state.Result;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -102,9 +102,9 @@ final class MachineDriver extends StateMachineAdapter {
         Proposal own = entry.done() instanceof Proposal proposal ? proposal : null;
         List<Command> commands = own != null ? own.commands() : Entries.decode(entry.getData());
         commandsSinceSnapshot += commands.size();
-        List<Step> steps = machine.apply(entry.getTerm(), entry.getIndex(), commands);
+        List<Result> results = machine.apply(entry.getTerm(), entry.getIndex(), commands);
         if (own != null) {
-            own.steps().complete(steps);
+            own.results().complete(results);
         }
     }
 

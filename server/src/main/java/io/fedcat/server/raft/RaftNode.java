@@ -13,7 +13,6 @@ import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.rpc.RaftServerService;
 import io.fedcat.catalog.Command;
-import io.fedcat.catalog.Step;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.cluster.NodeStatus;
@@ -25,6 +24,7 @@ import io.fedcat.server.gate.Gate;
 import io.fedcat.server.peer.Peers;
 import io.fedcat.server.state.Leadership;
 import io.fedcat.server.state.Machine;
+import io.fedcat.server.state.Result;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -112,10 +112,10 @@ public final class RaftNode {
     }
 
     /** Appends an entry, only if this node still leads in that term. A failure leaves open whether it will apply. */
-    public CompletableFuture<List<Step>> propose(Leadership leadership, List<Command> commands, byte[] entry) {
+    public CompletableFuture<List<Result>> propose(Leadership leadership, List<Command> commands, byte[] entry) {
         Proposal proposal = new Proposal(commands, new CompletableFuture<>());
         node.apply(new Task(ByteBuffer.wrap(entry), proposal, leadership.term()));
-        return proposal.steps();
+        return proposal.results();
     }
 
     /** Runs tasks once {@link #liveVoters} can be believed. For an election timeout, a new leader takes all for live. */

@@ -4,6 +4,7 @@ import io.fedcat.catalog.Catalog;
 import io.fedcat.catalog.Command;
 import io.fedcat.catalog.Step;
 import io.fedcat.model.cluster.Member;
+import io.fedcat.model.table.TableName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -92,27 +93,29 @@ public final class Machine {
     }
 
     /** Applies the commands of one entry. Readers see none of them, then all. */
-    public List<Step> apply(long term, long index, List<Command> commands) {
+    public List<Result> apply(long term, long index, List<Command> commands) {
         Leadership current = leadership;
         Leadership own = current != null && current.term() == term ? current : null;
         if (own != null) {
             own.applying(index);
         }
-        List<Step> steps = new ArrayList<>(commands.size());
+        List<Result> results = new ArrayList<>(commands.size());
+        List<TableName> changed = new ArrayList<>(commands.size());
         Catalog next = catalog();
         for (Command command : commands) {
             Step step = next.apply(command);
             refusals.note(command, step);
-            steps.add(step);
             next = step.catalog();
+            results.add(new Result(step.answer(), next.clock().clockMs()));
+            step.changed().forEach(changed::add);
         }
         Applied entry = new Applied(index, next);
         if (own != null) {
             own.applied(entry);
         }
         publish(entry);
-        steps.forEach(step -> step.changed().forEach(watchers::wake));
-        return steps;
+        changed.forEach(watchers::wake);
+        return results;
     }
 
     public void restore(long index, Catalog restored) {

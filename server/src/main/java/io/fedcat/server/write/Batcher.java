@@ -1,7 +1,6 @@
 package io.fedcat.server.write;
 
 import io.fedcat.catalog.Command;
-import io.fedcat.catalog.Step;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.AcquireClaim;
 import io.fedcat.model.request.Commit;
@@ -10,6 +9,7 @@ import io.fedcat.model.table.TableName;
 import io.fedcat.server.raft.RaftNode;
 import io.fedcat.server.state.Entries;
 import io.fedcat.server.state.Leadership;
+import io.fedcat.server.state.Result;
 import io.fedcat.server.state.Sent;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.List;
@@ -28,7 +28,7 @@ final class Batcher {
     /** A full entry gains nothing by waiting, and between distant voters two at a time would cap the rate. */
     private static final int MOST_FULL_UNDER_WAY = 8;
 
-    private record Awaited(Sent sent, CompletableFuture<Step> step) {}
+    private record Awaited(Sent sent, CompletableFuture<Result> result) {}
 
     private final RaftNode raft;
     private final Backlog<Awaited> backlog = new Backlog<>();
@@ -41,14 +41,14 @@ final class Batcher {
     }
 
     /** @param bytes what the request weighs, with what it may add to the state */
-    synchronized CompletableFuture<Step> submit(Sent sent, long bytes) {
+    synchronized CompletableFuture<Result> submit(Sent sent, long bytes) {
         Awaited awaited = new Awaited(sent, new CompletableFuture<>());
         if (!backlog.offer(tableOf(sent.submission().request()), awaited, bytes)) {
             return CompletableFuture.failedFuture(
                     ErrorCode.OVERLOADED.exception("the leader has too many requests waiting"));
         }
         proposeWhatMayGo();
-        return awaited.step;
+        return awaited.result;
     }
 
     private void proposeWhatMayGo() {
@@ -71,22 +71,22 @@ final class Batcher {
                 requests.stream().map(sent -> sent.stamped(stampMs)).toList();
         underWay++;
         var unused = raft.propose(leadership, commands, Entries.submit(stampMs, requests))
-                .whenComplete((steps, failure) -> {
+                .whenComplete((results, failure) -> {
                     entryEnded();
                     if (failure != null) {
                         fail(batch, failure);
                     } else {
                         long index = raft.machine().appliedIndex();
-                        outcomes.execute(() -> completeOnceRevealed(index, batch, steps));
+                        outcomes.execute(() -> completeOnceRevealed(index, batch, results));
                     }
                 });
     }
 
-    private void completeOnceRevealed(long index, List<Awaited> batch, List<Step> steps) {
+    private void completeOnceRevealed(long index, List<Awaited> batch, List<Result> results) {
         try {
             raft.machine().awaitRevealed(index);
             for (int i = 0; i < batch.size(); i++) {
-                batch.get(i).step.complete(steps.get(i));
+                batch.get(i).result.complete(results.get(i));
             }
         } catch (InterruptedException e) {
             fail(batch, e);
@@ -99,7 +99,7 @@ final class Batcher {
     }
 
     private static void fail(List<Awaited> batch, Throwable why) {
-        batch.forEach(awaited -> awaited.step.completeExceptionally(why));
+        batch.forEach(awaited -> awaited.result.completeExceptionally(why));
     }
 
     static @Nullable TableName tableOf(Request<?> request) {

@@ -77,7 +77,7 @@ public final class Forwarder {
         return CompletableFuture.completedFuture(new ByteReader(bytes))
                 .thenComposeAsync(
                         in -> office().proposer().submit(Identity.read(in), Submission.decode(in.rest())), worker)
-                .thenApplyAsync(step -> Verdict.of(step).encode(), worker);
+                .thenApplyAsync(result -> Verdict.of(result).encode(), worker);
     }
 
     public CompletableFuture<byte[]> receiveVoterChange(Member unusedSender, byte[] json) {

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.fedcat.catalog.Command;
-import io.fedcat.catalog.Step;
 import io.fedcat.model.access.Identity;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.error.CatalogException;
@@ -16,6 +15,7 @@ import io.fedcat.server.raft.RaftNode;
 import io.fedcat.server.state.Entries;
 import io.fedcat.server.state.Leadership;
 import io.fedcat.server.state.Machine;
+import io.fedcat.server.state.Result;
 import io.fedcat.server.state.Sent;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.List;
@@ -56,7 +56,7 @@ public final class Proposer {
     }
 
     /** Completes once the request is applied and revealed. */
-    CompletableFuture<Step> submit(Identity sender, Submission submission) {
+    CompletableFuture<Result> submit(Identity sender, Submission submission) {
         long bytes = submission.bytes().length + Headroom.growth(submission.request());
         try {
             headroom.admit(submission.request(), bytes);
@@ -73,7 +73,7 @@ public final class Proposer {
                                 CompletableFuture.delayedExecutor(delayNanos, NANOSECONDS, Runnable::run));
     }
 
-    CompletableFuture<Step> tick() {
+    CompletableFuture<Result> tick() {
         Leadership leadership = machine.leadership();
         if (leadership == null) {
             return notLeading();
@@ -81,7 +81,7 @@ public final class Proposer {
         // The version first: the tick says that the versions before it were superseded by the time of its stamp.
         long version = leadership.holdBack().revealed().catalog().version();
         Command.Tick tick = new Command.Tick(leadership.stampMs(), version, retentionMs);
-        return raft.propose(leadership, List.of(tick), Entries.tick(tick)).thenApply(steps -> steps.get(0));
+        return raft.propose(leadership, List.of(tick), Entries.tick(tick)).thenApply(results -> results.get(0));
     }
 
     /** A pin keeps all history since its version. One that was forgotten must not fill the heap and stop every commit. */
@@ -97,7 +97,7 @@ public final class Proposer {
         }
     }
 
-    private static CompletableFuture<Step> notLeading() {
+    private static CompletableFuture<Result> notLeading() {
         return CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.exception("the leader has changed"));
     }
 }

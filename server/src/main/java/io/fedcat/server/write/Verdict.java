@@ -2,13 +2,13 @@ package io.fedcat.server.write;
 
 import static java.util.Objects.requireNonNull;
 
-import io.fedcat.catalog.Step;
 import io.fedcat.catalog.outcomes.Answer;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.request.Outcome;
+import io.fedcat.server.state.Result;
 
 /**
  * The state machine's answer to a request, ready to be sent.
@@ -19,13 +19,13 @@ import io.fedcat.model.request.Outcome;
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 public record Verdict(int httpStatus, long clockMs, byte[] json) {
     /** @throws CatalogException if the request was turned away for its id */
-    static Verdict of(Step step) {
-        if (step.answer() instanceof Answer.Rejected rejected) {
+    static Verdict of(Result result) {
+        if (result.answer() instanceof Answer.Rejected rejected) {
             throw new CatalogException(rejected.problem());
         }
-        Outcome<?> outcome = ((Answer.Decided) requireNonNull(step.answer())).outcome();
+        Outcome<?> outcome = ((Answer.Decided) requireNonNull(result.answer())).outcome();
         int status = outcome instanceof Outcome.Saved ? 200 : outcome instanceof Outcome.Refused ? 409 : 410;
-        return new Verdict(status, step.catalog().clock().clockMs(), Json.write(outcome));
+        return new Verdict(status, result.clockMs(), Json.write(outcome));
     }
 
     static Verdict decode(byte[] bytes) {
