@@ -12,6 +12,8 @@
   <logger name="com.zaxxer.hikari" level="${FEDCAT_STORES_LOG:-ERROR}"/>
   <!-- It would warn, in every command, that Hadoop is not there. -->
   <logger name="org.apache.iceberg.aws.s3.S3FileIO" level="${FEDCAT_STORES_LOG:-ERROR}"/>
+  <!-- Netty would warn, in every command, on a machine that has only loopback. -->
+  <logger name="io.netty.util.internal.MacAddressUtil" level="ERROR"/>
 
   <root level="WARN">
     <appender-ref ref="stderr"/>

@@ -44,6 +44,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "fedcat",
         description = "A transactional catalog that makes a log, a row store and files read as one table.",
+        versionProvider = Release.class,
         synopsisSubcommandLabel = "COMMAND",
         exitCodeListHeading = "%nExit codes:%n",
         exitCodeList = {
@@ -95,6 +96,9 @@ public final class Fedcat {
             scope = ScopeType.INHERIT,
             description = "Show this help.")
     boolean help;
+
+    @Option(names = "--version", versionHelp = true, description = "Show which release this is.")
+    boolean version;
 
     private Fedcat() {}
 

@@ -93,6 +93,7 @@ class ClusterCommandsIT {
                                 status().findValuesAsText("waiting_for").subList(0, 2))
                         .allMatch(reason -> reason.contains("[n3]")));
         assertThat(fedcat("node status n1").text()).contains("role closed", "[n3]");
+        assertThat(fedcat("cluster status").text()).contains("n1 waits for: answers from");
         fedcat("node vouch n1 --yes").text();
         Run.of("node vouch --yes", status().at("/nodes/1/url").asText()).text();
         assertThat(fedcat("table list --timeout 1m").text()).contains("tidewater.shipment_events");

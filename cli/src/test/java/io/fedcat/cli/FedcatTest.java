@@ -23,6 +23,11 @@ class FedcatTest {
         assertThat(commandsUnder("")).contains("cut", "cluster start-node", "schema add-column");
     }
 
+    @Test
+    void theCommandNamesItsRelease() {
+        assertThat(Run.of("--version").text()).startsWith("fedcat ").contains("on Java " + Runtime.version());
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             tabel list                              | Did you mean: fedcat table

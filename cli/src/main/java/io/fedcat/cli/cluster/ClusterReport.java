@@ -91,7 +91,7 @@ record ClusterReport(List<Node> nodes) {
         for (Node node : nodes) {
             grid.row(node.name(), node.role(), node.url(), node.pid(), node.term(), node.version());
             if (node.waitingFor() != null) {
-                waits.append('\n').append(node.name()).append(": ").append(node.waitingFor());
+                waits.append('\n').append(node.name()).append(" waits for: ").append(node.waitingFor());
             }
         }
         return waits.isEmpty() ? grid.toString() : grid + "\n" + waits;

@@ -1,6 +1,7 @@
 package io.fedcat.cli.worker;
 
 import io.fedcat.cli.support.ExitCode;
+import io.fedcat.cli.support.Text;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
@@ -67,7 +68,7 @@ public final class IngestCommand extends StoreCommand {
         }
         print(
                 new Ingested(into, ingester.ingested()),
-                "Ingested %d rows into '%s' of %s.".formatted(ingester.ingested(), into, now.name()));
+                "Ingested %s into '%s' of %s.".formatted(Text.count(ingester.ingested(), "row"), into, now.name()));
     }
 
     private InputFormat inputFormat() {
