@@ -23,7 +23,7 @@ that is 2% of the time: just enough to set a p99. With a burst of commits the sa
 |---|---|
 | Wait only for entries that touch the cut's table | Not built. A cut carries the catalog's version, which is not known until every entry is applied. And Tidewater has one table |
 | Limit how much is committed but not applied | Not built. It bounds a burst's harm, but not that of one large commit, and does nothing for Tidewater |
-| Work each entry out while it is being synced | Built. It leaves the follower's wait to *hear* of the commit. [bursts.md](bursts.md) has its figures |
+| Work each entry out while it is being synced | Built. It leaves the follower's wait to *hear* of the commit. [bursts-of-commits.md](bursts-of-commits.md) has its figures |
 | **Reveal an entry only once the followers have applied it** | Kept |
 
 A cut has to include only what was acknowledged or served before it. So the leader may apply an entry and say nothing for a
