@@ -4,7 +4,7 @@ import io.fedcat.model.access.Identity;
 import io.fedcat.model.request.Request;
 import io.fedcat.model.request.RequestId;
 
-/** One entry of the replicated log. Time is an input: replicas read it from here and from nowhere else. */
+/** What the replicated log holds, one or many to an entry. Time is an input: replicas read it from here and from nowhere else. */
 public sealed interface Command {
     /** The leader's reading of the catalog clock. */
     long stampMs();
@@ -25,9 +25,6 @@ public sealed interface Command {
      *
      * @param fingerprint a hash of the request, which tells a retry from a second use of the id
      */
-    record Submit(long stampMs, RequestId id, int fingerprint, Request<?> request, Identity sender) implements Command {
-        public Submit(long stampMs, RequestId id, int fingerprint, Request<?> request) {
-            this(stampMs, id, fingerprint, request, Identity.ANYONE);
-        }
-    }
+    record Submit(long stampMs, RequestId id, int fingerprint, Request<?> request, Identity sender)
+            implements Command {}
 }

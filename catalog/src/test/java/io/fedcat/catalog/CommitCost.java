@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.fedcat.catalog.outcomes.Answer;
+import io.fedcat.model.access.Identity;
 import io.fedcat.model.change.Alter;
 import io.fedcat.model.change.Destination;
 import io.fedcat.model.change.Fold;
@@ -96,7 +97,8 @@ final class CommitCost {
     private CommitCost claimed() {
         f.save(f.alter(
                 IntStream.range(0, 20).mapToObj(i -> Fixture.add("c" + i)).toArray(SchemaEdit[]::new)));
-        IntStream.range(0, lanes).forEach(i -> f.apply(new Command.Submit(0, RequestId.random(0), 0, takeover(i))));
+        IntStream.range(0, lanes)
+                .forEach(i -> f.apply(new Command.Submit(0, RequestId.random(0), 0, takeover(i), Identity.ANYONE)));
         return this;
     }
 
@@ -161,7 +163,8 @@ final class CommitCost {
 
     private void measure(String title, int count, IntFunction<Request<?>> requests) {
         List<Command> commands = IntStream.range(0, count)
-                .<Command>mapToObj(i -> new Command.Submit(i / 1000, RequestId.random(i / 1000), 0, requests.apply(i)))
+                .<Command>mapToObj(i ->
+                        new Command.Submit(i / 1000, RequestId.random(i / 1000), 0, requests.apply(i), Identity.ANYONE))
                 .toList();
         Catalog start = f.catalog;
         long began = System.nanoTime();
@@ -169,7 +172,11 @@ final class CommitCost {
         double applyMicros = (System.nanoTime() - began) / 1e3 / count;
 
         Catalog pinned = f.apply(new Command.Submit(
-                        0, new RequestId(0, "pin"), 0, new TakePin("old", start.version(), "job", 1000)))
+                        0,
+                        new RequestId(0, "pin"),
+                        0,
+                        new TakePin("old", start.version(), "job", 1000),
+                        Identity.ANYONE))
                 .catalog();
         began = System.nanoTime();
         pinned.cutAtPin("old", List.of(Fixture.EVENTS));

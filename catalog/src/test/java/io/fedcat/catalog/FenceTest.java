@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.catalog.outcomes.Answer;
 import io.fedcat.model.Limits;
+import io.fedcat.model.access.Identity;
 import io.fedcat.model.change.AttachSource;
 import io.fedcat.model.change.Destination;
 import io.fedcat.model.change.DetachSource;
@@ -61,8 +62,8 @@ class FenceTest {
         Commit commit = Commit.of("mover", f.copy("log", 0, 10));
         RequestId id = new RequestId(0, "late");
 
-        Step inTime = f.catalog.apply(new Command.Submit(TTL_MS - 1, id, 0, commit));
-        Step late = f.catalog.apply(new Command.Submit(TTL_MS, id, 0, commit));
+        Step inTime = f.catalog.apply(new Command.Submit(TTL_MS - 1, id, 0, commit, Identity.ANYONE));
+        Step late = f.catalog.apply(new Command.Submit(TTL_MS, id, 0, commit, Identity.ANYONE));
 
         assertThat(inTime.changed()).containsExactly(EVENTS);
         assertRefused(((Answer.Decided) requireNonNull(late.answer())).outcome(), CLAIM_ENDED);

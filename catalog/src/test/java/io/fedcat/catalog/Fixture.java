@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.catalog.outcomes.Answer;
+import io.fedcat.model.access.Identity;
 import io.fedcat.model.change.Alter;
 import io.fedcat.model.change.Change;
 import io.fedcat.model.change.ColumnSpec;
@@ -121,7 +122,7 @@ final class Fixture {
     }
 
     Answer send(RequestId id, Request<?> request) {
-        return requireNonNull(apply(new Command.Submit(now(), id, request.hashCode(), request))
+        return requireNonNull(apply(new Command.Submit(now(), id, request.hashCode(), request, Identity.ANYONE))
                 .answer());
     }
 

@@ -10,6 +10,7 @@ import io.fedcat.model.access.Grant;
 import io.fedcat.model.access.Privilege;
 import io.fedcat.model.access.Scope;
 import io.fedcat.model.access.Secret;
+import io.fedcat.model.cluster.SecurityConfig;
 import io.fedcat.model.request.ChangeAccess;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.Receipt;
@@ -23,11 +24,23 @@ import java.util.function.UnaryOperator;
 public record Secured(Testbed testbed, LocalCluster cluster, Provider provider, FedcatClient operator) {
     public static Secured start(Testbed testbed, UnaryOperator<ClusterBuilder> shape) throws IOException {
         Provider provider = testbed.closing(new Provider());
-        LocalCluster cluster = testbed.cluster(
-                builder -> shape.apply(builder.secured(settings -> settings.withOidc(provider.config()))));
+        LocalCluster cluster =
+                testbed.cluster(builder -> shape.apply(builder.secured(settings -> trusting(provider, settings))));
         Secured secured = new Secured(testbed, cluster, provider, testbed.client(cluster));
         secured.save(Commit.of("test", Events.definition(Events.NAME, 2)));
         return secured;
+    }
+
+    private static SecurityConfig trusting(Provider provider, SecurityConfig plain) {
+        return new SecurityConfig(
+                plain.certificate(),
+                plain.privateKey(),
+                plain.authority(),
+                plain.operatorKeys(),
+                provider.config(),
+                0,
+                0,
+                0);
     }
 
     public <R extends Receipt> R save(Request<R> request) {

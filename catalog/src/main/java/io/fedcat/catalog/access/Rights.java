@@ -66,7 +66,7 @@ public final class Rights {
         }
     }
 
-    public void requireSomewhere(Privilege privilege) {
+    void requireSomewhere(Privilege privilege) {
         if (!unlimited && held.stream().noneMatch(each -> each.allowsSomewhere(privilege))) {
             throw lacking(privilege + " on some table");
         }

@@ -2,7 +2,6 @@ package io.fedcat.catalog.restore;
 
 import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
-import io.fedcat.catalog.snapshot.Values;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.report.RestoreList;
 import io.fedcat.model.report.RestoreList.Restore;
@@ -64,12 +63,12 @@ public record Restores(List<Restore> past, TreePSet<TableName> quarantined) {
                 (item, restore) -> item.text(restore.cluster())
                         .number(restore.backupVersion())
                         .number(restore.version()));
-        out.items(quarantined, Values::writeName);
+        out.items(quarantined, TableName::write);
     }
 
     public static Restores read(FrameReader in) throws IOException {
         return new Restores(
                 List.copyOf(in.items(item -> new Restore(item.text(), item.number(), item.number()))),
-                TreePSet.from(in.items(Values::readName)));
+                TreePSet.from(in.items(TableName::read)));
     }
 }

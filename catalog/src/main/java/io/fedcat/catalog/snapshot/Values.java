@@ -14,16 +14,8 @@ import org.jspecify.annotations.Nullable;
 public final class Values {
     private Values() {}
 
-    public static ByteWriter writeName(ByteWriter out, TableName name) {
-        return out.text(name.namespace()).text(name.name());
-    }
-
-    public static TableName readName(ByteReader in) {
-        return new TableName(in.text(), in.text());
-    }
-
     public static void writeClaim(ByteWriter out, Claim claim) {
-        writeName(out.number(claim.token()), claim.table())
+        TableName.write(out.number(claim.token()), claim.table())
                 .text(claim.source())
                 .text(claim.kind().name())
                 .list(
@@ -38,7 +30,7 @@ public final class Values {
     public static Claim readClaim(ByteReader in) {
         return new Claim(
                 in.number(),
-                readName(in),
+                TableName.read(in),
                 in.text(),
                 ClaimKind.valueOf(in.text()),
                 new LaneSet(in.list(run -> new LaneSet.Run(readLane(run), readLane(run)))),

@@ -2,7 +2,6 @@ package io.fedcat.catalog.tables;
 
 import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
-import io.fedcat.catalog.snapshot.Values;
 import io.fedcat.model.Limits;
 import io.fedcat.model.retention.Retention.Departed;
 import io.fedcat.model.table.Source;
@@ -81,7 +80,7 @@ public final class Departures {
     void write(FrameWriter out) throws IOException {
         out.items(
                 byAge,
-                (item, entry) -> Values.writeName(item, entry.table())
+                (item, entry) -> TableName.write(item, entry.table())
                         .number(entry.clockMs())
                         .number(entry.version())
                         .number(entry.source().lastToken())
@@ -94,7 +93,7 @@ public final class Departures {
     static Departures read(FrameReader in) throws IOException {
         Departures read = NONE;
         for (Entry entry : in.items(item -> new Entry(
-                Values.readName(item),
+                TableName.read(item),
                 item.number(),
                 new Departed(
                         item.number(),

@@ -12,6 +12,7 @@ import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -106,7 +107,7 @@ public record TableState(
     }
 
     void write(ByteWriter out) {
-        TableDelta.write(Values.writeName(out, table.name()), TableDelta.blank(table.name()), table);
+        TableDelta.write(TableName.write(out, table.name()), TableDelta.blank(table.name()), table);
         out.number(lastColumnId)
                 .list(List.copyOf(detachedRowStores), ByteWriter::text)
                 .number(rowLanes.size());
@@ -115,7 +116,7 @@ public record TableState(
 
     static TableState read(ByteReader in) {
         TableState state = new TableState(
-                TableDelta.read(in, TableDelta.blank(Values.readName(in))),
+                TableDelta.read(in, TableDelta.blank(TableName.read(in))),
                 in.upTo(Integer.MAX_VALUE),
                 TreePMap.empty(LANE_ORDER),
                 TreePSet.from(in.list(ByteReader::text)));

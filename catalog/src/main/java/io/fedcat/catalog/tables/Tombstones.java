@@ -2,7 +2,6 @@ package io.fedcat.catalog.tables;
 
 import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
-import io.fedcat.catalog.snapshot.Values;
 import io.fedcat.model.table.TableName;
 import java.io.IOException;
 import java.util.Comparator;
@@ -54,12 +53,12 @@ record Tombstones(TreePMap<TableName, Drop> byName, TreePSet<Drop> byVersion, lo
 
     void write(FrameWriter out) throws IOException {
         out.item().number(lastForgotten);
-        out.items(byVersion, (item, drop) -> Values.writeName(item, drop.name).number(drop.version));
+        out.items(byVersion, (item, drop) -> TableName.write(item, drop.name).number(drop.version));
     }
 
     static Tombstones read(FrameReader in) throws IOException {
         Tombstones read = none(in.item().number());
-        for (Drop drop : in.items(item -> new Drop(Values.readName(item), item.number()))) {
+        for (Drop drop : in.items(item -> new Drop(TableName.read(item), item.number()))) {
             read = read.plus(drop.name, drop.version);
         }
         return read;

@@ -69,7 +69,7 @@ final class ClaimBook {
         assertThat(Replicas.isSaved(outcome)).as("granted, beside %s", rivals).isEqualTo(force || rivals.isEmpty());
         if (Replicas.isSaved(outcome)) {
             Claim claim = new Claim(
-                    ++lastToken, table, source.name(), kind, lanes, "writer", ttlMs, replicas.clockMs() + ttlMs);
+                    ++lastToken, table, source.name(), kind, lanes, "writer", ttlMs, replicas.clockMs() + ttlMs, null);
             assertThat(outcome.orThrow()).isEqualTo(new Receipt.Granted(claim));
             live.removeAll(rivals);
             live.add(claim);
@@ -90,7 +90,8 @@ final class ClaimBook {
                         old.lanes(),
                         old.holder(),
                         old.ttlMs(),
-                        replicas.clockMs() + old.ttlMs()));
+                        replicas.clockMs() + old.ttlMs(),
+                        null));
     }
 
     void release(long token) {

@@ -73,12 +73,13 @@ final class Past {
             long version = supersededAtMs.size() + 1L - dice.below(20);
             outcome = replicas.submit(new TakePin(name, version, "job", ttlMs));
             if (held == null && version >= horizon && version <= supersededAtMs.size()) {
-                pins.put(name, new Pin(name, version, "job", expiresAtMs));
+                pins.put(name, new Pin(name, version, "job", expiresAtMs, null));
             }
         } else if (dice.oneIn(2)) {
             outcome = replicas.submit(new RenewPin(name, ttlMs));
             pins.computeIfPresent(
-                    name, (key, old) -> new Pin(name, old.version(), "job", Math.max(old.expiresAtMs(), expiresAtMs)));
+                    name,
+                    (key, old) -> new Pin(name, old.version(), "job", Math.max(old.expiresAtMs(), expiresAtMs), null));
         } else {
             outcome = replicas.submit(new ReleasePin(name));
             pins.remove(name);

@@ -9,6 +9,7 @@ import io.fedcat.catalog.Snapshots;
 import io.fedcat.catalog.Step;
 import io.fedcat.catalog.outcomes.Answer;
 import io.fedcat.model.Limits;
+import io.fedcat.model.access.Identity;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.report.TableList;
 import io.fedcat.model.request.Outcome;
@@ -46,7 +47,8 @@ final class Replicas {
     }
 
     Outcome<?> submit(Request<?> request) {
-        Command.Submit command = new Command.Submit(clockMs, new RequestId(clockMs, "n" + sent.size()), 0, request);
+        Command.Submit command =
+                new Command.Submit(clockMs, new RequestId(clockMs, "n" + sent.size()), 0, request, Identity.ANYONE);
         Catalog before = restored;
         Outcome<?> outcome = outcomeOf(apply(command));
         if (!isSaved(outcome)) {
@@ -79,7 +81,8 @@ final class Replicas {
     /** Tries a request on a copy, which the replicas never see. */
     static Step rehearse(Catalog catalog, Request<?> request) {
         long now = catalog.clock().clockMs();
-        return catalog.apply(new Command.Submit(now, new RequestId(now, "rehearsal" + catalog.version()), 0, request));
+        return catalog.apply(new Command.Submit(
+                now, new RequestId(now, "rehearsal" + catalog.version()), 0, request, Identity.ANYONE));
     }
 
     static Outcome<?> outcomeOf(Step step) {

@@ -21,16 +21,4 @@ public record Claim(
         String holder,
         long ttlMs,
         long expiresAtMs,
-        @Omittable @Nullable String principal) {
-    public Claim(
-            long token,
-            TableName table,
-            String source,
-            ClaimKind kind,
-            LaneSet lanes,
-            String holder,
-            long ttlMs,
-            long expiresAtMs) {
-        this(token, table, source, kind, lanes, holder, ttlMs, expiresAtMs, null);
-    }
-}
+        @Omittable @Nullable String principal) {}

@@ -57,18 +57,6 @@ public record SecurityConfig(
         return "fedcat://" + cluster + "/" + node;
     }
 
-    public SecurityConfig withOidc(@Nullable Oidc provider) {
-        return new SecurityConfig(
-                certificate,
-                privateKey,
-                authority,
-                operatorKeys,
-                provider,
-                connections,
-                connectionsPerPrincipal,
-                writesPerS);
-    }
-
     public SecurityConfig withLimits(int all, int perPrincipal, int writes) {
         return new SecurityConfig(certificate, privateKey, authority, operatorKeys, oidc, all, perPrincipal, writes);
     }

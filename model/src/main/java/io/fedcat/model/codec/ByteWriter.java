@@ -113,12 +113,6 @@ public final class ByteWriter {
         return Arrays.copyOf(bytes, size);
     }
 
-    /** Empties this writer, lets {@code content} fill it, and returns a copy. Using one again spares growing it. */
-    public byte[] refill(Consumer<ByteWriter> content) {
-        content.accept(clear());
-        return toArray();
-    }
-
     private void reserve(int more) {
         if (more > bytes.length - size) {
             bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, size + more));

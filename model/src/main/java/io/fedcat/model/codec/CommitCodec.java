@@ -36,20 +36,20 @@ public final class CommitCodec {
 
     private static void writeChange(ByteWriter out, Change change) {
         if (change instanceof Publish publish) {
-            writeName(out.number(PUBLISH), publish.table())
+            TableName.write(out.number(PUBLISH), publish.table())
                     .text(publish.source())
                     .number(publish.token())
                     .number(publish.schemaId())
                     .list(publish.ranges(), CommitCodec::writeRange);
         } else if (change instanceof HandOff handOff) {
-            writeName(out.number(HAND_OFF), handOff.table())
+            TableName.write(out.number(HAND_OFF), handOff.table())
                     .text(handOff.source())
                     .number(handOff.token())
                     .number(handOff.schemaId())
                     .list(handOff.ranges(), CommitCodec::writeRange);
             writeDestination(out, handOff.into());
         } else if (change instanceof Fold fold) {
-            writeName(out.number(FOLD), fold.table())
+            TableName.write(out.number(FOLD), fold.table())
                     .text(fold.source())
                     .number(fold.token())
                     .number(fold.schemaId())
@@ -70,7 +70,7 @@ public final class CommitCodec {
         if (form == JSON) {
             return Json.read(in.bytes(), Change.class);
         }
-        TableName table = new TableName(in.text(), in.text());
+        TableName table = TableName.read(in);
         String source = in.text();
         long token = in.number();
         long schemaId = in.number();
@@ -106,10 +106,6 @@ public final class CommitCodec {
             case TO_ROWS -> new Destination.ToRows(in.text(), in.number(), readRanges(in));
             default -> new Destination.Nowhere();
         };
-    }
-
-    private static ByteWriter writeName(ByteWriter out, TableName table) {
-        return out.text(table.namespace()).text(table.name());
     }
 
     private static void writeRange(ByteWriter out, LaneRange range) {

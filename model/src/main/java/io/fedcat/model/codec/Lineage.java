@@ -44,8 +44,10 @@ public final class Lineage {
             part.write(out, base, table);
         }
 
+        /** @param scratch emptied first. Using one again spares growing it. */
         public byte[] encode(ByteWriter scratch) {
-            return scratch.refill(this::write);
+            write(scratch.clear());
+            return scratch.toArray();
         }
     }
 

@@ -14,8 +14,4 @@ public record Pin(
         long version,
         String holder,
         long expiresAtMs,
-        @Omittable @Nullable String principal) {
-    public Pin(String name, long version, String holder, long expiresAtMs) {
-        this(name, version, holder, expiresAtMs, null);
-    }
-}
+        @Omittable @Nullable String principal) {}

@@ -15,16 +15,12 @@ import java.util.List;
 public record Wanted(TableName table, long held) {
     public static byte[] encode(Collection<Wanted> tables) {
         return new ByteWriter()
-                .list(
-                        tables,
-                        (out, each) -> out.text(each.table.namespace())
-                                .text(each.table.name())
-                                .number(each.held))
+                .list(tables, (out, each) -> TableName.write(out, each.table).number(each.held))
                 .toArray();
     }
 
     public static List<Wanted> decode(byte[] bytes) {
         Limits.atMost("tables", new ByteReader(bytes).upTo(Integer.MAX_VALUE), Limits.TABLES_PER_CUT);
-        return new ByteReader(bytes).list(in -> new Wanted(new TableName(in.text(), in.text()), in.number()));
+        return new ByteReader(bytes).list(in -> new Wanted(TableName.read(in), in.number()));
     }
 }

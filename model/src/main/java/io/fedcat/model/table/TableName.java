@@ -3,6 +3,8 @@ package io.fedcat.model.table;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import io.fedcat.model.Limits;
+import io.fedcat.model.codec.ByteReader;
+import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.error.ErrorCode;
 
 /** A table's name, written {@code namespace.name}. */
@@ -19,6 +21,14 @@ public record TableName(String namespace, String name) implements Comparable<Tab
             throw ErrorCode.MALFORMED.exception("expected a table as namespace.name; found '%.200s'", text);
         }
         return new TableName(text.substring(0, dot), text.substring(dot + 1));
+    }
+
+    public static TableName read(ByteReader in) {
+        return new TableName(in.text(), in.text());
+    }
+
+    public static ByteWriter write(ByteWriter out, TableName table) {
+        return out.text(table.namespace).text(table.name);
     }
 
     @Override

@@ -60,7 +60,7 @@ public final class Witness implements AutoCloseable {
         return witness;
     }
 
-    /** Lets go of the file, whose contents stay. */
+    /** Lets go of the file, whose contents stay. A node never does, but a simulation starts thousands in one process. */
     @Override
     public void close() {
         try {

@@ -4,14 +4,12 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.fedcat.model.Headers;
-import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.RequestKind;
 import io.fedcat.server.barrier.Lobby;
 import io.fedcat.server.security.Need;
 import io.fedcat.server.security.Security;
-import io.fedcat.server.write.VoterChange;
 import io.netty.channel.EventLoop;
 import io.vertx.core.Future;
 import io.vertx.core.VerticleBase;
@@ -146,22 +144,14 @@ final class ApiLoop extends VerticleBase {
             case SCHEMAS -> reads::schemas;
             case ACTIVITY -> reads::activity;
             case PINS -> reads::pins;
-            case ACCESS ->
-                exchange -> reads.answer(exchange, catalog -> catalog.access().listFor(exchange.rights()));
+            case ACCESS -> reads::access;
             case CLOCK -> reads::clock;
-            case READY ->
-                exchange -> {
-                    drain.refuse();
-                    reads.clock(exchange);
-                };
+            case READY -> reads::ready;
             case BACKUP -> exchange -> reads.whenFresh(exchange, catalog -> backups.send(exchange, catalog));
             case RESTORES -> reads::restores;
             case VOTERS -> writes::listVoters;
-            case ADD_VOTER ->
-                exchange ->
-                        writes.changeVoters(exchange, new VoterChange(Member.parse(exchange.pathPart("voter")), null));
-            case REMOVE_VOTER ->
-                exchange -> writes.changeVoters(exchange, new VoterChange(null, exchange.pathPart("voter")));
+            case ADD_VOTER -> writes::addVoter;
+            case REMOVE_VOTER -> writes::removeVoter;
             case NODE, HEALTH -> exchange -> exchange.jsonUnlessStranger(node::status);
             case NODES -> exchange -> exchange.jsonLater(services.watch().roll().call(), context);
             case CONSOLE -> exchange -> Console.serve(exchange, Console.PAGE);

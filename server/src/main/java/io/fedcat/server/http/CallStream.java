@@ -128,19 +128,8 @@ final class CallStream extends ChannelInboundHandlerAdapter {
         try {
             endpoints.drain.refuseInTurn(this);
             switch (request.kind()) {
-                case CUT -> cut(request, Wanted.decode(request.body()));
-                case WRITE ->
-                    endpoints
-                            .writes
-                            .submit(visitor, request.body().length, () -> Submission.decode(request.body()))
-                            .onComplete(
-                                    verdict -> reply(
-                                            request,
-                                            verdict.httpStatus(),
-                                            verdict.clockMs(),
-                                            endpoints.writes.leaderUrl(),
-                                            body -> body.raw(verdict.json())),
-                                    failure -> refuse(request, failure));
+                case CUT -> cut(request);
+                case WRITE -> write(request);
             }
         } catch (RuntimeException e) {
             refuse(request, e);
@@ -150,7 +139,8 @@ final class CallStream extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private void cut(StreamRequest request, List<Wanted> tables) {
+    private void cut(StreamRequest request) {
+        List<Wanted> tables = Wanted.decode(request.body());
         Cuts.requireDistinct(tables);
         endpoints.reads.whenFresh(
                 fresh -> {
@@ -161,6 +151,19 @@ final class CallStream extends ChannelInboundHandlerAdapter {
                     reply(request, 200, 0, "", body -> endpoints.cuts.writeBinary(fresh, tables, rights, body));
                 },
                 failure -> refuse(request, failure));
+    }
+
+    private void write(StreamRequest request) {
+        Writes writes = endpoints.writes;
+        writes.submit(visitor, request.body().length, () -> Submission.decode(request.body()))
+                .onComplete(
+                        verdict -> reply(
+                                request,
+                                verdict.httpStatus(),
+                                verdict.clockMs(),
+                                writes.leaderUrl(),
+                                body -> body.raw(verdict.json())),
+                        failure -> refuse(request, failure));
     }
 
     private void refuse(StreamRequest request, Throwable failure) {

@@ -112,6 +112,15 @@ final class Reads {
         whenFresh(exchange, catalog -> exchange.jsonUnlessStranger(catalog::clock));
     }
 
+    void ready(Exchange exchange) {
+        drain.refuse();
+        clock(exchange);
+    }
+
+    void access(Exchange exchange) {
+        answer(exchange, catalog -> catalog.access().listFor(exchange.rights()));
+    }
+
     void claims(Exchange exchange) {
         TableName table = exchange.table();
         answer(exchange, catalog -> catalog.claims(table));

@@ -76,7 +76,7 @@ final class Writes {
         return intake.shareFor(exchange.rights().identity());
     }
 
-    /** Empty if this node knows of no leader. */
+    /** Empty if this node knows of no leader. Every outcome carries it, so it is not made by parsing a URI. */
     String leaderUrl() {
         Member leader = services.machine().leader();
         return leader == null ? "" : config.scheme() + "://" + leader.host() + ":" + leader.httpPort();
@@ -86,7 +86,15 @@ final class Writes {
         promptly(forwarder().change(VoterChange.NONE)).onSuccess(exchange::json).onFailure(exchange::fail);
     }
 
-    void changeVoters(Exchange exchange, VoterChange change) {
+    void addVoter(Exchange exchange) {
+        changeVoters(exchange, new VoterChange(Member.parse(exchange.pathPart("voter")), null));
+    }
+
+    void removeVoter(Exchange exchange) {
+        changeVoters(exchange, new VoterChange(null, exchange.pathPart("voter")));
+    }
+
+    private void changeVoters(Exchange exchange, VoterChange change) {
         exchange.jsonLater(forwarder().change(change), loop);
     }
 

@@ -4,13 +4,13 @@ package io.fedcat.server.peer;
 public enum Verb {
     /** The Raft library's messages. */
     RAFT,
-    /** A read barrier's question: what is your term, and what has been committed if you lead? */
+    /** A read barrier's question: what is your term, and what have you revealed if you lead? */
     CONFIRM,
     /** A recovering voter's question: what does your disk hold? */
     REPORT,
     /** A client's request, passed on to the leader. */
     SUBMIT,
-    /** An operator's, likewise. */
+    /** An operator's change of the voters, likewise. */
     CHANGE_VOTERS,
     /** The console's question: how are you? */
     STATUS,

@@ -1,2 +1,2 @@
-/** Runs the SOFAJRaft library over our transport and behind the gate. No other package knows the library's types. */
+/** Runs the SOFAJRaft library over our transport and behind the gate. No other package calls the library. */
 package io.fedcat.server.raft;

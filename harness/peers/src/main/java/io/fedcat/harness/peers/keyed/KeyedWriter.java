@@ -46,7 +46,8 @@ final class KeyedWriter {
                     asked.lanes(),
                     asked.holder(),
                     asked.ttlMs(),
-                    0);
+                    0,
+                    null);
             requireNonNull(tables.get(asked.table())).granted(claim, new Shelf.Fence(key, number));
             return new Outcome.Saved<>(new Receipt.Granted(claim));
         });

@@ -176,7 +176,7 @@ class PinsAndRowsTest {
     }
 
     private void pinFirstVersion() {
-        story.saved(new TakePin("job", 1L, "job", 5000), new Receipt.Pinned(new Pin("job", 1, "job", 5000)));
+        story.saved(new TakePin("job", 1L, "job", 5000), new Receipt.Pinned(new Pin("job", 1, "job", 5000, null)));
     }
 
     private Retention retention(long logStart) {

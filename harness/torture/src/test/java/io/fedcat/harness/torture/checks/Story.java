@@ -118,8 +118,8 @@ final class Story {
     }
 
     void grant(long token, AcquireClaim ask) {
-        Claim claim =
-                new Claim(token, TABLE, ask.source(), ask.kind(), ask.lanes(), "writer", TTL_MS, now / 1000 + TTL_MS);
+        Claim claim = new Claim(
+                token, TABLE, ask.source(), ask.kind(), ask.lanes(), "writer", TTL_MS, now / 1000 + TTL_MS, null);
         saved(ask, new Receipt.Granted(claim));
     }
 
