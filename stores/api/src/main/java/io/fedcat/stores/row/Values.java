@@ -100,8 +100,8 @@ public final class Values {
             case BOOLEAN -> (Boolean) value;
             case INT -> value instanceof Integer ? value : Integer.valueOf(Math.toIntExact((Long) value));
             case LONG -> value instanceof Integer narrow ? Long.valueOf(narrow) : (Long) value;
-            case FLOAT -> toFloat((Number) value);
-            case DOUBLE -> ((Number) value).doubleValue();
+            case FLOAT -> rounded((Number) value, ((Number) value).floatValue());
+            case DOUBLE -> rounded((Number) value, ((Number) value).doubleValue());
             case DECIMAL -> toDecimal((Number) value, type);
             case DATE -> require(value, isKept(((LocalDate) value).getYear()));
             case TIME -> ((LocalTime) value).truncatedTo(ChronoUnit.MICROS);
@@ -118,9 +118,11 @@ public final class Values {
         return require(number, !Double.isInfinite(number.doubleValue()) || text.endsWith("Infinity"));
     }
 
-    private static Float toFloat(Number number) {
-        float rounded = number.floatValue();
-        return require(rounded, Float.isInfinite(rounded) == Double.isInfinite(number.doubleValue()));
+    /** No finite number may round to an infinity. */
+    private static Number rounded(Number exact, Number rounded) {
+        boolean wasInfinite =
+                (exact instanceof Float || exact instanceof Double) && Double.isInfinite(exact.doubleValue());
+        return require(rounded, wasInfinite || !Double.isInfinite(rounded.doubleValue()));
     }
 
     private static BigDecimal toDecimal(Number number, ColumnType type) {
