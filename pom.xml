@@ -47,6 +47,12 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <it.included>**/*IT.java</it.included>
     <it.excluded>**/*LongIT.java</it.excluded>
+
+    <!-- Versions that several modules name. -->
+    <assertj.version>3.27.7</assertj.version>
+    <iceberg.version>1.12.0</iceberg.version>
+    <snappy.version>1.1.10.12</snappy.version>
+    <trino.version>483</trino.version>
   </properties>
 
   <dependencyManagement>
@@ -129,7 +135,7 @@
     <dependency>
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
-      <version>3.27.7</version>
+      <version>${assertj.version}</version>
       <scope>test</scope>
     </dependency>
   </dependencies>
@@ -155,6 +161,10 @@
               </manifest>
             </archive>
           </configuration>
+        </plugin>
+        <plugin>
+          <artifactId>maven-assembly-plugin</artifactId>
+          <version>3.8.0</version>
         </plugin>
         <plugin>
           <artifactId>maven-dependency-plugin</artifactId>
@@ -245,6 +255,13 @@
         <module>harness/trino</module>
       </modules>
     </profile>
+    <profile>
+      <id>release</id>
+      <modules>
+        <module>release</module>
+      </modules>
+    </profile>
+
     <!-- The formatter and the static checks. -Dquick leaves them out, as bin/fedcat does when it builds. -->
     <profile>
       <id>checks</id>

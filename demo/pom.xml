@@ -42,12 +42,6 @@
     </dependency>
     <dependency>
       <groupId>io.fedcat</groupId>
-      <artifactId>fedcat-stores-s3</artifactId>
-      <version>${project.version}</version>
-      <scope>runtime</scope>
-    </dependency>
-    <dependency>
-      <groupId>io.fedcat</groupId>
       <artifactId>fedcat-stores-jdbc</artifactId>
       <version>${project.version}</version>
       <scope>runtime</scope>

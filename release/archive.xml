@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<!-- What a release holds. Paths are from the cli module, which builds it. -->
+<!-- What a release holds. -->
 <assembly xmlns="http://maven.apache.org/ASSEMBLY/2.2.0">
   <id>release</id>
   <formats>
@@ -7,6 +7,7 @@
   </formats>
   <dependencySets>
     <dependencySet>
+      <useProjectArtifact>false</useProjectArtifact>
       <outputDirectory>lib</outputDirectory>
       <outputFileNameMapping>${artifact.groupId}.${artifact.artifactId}-${artifact.version}${dashClassifier?}.jar</outputFileNameMapping>
     </dependencySet>
@@ -37,6 +38,21 @@
         <include>python/fedcat/*.py</include>
         <include>release/alerts.yaml</include>
         <include>release/fedcat.service</include>
+      </includes>
+    </fileSet>
+    <fileSet>
+      <directory>${project.basedir}/../engines/spark/target</directory>
+      <outputDirectory>plugins</outputDirectory>
+      <includes>
+        <include>fedcat-spark.jar</include>
+      </includes>
+    </fileSet>
+    <!-- It is built only if JAVA25_HOME is set. -->
+    <fileSet>
+      <directory>${project.basedir}/../engines/trino/target</directory>
+      <outputDirectory>plugins</outputDirectory>
+      <includes>
+        <include>fedcat-trino.zip</include>
       </includes>
     </fileSet>
   </fileSets>

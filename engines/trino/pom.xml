@@ -13,10 +13,6 @@
   <artifactId>fedcat-engines-trino</artifactId>
   <description>A connector for Trino. target/fedcat-trino.zip unpacks into Trino's plugin directory.</description>
 
-  <properties>
-    <trino.version>483</trino.version>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>io.fedcat</groupId>
@@ -122,7 +118,6 @@
       </plugin>
       <plugin>
         <artifactId>maven-assembly-plugin</artifactId>
-        <version>3.8.0</version>
         <executions>
           <execution>
             <phase>package</phase>

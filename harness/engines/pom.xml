@@ -84,7 +84,7 @@
     <dependency>
       <groupId>io.trino</groupId>
       <artifactId>trino-jdbc</artifactId>
-      <version>483</version>
+      <version>${trino.version}</version>
       <scope>test</scope>
     </dependency>
     <dependency>

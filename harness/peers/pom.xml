@@ -44,7 +44,7 @@
     <dependency>
       <groupId>org.xerial.snappy</groupId>
       <artifactId>snappy-java</artifactId>
-      <version>1.1.10.12</version>
+      <version>${snappy.version}</version>
       <scope>runtime</scope>
     </dependency>
   </dependencies>

@@ -35,6 +35,12 @@
           </execution>
         </executions>
       </plugin>
+      <!-- Without it, spotless:apply fails here. -->
+      <plugin>
+        <groupId>com.diffplug.spotless</groupId>
+        <artifactId>spotless-maven-plugin</artifactId>
+        <version>3.11.0</version>
+      </plugin>
     </plugins>
   </build>
 

@@ -27,7 +27,7 @@
     <dependency>
       <groupId>org.apache.iceberg</groupId>
       <artifactId>iceberg-aws</artifactId>
-      <version>1.12.0</version>
+      <version>${iceberg.version}</version>
       <exclusions>
         <exclusion>
           <groupId>org.apache.httpcomponents.client5</groupId>
@@ -127,13 +127,13 @@
         <dependency>
           <groupId>org.apache.iceberg</groupId>
           <artifactId>iceberg-data</artifactId>
-          <version>1.12.0</version>
+          <version>${iceberg.version}</version>
           <scope>test</scope>
         </dependency>
         <dependency>
           <groupId>org.apache.iceberg</groupId>
           <artifactId>iceberg-parquet</artifactId>
-          <version>1.12.0</version>
+          <version>${iceberg.version}</version>
           <scope>test</scope>
         </dependency>
         <dependency>
