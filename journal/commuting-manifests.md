@@ -28,7 +28,10 @@ Folding the manifests afterwards took 115 ms for 64 and 226 ms for 256.
 This is one run, with all movers as threads of one JVM, on a shared and overloaded machine of 32 cores. Committing
 at the same moment is the swap's worst case, and a local disk its best: on an object store each lost round costs several requests more.
 
+The experiment has left the tree with the swap. To repeat it:
+
 ```sh
+git checkout f1e28c2
 ./mvnw verify -Dquick -pl workers -am -Dtest=none -Dsurefire.failIfNoSpecifiedTests=false \
   -Dit.test=ManifestRaceMeasurement -Dfailsafe.failIfNoSpecifiedTests=false
 ```
