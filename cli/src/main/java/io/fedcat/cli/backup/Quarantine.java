@@ -1,5 +1,7 @@
 package io.fedcat.cli.backup;
 
+import static io.fedcat.client.Blocking.await;
+
 import io.fedcat.cli.support.ExitCode;
 import io.fedcat.client.FedcatClient;
 import io.fedcat.model.error.CatalogException;
@@ -17,7 +19,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.concurrent.CompletionException;
 
 /** The tables that a restore has left in quarantine, and their way out of it. */
 final class Quarantine {
@@ -76,9 +77,9 @@ final class Quarantine {
 
     private Optional<Table> find(TableName name) {
         try {
-            return Optional.of(catalog.cut(name).join().table());
-        } catch (CompletionException e) {
-            if (e.getCause() instanceof CatalogException failure && failure.code() == ErrorCode.UNKNOWN_TABLE) {
+            return Optional.of(await(catalog.cut(name)).table());
+        } catch (CatalogException e) {
+            if (e.code() == ErrorCode.UNKNOWN_TABLE) {
                 return Optional.empty();
             }
             throw e;

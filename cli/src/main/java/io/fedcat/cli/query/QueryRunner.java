@@ -3,11 +3,12 @@ package io.fedcat.cli.query;
 import static java.util.stream.Collectors.joining;
 
 import io.fedcat.cli.support.Text;
-import io.fedcat.cli.table.TablePages;
 import io.fedcat.client.FedcatClient;
 import io.fedcat.engines.duckdb.QueryResult;
 import io.fedcat.engines.duckdb.SqlEngine;
 import io.fedcat.engines.splits.CutSource;
+import io.fedcat.engines.splits.TableNames;
+import io.fedcat.model.table.TableName;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
@@ -58,9 +59,7 @@ final class QueryRunner {
     }
 
     List<String> tables() {
-        return TablePages.all(catalog.get(), null).tables().stream()
-                .map(table -> table.name().toString())
-                .toList();
+        return TableNames.all(catalog.get()).map(TableName::toString).toList();
     }
 
     private void run(String query, Settings settings) {

@@ -9,9 +9,8 @@ import org.jline.utils.AttributedString;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Prints rows in aligned columns, with numbers to the right. Nothing is cut short, and a value of several lines
- * gets them all. The first page sets the widths, and a
- * later page widens them if it must.
+ * Prints rows in aligned columns, with numbers to the right. Nothing is cut short, and a value of several lines gets them
+ * all. The first page sets the widths, and a later page widens them if it must.
  */
 final class TablePrinter implements Format.Printer {
     private static final Pattern CONTROL = Pattern.compile("[\\p{Cc}&&[^\\n]]");

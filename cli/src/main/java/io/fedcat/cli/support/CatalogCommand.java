@@ -68,10 +68,6 @@ public abstract class CatalogCommand {
         return (Outcome.Saved<R>) outcome;
     }
 
-    protected final boolean wantsJson() {
-        return json;
-    }
-
     /** Prints a result: the value under {@code --json}, and otherwise the text. */
     protected final void print(Object value, Object text) {
         out().println(json ? Text.json(value) : text);

@@ -33,12 +33,12 @@ public final class Text {
         return String.format(Locale.ROOT, "%,d %s%s", count, noun, count == 1 ? "" : "s");
     }
 
-    private static String unlessZero(int amount, String unit) {
-        return amount == 0 ? "" : amount + unit;
-    }
-
     /** A name that a client gave itself, with the principal that the catalog found it to be. */
     public static String signed(String name, @Nullable String principal) {
         return principal == null ? name : principal + ": " + name;
+    }
+
+    private static String unlessZero(int amount, String unit) {
+        return amount == 0 ? "" : amount + unit;
     }
 }

@@ -7,6 +7,7 @@ import io.fedcat.cli.support.Grid;
 import io.fedcat.cli.support.InputFile;
 import io.fedcat.cli.support.NodeSurvey;
 import io.fedcat.cli.support.Text;
+import io.fedcat.engines.splits.TableNames;
 import io.fedcat.model.Limits;
 import io.fedcat.model.change.AddLanes;
 import io.fedcat.model.change.AttachSource;
@@ -69,7 +70,11 @@ public final class TableCommand extends CatalogCommand {
 
     @Command(description = "List the tables, of one namespace or of all.")
     void list(@Parameters(paramLabel = "NAMESPACE", arity = "0..1") @Nullable String namespace) {
-        TableList all = TablePages.all(catalog(), namespace);
+        List<TableList> pages = TableNames.pages(catalog(), namespace).toList();
+        TableList all = new TableList(
+                pages.get(pages.size() - 1).version(),
+                pages.stream().flatMap(page -> page.tables().stream()).toList(),
+                false);
         Grid grid = new Grid("TABLE", "ID", "CHANGED AT", "COLUMNS", "SOURCES");
         all.tables()
                 .forEach(table ->
@@ -213,8 +218,7 @@ public final class TableCommand extends CatalogCommand {
     }
 
     private boolean exists(TableName name) {
-        return TablePages.all(catalog(), name.namespace()).tables().stream()
-                .anyMatch(table -> table.name().equals(name));
+        return TableNames.in(catalog(), name.namespace()).anyMatch(name::equals);
     }
 
     private String clusterId() {

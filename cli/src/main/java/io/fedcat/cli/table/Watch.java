@@ -1,5 +1,7 @@
 package io.fedcat.cli.table;
 
+import static io.fedcat.client.Blocking.await;
+
 import io.fedcat.client.FedcatClient;
 import io.fedcat.model.Limits;
 import io.fedcat.model.error.CatalogException;
@@ -9,7 +11,6 @@ import io.fedcat.model.table.TableName;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 
 /** A table's commits, one by one, for as long as they are asked for. */
@@ -34,15 +35,14 @@ final class Watch {
     History.Entry next() {
         while (unread.isEmpty()) {
             try {
-                History more = catalog.changesAfter(table, through, Limits.PAGE_SIZE, WAIT)
-                        .join();
+                History more = await(catalog.changesAfter(table, through, Limits.PAGE_SIZE, WAIT));
                 unread.addAll(more.entries());
                 through = more.through();
-            } catch (CompletionException e) {
-                if (!(e.getCause() instanceof CatalogException cause && cause.code() == ErrorCode.UNAVAILABLE)) {
+            } catch (CatalogException e) {
+                if (e.code() != ErrorCode.UNAVAILABLE) {
                     throw e;
                 }
-                warnings.accept(cause.problem().message() + "; still trying");
+                warnings.accept(e.problem().message() + "; still trying");
             }
         }
         return unread.remove();

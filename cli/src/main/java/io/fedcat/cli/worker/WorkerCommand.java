@@ -1,8 +1,8 @@
 package io.fedcat.cli.worker;
 
 import io.fedcat.cli.support.ExitCode;
+import io.fedcat.cli.support.Text;
 import io.fedcat.model.claim.LaneSet;
-import io.fedcat.model.codec.Json;
 import io.fedcat.model.codec.Omittable;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.workers.Running;
@@ -11,7 +11,6 @@ import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Event;
 import io.fedcat.workers.event.Listener;
 import io.fedcat.workers.event.Step;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -95,7 +94,7 @@ abstract class WorkerCommand extends StoreCommand {
     }
 
     private void printLine(Event event) {
-        if (wantsJson()) {
+        if (json()) {
             Line line = new Line(
                     event.step().name().toLowerCase(Locale.ROOT),
                     event.worker(),
@@ -105,7 +104,7 @@ abstract class WorkerCommand extends StoreCommand {
                     event.count(),
                     event.code().orElse(null),
                     event.detail());
-            out().println(new String(Json.write(line), StandardCharsets.UTF_8));
+            out().println(Text.json(line));
         }
     }
 }

@@ -2,6 +2,9 @@ package io.fedcat.model.change;
 
 import io.fedcat.model.Limits;
 import io.fedcat.model.codec.Omittable;
+import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
 
 /**
  * The positions {@code [from, to)} of one lane.
@@ -20,5 +23,26 @@ public record LaneRange(
     /** A range of a log. */
     public static LaneRange of(int lane, long from, long to) {
         return new LaneRange(lane, from, to, 0);
+    }
+
+    /** All that a lane of a log or a row store shows. */
+    public static LaneRange shownBy(Source source, int lane) {
+        LaneBounds bounds = source.lanes();
+        long revision = source.kind() == SourceKind.ROWS ? bounds.revision().get(lane) : 0;
+        return new LaneRange(lane, bounds.start().get(lane), bounds.end().get(lane), revision);
+    }
+
+    public long length() {
+        return to - from;
+    }
+
+    /** The part of it below a position. */
+    public LaneRange upTo(long position) {
+        return new LaneRange(lane, from, Math.min(position, to), revision);
+    }
+
+    /** The part of it from a position on. */
+    public LaneRange onFrom(long position) {
+        return new LaneRange(lane, Math.max(position, from), to, revision);
     }
 }

@@ -1,5 +1,6 @@
 package io.fedcat.stores;
 
+import io.fedcat.model.schema.ColumnType;
 import java.util.Map;
 
 /**
@@ -20,7 +21,15 @@ public record DataFile(String path, long rows, long bytes, Map<Integer, Range> r
      * Every value of a column in the file, but for nulls, lies between these two, inclusive. They are of the column's
      * {@link io.fedcat.stores.row.Values class}. Strings are ordered by code point.
      */
-    public record Range(Object least, Object most) {}
+    public record Range(Object least, Object most) {
+        /** Engines and file writers differ on where NaN and -0.0 go, and on whether bytes have a sign. */
+        public static boolean canRuleOut(ColumnType type) {
+            return switch (type.kind()) {
+                case FLOAT, DOUBLE, UUID, BINARY -> false;
+                default -> true;
+            };
+        }
+    }
 
     public DataFile {
         ranges = Map.copyOf(ranges);

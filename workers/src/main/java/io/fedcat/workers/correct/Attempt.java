@@ -1,6 +1,7 @@
 package io.fedcat.workers.correct;
 
 import io.fedcat.model.change.Correct;
+import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.Problem;
 import io.fedcat.model.schema.Schema;
@@ -9,7 +10,6 @@ import io.fedcat.model.table.Table;
 import io.fedcat.stores.RowStore;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.workers.event.Step;
-import io.fedcat.workers.turn.Lanes;
 import io.fedcat.workers.turn.RowWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,8 +93,8 @@ final class Attempt {
 
     private static List<Integer> lanesWith(List<Object> key, Source source, Projection columns, RowStore store) {
         return IntStream.range(0, source.lanes().count())
-                .filter(lane ->
-                        !store.find(Lanes.visible(source, lane), columns, key).isEmpty())
+                .filter(lane -> !store.find(LaneRange.shownBy(source, lane), columns, key)
+                        .isEmpty())
                 .boxed()
                 .toList();
     }

@@ -6,7 +6,6 @@ import io.fedcat.model.table.Table;
 import io.fedcat.stores.RowStore;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
-import io.fedcat.workers.turn.Lanes;
 import io.fedcat.workers.turn.RowWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +27,7 @@ final class LaneEdits {
         this.writer = writer;
         this.store = store;
         this.columns = Projection.all(writer.table(), writer.source());
-        this.visible = Lanes.visible(writer.source(), lane);
+        this.visible = LaneRange.shownBy(writer.source(), lane);
     }
 
     /** Returns whether the lane has a row with the edit's key. */

@@ -12,7 +12,6 @@ import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
 import io.fedcat.workers.event.Step;
-import io.fedcat.workers.turn.Lanes;
 import io.fedcat.workers.turn.Turn;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,7 +83,7 @@ final class Copy {
 
             private void end(long position) {
                 if (!ended && position > range.from()) {
-                    copied.add(Lanes.upTo(range, position));
+                    copied.add(range.upTo(position));
                 }
                 ended = true;
             }

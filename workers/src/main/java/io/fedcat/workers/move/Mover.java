@@ -14,7 +14,6 @@ import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.turn.Catalog;
-import io.fedcat.workers.turn.Lanes;
 import io.fedcat.workers.turn.Patience;
 import io.fedcat.workers.turn.Turn;
 import java.time.Duration;
@@ -129,7 +128,7 @@ public final class Mover extends Worker {
     private List<LaneRange> atRevisionsOf(Table table, List<LaneRange> ranges) {
         Source source = table.source(route.from());
         return ranges.stream()
-                .map(range -> Lanes.upTo(Lanes.visible(source, range.lane()), range.to()))
+                .map(range -> LaneRange.shownBy(source, range.lane()).upTo(range.to()))
                 .toList();
     }
 }

@@ -7,7 +7,6 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.LaneStore;
 import io.fedcat.stores.Stores;
-import io.fedcat.workers.turn.Lanes;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -59,14 +58,14 @@ final class Schedule {
     List<LaneRange> ranges(Table table, LaneSet block, long mostPositions) {
         List<LaneRange> old =
                 before(table, block, clock.instant().minus(route.leave())).toList();
-        long positions = old.stream().mapToLong(Lanes::length).sum();
+        long positions = old.stream().mapToLong(LaneRange::length).sum();
         if (positions <= mostPositions) {
             return old;
         }
         // Every lane gets the same share of its backlog moved, so that none falls behind the others.
         double share = (double) mostPositions / positions;
         return old.stream()
-                .map(range -> Lanes.upTo(range, range.from() + (long) Math.ceil(Lanes.length(range) * share)))
+                .map(range -> range.upTo(range.from() + (long) Math.ceil(range.length() * share)))
                 .toList();
     }
 
@@ -78,10 +77,10 @@ final class Schedule {
         Source source = table.source(route.from());
         LaneStore store = stores.lanes(table, source);
         return block.stream()
-                .mapToObj(lane -> Lanes.visible(source, lane))
-                .filter(range -> Lanes.length(range) > 0 && !isStopped(table, range))
-                .map(range -> Lanes.upTo(range, store.positionAt(range, time)))
-                .filter(range -> Lanes.length(range) > 0);
+                .mapToObj(lane -> LaneRange.shownBy(source, lane))
+                .filter(range -> range.length() > 0 && !isStopped(table, range))
+                .map(range -> range.upTo(store.positionAt(range, time)))
+                .filter(range -> range.length() > 0);
     }
 
     private boolean isStopped(Table table, LaneRange range) {

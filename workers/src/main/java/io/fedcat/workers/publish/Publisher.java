@@ -12,7 +12,6 @@ import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.turn.Catalog;
-import io.fedcat.workers.turn.Lanes;
 import io.fedcat.workers.turn.Turn;
 import java.time.Duration;
 import java.util.List;
@@ -101,7 +100,7 @@ public final class Publisher extends Worker {
     }
 
     private boolean commit(Turn turn, Table table, List<LaneRange> ranges) {
-        long records = ranges.stream().mapToLong(Lanes::length).sum();
+        long records = ranges.stream().mapToLong(LaneRange::length).sum();
         String what = records + " positions";
         turn.report(Step.STAGED, records, what);
         Publish publish =

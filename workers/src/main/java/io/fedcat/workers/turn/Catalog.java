@@ -1,5 +1,7 @@
 package io.fedcat.workers.turn;
 
+import static io.fedcat.client.Blocking.await;
+
 import io.fedcat.model.claim.Claim;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.error.CatalogException;
@@ -13,8 +15,6 @@ import io.fedcat.model.table.Table;
 import io.fedcat.workers.WorkerContext;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 
 /** The catalog as a worker uses it: one table, and calls that block. They throw {@link CatalogException}. */
@@ -27,7 +27,7 @@ public final class Catalog {
 
     /** The table as of now. */
     public Table table() {
-        return join(context.client().cut(context.table())).table();
+        return await(context.client().cut(context.table())).table();
     }
 
     public Optional<Table> tableUnlessDropped() {
@@ -42,32 +42,24 @@ public final class Catalog {
     }
 
     public List<Claim> claims(String source, ClaimKind kind) {
-        return join(context.client().claims(context.table())).claims().stream()
+        return await(context.client().claims(context.table())).claims().stream()
                 .filter(claim -> claim.source().equals(source) && claim.kind() == kind)
                 .toList();
     }
 
     public Retention retention() {
-        return join(context.client().retention(context.table()));
+        return await(context.client().retention(context.table()));
     }
 
     /** Sends a request, always under one id, until it is saved or refused or patience runs out. */
     <R extends Receipt> Outcome<R> settle(Request<R> request, Consumer<Outcome.Unknown<R>> onRetry) {
         Patience patience = new Patience(context.patience());
-        RequestId id = join(context.client().newRequestId());
-        Outcome<R> outcome = join(context.client().submit(id, request));
+        RequestId id = await(context.client().newRequestId());
+        Outcome<R> outcome = await(context.client().submit(id, request));
         while (outcome instanceof Outcome.Unknown<R> unknown && !unknown.forgotten() && patience.pause()) {
             onRetry.accept(unknown);
-            outcome = join(context.client().submit(id, request));
+            outcome = await(context.client().submit(id, request));
         }
         return outcome;
-    }
-
-    private static <T> T join(CompletableFuture<T> future) {
-        try {
-            return future.join();
-        } catch (CompletionException e) {
-            throw e.getCause() instanceof CatalogException cause ? cause : e;
-        }
     }
 }

@@ -5,7 +5,6 @@ import io.fedcat.stores.DataFile;
 import io.fedcat.stores.row.Values;
 import java.util.Arrays;
 import java.util.List;
-import java.util.UUID;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -98,7 +97,7 @@ public sealed interface Filter {
         @Override
         public boolean mayMatch(DataFile file) {
             DataFile.Range range = file.ranges().get(column.id());
-            if (range == null || !hasAgreedOrder()) {
+            if (range == null || !DataFile.Range.canRuleOut(column.type())) {
                 return true;
             }
             return switch (operator) {
@@ -118,14 +117,6 @@ public sealed interface Filter {
         @Override
         public Filter map(UnaryOperator<Column> replace) {
             return new Compare(replace.apply(column), operator, value);
-        }
-
-        /** Engines and file writers differ on where NaN and -0.0 go, and on whether bytes have a sign. */
-        private boolean hasAgreedOrder() {
-            return switch (column.type().kind()) {
-                case FLOAT, DOUBLE, UUID, BINARY -> false;
-                default -> true;
-            };
         }
 
         @SuppressWarnings("unchecked") // Both are of the column's class.

@@ -1,8 +1,9 @@
 package io.fedcat.engines.splits;
 
+import static io.fedcat.client.Blocking.await;
+
 import io.fedcat.client.FedcatClient;
 import io.fedcat.client.PinnedCut;
-import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.Receipt;
@@ -16,7 +17,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -53,7 +53,7 @@ final class PinKeeper {
     }
 
     static HeldCut newest(FedcatClient client, List<TableName> tables, Duration ttl) {
-        PinnedCut cut = join(client.cut(tables));
+        PinnedCut cut = await(client.cut(tables));
         PinKeeper keeper = new PinKeeper(client, cut.version(), ttl);
         keeper.requestAfter(cut.pinRemaining().dividedBy(2));
         return new HeldCut(cut.cut(), keeper::release);
@@ -62,8 +62,9 @@ final class PinKeeper {
     static HeldCut at(FedcatClient client, long version, List<TableName> tables, Duration ttl) {
         PinKeeper keeper = new PinKeeper(client, version, ttl);
         try {
-            join(keeper.request()).orThrow();
-            return new HeldCut(join(client.cutAtPin(keeper.take.name(), tables)).cut(), keeper::release);
+            await(keeper.request()).orThrow();
+            return new HeldCut(
+                    await(client.cutAtPin(keeper.take.name(), tables)).cut(), keeper::release);
         } catch (RuntimeException e) {
             keeper.release();
             throw e;
@@ -123,14 +124,6 @@ final class PinKeeper {
             nextRequest.cancel(false);
         }
         return first ? Optional.ofNullable(lastRequest) : Optional.empty();
-    }
-
-    static <T> T join(CompletableFuture<T> future) {
-        try {
-            return future.join();
-        } catch (CompletionException e) {
-            throw e.getCause() instanceof CatalogException refusal ? refusal : e;
-        }
     }
 
     private static ScheduledThreadPoolExecutor timer() {

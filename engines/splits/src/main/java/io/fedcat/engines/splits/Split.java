@@ -18,7 +18,7 @@ public sealed interface Split {
     record OfLane(String source, LaneRange range) implements Split {
         @Override
         public long mostRows() {
-            return range.to() - range.from();
+            return range.length();
         }
 
         @Override

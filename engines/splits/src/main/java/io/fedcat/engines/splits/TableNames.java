@@ -1,5 +1,7 @@
 package io.fedcat.engines.splits;
 
+import static io.fedcat.client.Blocking.await;
+
 import io.fedcat.client.FedcatClient;
 import io.fedcat.model.Limits;
 import io.fedcat.model.report.TableList;
@@ -8,7 +10,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The names of a catalog's tables, in order, for an engine's SHOW TABLES. Pages are fetched as they are needed. */
+/** The names of a catalog's tables, in order. Pages are fetched as they are needed. */
 public final class TableNames {
     private TableNames() {}
 
@@ -20,17 +22,20 @@ public final class TableNames {
         return list(client, namespace);
     }
 
-    private static Stream<TableName> list(FedcatClient client, @Nullable String namespace) {
+    /** @param namespace null for all */
+    public static Stream<TableList> pages(FedcatClient client, @Nullable String namespace) {
         return Stream.iterate(
-                        page(client, namespace, null),
-                        Objects::nonNull,
-                        last -> last.more() ? page(client, namespace, lastOf(last)) : null)
-                .flatMap(page -> page.tables().stream())
-                .map(TableList.Entry::name);
+                page(client, namespace, null),
+                Objects::nonNull,
+                last -> last.more() ? page(client, namespace, lastOf(last)) : null);
+    }
+
+    private static Stream<TableName> list(FedcatClient client, @Nullable String namespace) {
+        return pages(client, namespace).flatMap(page -> page.tables().stream()).map(TableList.Entry::name);
     }
 
     private static TableList page(FedcatClient client, @Nullable String namespace, @Nullable TableName after) {
-        return PinKeeper.join(client.tables(namespace, after, Limits.PAGE_SIZE));
+        return await(client.tables(namespace, after, Limits.PAGE_SIZE));
     }
 
     private static TableName lastOf(TableList page) {

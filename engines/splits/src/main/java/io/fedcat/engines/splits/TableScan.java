@@ -4,7 +4,6 @@ import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.table.FileBounds;
-import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
@@ -15,7 +14,6 @@ import io.fedcat.stores.row.RowReader;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -131,17 +129,13 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
     }
 
     private static Stream<Split> laneSplits(Source source) {
-        LaneBounds bounds = source.lanes();
-        return IntStream.range(0, bounds.count()).boxed().flatMap(lane -> {
-            long end = bounds.end().get(lane);
-            long revision = source.kind() == SourceKind.ROWS ? bounds.revision().get(lane) : 0;
-            return LongStream.iterate(bounds.start().get(lane), from -> from < end, from -> stop(from, end))
-                    .mapToObj(from ->
-                            new Split.OfLane(source.name(), new LaneRange(lane, from, stop(from, end), revision)));
-        });
+        return IntStream.range(0, source.lanes().count())
+                .mapToObj(lane -> LaneRange.shownBy(source, lane))
+                .flatMap(lane -> Stream.iterate(lane, rest -> rest.length() > 0, rest -> rest.onFrom(stop(rest))))
+                .map(rest -> new Split.OfLane(source.name(), rest.upTo(stop(rest))));
     }
 
-    private static long stop(long from, long end) {
-        return from + Math.min(SPLIT_POSITIONS, end - from);
+    private static long stop(LaneRange rest) {
+        return rest.from() + Math.min(SPLIT_POSITIONS, rest.length());
     }
 }

@@ -79,7 +79,7 @@ final class JdbcRowStore implements RowStore {
 
     @Override
     public long positionAt(LaneRange range, Instant time) {
-        if (range.from() >= range.to()) {
+        if (range.length() <= 0) {
             return range.to();
         }
         return database.read(range.lane(), connection -> versions(connection).positionAt(range, time.toEpochMilli()));

@@ -33,13 +33,13 @@ final class PagedReader implements RowReader {
 
     @Override
     public @Nullable Row next() {
-        if (index == page.size() && rest.from() < rest.to()) {
+        if (index == page.size() && rest.length() > 0) {
             page = pages.first(rest, PAGE_ROWS);
             index = 0;
-            long from = page.size() < PAGE_ROWS
-                    ? rest.to()
-                    : page.get(PAGE_ROWS - 1).position() + 1;
-            rest = new LaneRange(rest.lane(), from, rest.to(), rest.revision());
+            rest = rest.onFrom(
+                    page.size() < PAGE_ROWS
+                            ? rest.to()
+                            : page.get(PAGE_ROWS - 1).position() + 1);
         }
         if (index == page.size()) {
             return null;

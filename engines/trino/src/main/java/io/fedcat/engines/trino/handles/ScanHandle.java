@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.DataFile;
 import io.trino.spi.connector.ColumnHandle;
 import io.trino.spi.connector.ConnectorTableHandle;
 import io.trino.spi.predicate.TupleDomain;
@@ -42,7 +43,7 @@ public record ScanHandle(
     /** Also wants this, as far as ranges of values can tell. */
     public ScanHandle where(TupleDomain<ColumnHandle> more) {
         TupleDomain<ColumnHandle> usable = more.filter((column, domain) ->
-                TrinoTypes.isPrunable(((ColumnRef) column).in(table).type()));
+                DataFile.Range.canRuleOut(((ColumnRef) column).in(table).type()));
         return new ScanHandle(table, version, wanted.intersect(usable));
     }
 

@@ -59,14 +59,6 @@ public final class TrinoTypes {
         };
     }
 
-    /** A file's ranges leave out NaN, and writers differ on whether bytes have a sign. */
-    static boolean isPrunable(ColumnType type) {
-        return switch (type.kind()) {
-            case FLOAT, DOUBLE, UUID, BINARY -> false;
-            default -> true;
-        };
-    }
-
     /** A row's value, in the class that Trino holds its type in. */
     public static Object toTrino(Object value, ColumnType type) {
         return switch (type.kind()) {

@@ -1,6 +1,7 @@
 package io.fedcat.stores.iceberg.parquet;
 
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.stores.DataFile;
 import java.util.Optional;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
@@ -23,12 +24,9 @@ public final class IcebergTypes {
         };
     }
 
-    /** Whether files keep a range of this type. Floats have NaN, and engines differ on the order of the others. */
+    /** Whether our files keep a range of this type. */
     public static boolean hasRange(ColumnType type) {
-        return switch (type.kind()) {
-            case BOOLEAN, FLOAT, DOUBLE, UUID, BINARY -> false;
-            default -> true;
-        };
+        return DataFile.Range.canRuleOut(type) && type.kind() != ColumnType.Kind.BOOLEAN;
     }
 
     /** A column's value, from Iceberg's days, microseconds or characters. */
