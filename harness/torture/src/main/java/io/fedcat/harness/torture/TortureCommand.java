@@ -66,9 +66,16 @@ public final class TortureCommand implements Callable<Integer> {
     int replicas;
 
     @Option(
+            names = "--zones",
+            paramLabel = "N",
+            description = "Deal the nodes out to zones, which can then fail whole. Default: 2 in a rush, or else none.")
+    int zones;
+
+    @Option(
             names = "--secured",
             description =
-                    "Start the cluster with TLS, and use an access key. With --catalog, set FEDCAT_CREDENTIAL_FILE and FEDCAT_CA_FILE instead.")
+                    "Use TLS and an access key, and change keys and grants all through the run. With --catalog, FEDCAT_CA_FILE"
+                            + " and FEDCAT_CREDENTIAL_FILE must be set, the latter to an admin's key.")
     boolean secured;
 
     @Option(
@@ -143,6 +150,7 @@ public final class TortureCommand implements Callable<Integer> {
                 Duration.ofSeconds(seconds),
                 voters,
                 replicas,
+                zones,
                 Duration.ofSeconds(retentionSeconds),
                 faults,
                 namedCatalog(),

@@ -2,7 +2,11 @@ package io.fedcat.harness.torture.checks;
 
 import io.fedcat.harness.torture.checks.model.TableState;
 import io.fedcat.harness.torture.history.Event.Restored;
+import io.fedcat.harness.torture.history.Event.Resumed;
+import io.fedcat.harness.torture.history.Event.TableSeen;
 import io.fedcat.harness.torture.history.Promise;
+import io.fedcat.model.request.AcquireClaim;
+import io.fedcat.model.request.Receipt;
 import io.fedcat.model.table.Table;
 import java.util.List;
 import java.util.Optional;
@@ -11,6 +15,37 @@ import java.util.Optional;
 record RestoreCheck(Evidence evidence, Findings findings) {
     void run() {
         evidence.recording().all(Restored.class).forEach(this::check);
+        List<Resumed> resumed = evidence.recording().all(Resumed.class).toList();
+        if (!resumed.isEmpty()) {
+            Resumed before = highestOfTheOldCluster();
+            for (Resumed next : resumed) {
+                expectAbove(before, next);
+                before = next;
+            }
+        }
+    }
+
+    private Resumed highestOfTheOldCluster() {
+        return new Resumed(
+                evidence.versions().least(Long.MAX_VALUE),
+                evidence.ledger()
+                        .of(AcquireClaim.class)
+                        .flatMap(asked -> asked.receipt(Receipt.Granted.class).stream())
+                        .mapToLong(granted -> granted.claim().token())
+                        .max()
+                        .orElse(0),
+                evidence.recording()
+                        .all(TableSeen.class)
+                        .mapToLong(seen -> seen.table().id())
+                        .max()
+                        .orElse(0));
+    }
+
+    private void expectAbove(Resumed before, Resumed next) {
+        findings.expect(
+                Promise.RESTORE_REUSES_NOTHING,
+                next.version() > before.version() && next.token() > before.token() && next.tableId() > before.tableId(),
+                () -> "%s came after %s".formatted(next, before));
     }
 
     private void check(Restored restored) {

@@ -6,7 +6,6 @@ import io.fedcat.harness.torture.history.Recorder;
 import io.fedcat.harness.torture.workload.Dice;
 import io.fedcat.local.LocalNode;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -21,11 +20,11 @@ record Departures(Operator operator, Recorder recorder) {
                 new Fault(
                         "stop-any",
                         Fault.Reach.ALONE,
-                        episode -> stop(episode, Dice.any(serving(), episode.random()))));
+                        episode -> stop(episode, Dice.any(operator.serving(), episode.random()))));
     }
 
     private Optional<Episode.Blow> stop(Episode episode, LocalNode node) {
-        List<String> others = serving().stream()
+        List<String> others = operator.serving().stream()
                 .filter(other -> !other.equals(node))
                 .map(LocalNode::name)
                 .toList();
@@ -36,11 +35,5 @@ record Departures(Operator operator, Recorder recorder) {
         recorder.record(new Departure(node.name(), others, calmFrom, signalled, recorder.now()));
         episode.onHealing(node::start);
         return Episode.Blow.of(node);
-    }
-
-    private List<LocalNode> serving() {
-        List<LocalNode> nodes = new ArrayList<>(operator.voters());
-        nodes.addAll(operator.cluster().replicas());
-        return nodes;
     }
 }

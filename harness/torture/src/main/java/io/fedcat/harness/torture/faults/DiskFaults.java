@@ -23,7 +23,6 @@ final class DiskFaults {
     private static final Duration FALLING_BEHIND = Duration.ofMillis(1500);
 
     private static final Duration TIME_TO_ELECT = Duration.ofSeconds(2);
-    private static final Duration TIME_TO_START = Duration.ofSeconds(20);
 
     private final Operator operator;
     private final Victims victims;
@@ -119,7 +118,7 @@ final class DiskFaults {
         }
         operator.cluster().network().heal();
         String detail = restart(forgetful, episode) + " joins " + behind;
-        awaitAnswer(forgetful);
+        Operator.awaitAnswer(forgetful);
         Pace.sleep(TIME_TO_ELECT);
         return Episode.Blow.stranding(operator.cluster().nodes(), detail);
     }
@@ -169,7 +168,7 @@ final class DiskFaults {
         network.heal();
         String detail = "%s joins %s, as %s replaces %s; %s killed"
                 .formatted(restart(forgetful, episode), behind, joining, leaving, dead);
-        awaitAnswer(forgetful);
+        Operator.awaitAnswer(forgetful);
         Pace.sleep(TIME_TO_ELECT);
         return Episode.Blow.of(detail);
     }
@@ -211,7 +210,7 @@ final class DiskFaults {
         }
         episode.onHealing(operator.cluster().network()::heal);
         node.start();
-        awaitAnswer(node);
+        Operator.awaitAnswer(node);
         Pace.sleepUpTo(800, episode.random());
         node.kill();
         node.start();
@@ -233,9 +232,5 @@ final class DiskFaults {
         }
         node.start();
         return node + (rebooted ? " without its witness" : " with its witness");
-    }
-
-    private static void awaitAnswer(LocalNode node) {
-        Pace.until(TIME_TO_START, () -> !node.isRunning() || node.status().isPresent());
     }
 }

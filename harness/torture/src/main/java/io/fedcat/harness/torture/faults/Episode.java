@@ -9,6 +9,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 
 /** Faults that overlap, and are healed together. It keeps them within what the promises rest on. */
 final class Episode {
@@ -46,6 +49,34 @@ final class Episode {
 
     void onHealing(Runnable cure) {
         cures.add(cure);
+    }
+
+    /** Until the healing. */
+    void kill(List<LocalNode> nodes) {
+        nodes.forEach(LocalNode::kill);
+        nodes.forEach(node -> onHealing(node::start));
+    }
+
+    /** Until the healing. */
+    void freeze(List<LocalNode> nodes) {
+        nodes.forEach(LocalNode::freeze);
+        nodes.forEach(node -> onHealing(node::thaw));
+    }
+
+    /** Deals a blow again and again, on a thread of its own, until the healing. */
+    void repeat(String name, Consumer<Random> blow) {
+        Random dice = new Random(random.nextLong());
+        AtomicBoolean healing = new AtomicBoolean();
+        Runnable blows = () -> {
+            while (!healing.get()) {
+                blow.accept(dice);
+            }
+        };
+        CompletableFuture<Void> dealt = CompletableFuture.runAsync(blows, task -> new Thread(task, name).start());
+        onHealing(() -> {
+            healing.set(true);
+            dealt.join();
+        });
     }
 
     /** In no fixed order, and not quite at once. */

@@ -7,12 +7,9 @@ import io.fedcat.harness.torture.workload.Dice;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.local.LocalNode;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /**
@@ -45,19 +42,10 @@ record Flickers(Operator operator, Recorder recorder) {
 
     private Fault repeated(String kind, Consumer<Random> blow) {
         return new Fault(kind, Fault.Reach.ALONE, episode -> {
-            Random random = new Random(episode.random().nextLong());
-            AtomicBoolean healing = new AtomicBoolean();
-            Runnable blows = () -> {
-                while (!healing.get()) {
-                    blow.accept(random);
-                    cluster().network().heal();
-                    Pace.sleepUpTo(BRIEF_MS, random);
-                }
-            };
-            CompletableFuture<Void> dealt = CompletableFuture.runAsync(blows, task -> new Thread(task, kind).start());
-            episode.onHealing(() -> {
-                healing.set(true);
-                dealt.join();
+            episode.repeat(kind, random -> {
+                blow.accept(random);
+                cluster().network().heal();
+                Pace.sleepUpTo(BRIEF_MS, random);
             });
             return Episode.Blow.of("again and again");
         });
@@ -108,9 +96,7 @@ record Flickers(Operator operator, Recorder recorder) {
     }
 
     private LocalNode any(Random random) {
-        List<LocalNode> nodes = new ArrayList<>(operator.voters());
-        nodes.addAll(cluster().replicas());
-        return Dice.any(nodes, random);
+        return Dice.any(operator.serving(), random);
     }
 
     private List<LocalNode> others(LocalNode node) {

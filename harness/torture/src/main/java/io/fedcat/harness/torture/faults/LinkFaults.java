@@ -17,7 +17,10 @@ record LinkFaults(LocalCluster cluster, Victims victims) {
                 fault("partition", Fault.Reach.MINORITY, episode -> isolate(episode, victims.minority())),
                 fault("isolate", Fault.Reach.MINORITY, episode -> isolate(episode, 1)),
                 fault("partition-all", Fault.Reach.ANY, this::shatter),
-                fault("one-way-partition", Fault.Reach.MINORITY, this::oneWay),
+                fault(
+                        "one-way-partition",
+                        Fault.Reach.MINORITY,
+                        episode -> oneWay(episode, victims.inOrder(episode).get(0))),
                 fault("bridged-partition", Fault.Reach.MINORITY, this::bridge),
                 fault("slow-links", Fault.Reach.ANY, this::slow));
     }
@@ -40,8 +43,7 @@ record LinkFaults(LocalCluster cluster, Victims victims) {
         return Episode.Blow.stranding(cluster.nodes(), "each from every other");
     }
 
-    private Optional<Episode.Blow> oneWay(Episode episode) {
-        LocalNode node = victims.inOrder(episode).get(0);
+    Optional<Episode.Blow> oneWay(Episode episode, LocalNode node) {
         boolean deaf = episode.random().nextBoolean();
         others(node).forEach(other -> cluster.network().drop(deaf ? other : node, deaf ? node : other));
         return Episode.Blow.stranding(List.of(node), node + (deaf ? " hears nobody" : " is heard by nobody"));

@@ -75,6 +75,8 @@ public final class Nemesis {
         }
         onRequest.addAll(new Departures(operator, recorder).all());
         onRequest.addAll(disks.whileVotersChange());
+        onRequest.add(processes.starvedReboot());
+        onRequest.addAll(new ZoneFaults(operator, progress).all());
     }
 
     /** Adds the brief faults. Deals these kinds, or if none is named, the brief ones and those that replace a leader. */

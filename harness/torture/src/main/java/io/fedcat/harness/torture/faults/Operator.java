@@ -16,12 +16,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Knows who the voters are, and after each episode does what an operator may: restart a node, or give it a new disk. */
 final class Operator {
     /** The promise is of a few seconds. */
     private static final Duration TIME_TO_LIST = Duration.ofSeconds(15);
+
+    private static final Duration TIME_TO_START = Duration.ofSeconds(20);
 
     private final LocalCluster cluster;
     private final Progress progress;
@@ -47,6 +50,11 @@ final class Operator {
     /** As they will be once the change under way, if any, is done. */
     List<LocalNode> voters() {
         return List.copyOf(voters);
+    }
+
+    /** The voters, and then the read replicas. */
+    List<LocalNode> serving() {
+        return Stream.concat(voters.stream(), cluster.replicas().stream()).toList();
     }
 
     LocalNode outsider() {
@@ -123,6 +131,11 @@ final class Operator {
                         .allMatch(voter -> voter.status()
                                 .filter(status -> Set.copyOf(status.replicas()).equals(running))
                                 .isPresent()));
+    }
+
+    /** Waits for a node that was started to say anything at all, or to stop. */
+    static void awaitAnswer(LocalNode node) {
+        Pace.until(TIME_TO_START, () -> !node.isRunning() || node.status().isPresent());
     }
 
     private boolean awaitReplicas() {

@@ -1,5 +1,6 @@
 package io.fedcat.harness.torture.faults;
 
+import io.fedcat.harness.torture.history.Pace;
 import io.fedcat.harness.torture.history.Promise;
 import io.fedcat.local.LocalNode;
 import java.time.Duration;
@@ -9,6 +10,14 @@ import java.util.Optional;
 /** Faults of nodes' processes, clocks and membership. */
 record ProcessFaults(Operator operator, Victims victims, Progress progress) {
     private static final Duration CLOCK_ERROR = Duration.ofMinutes(15);
+
+    /** Long enough for many elections to fail, and for requests to pile up. */
+    private static final Duration FAMINE = Duration.ofSeconds(15);
+
+    private static final int LONGEST_TURN_MS = 60;
+
+    /** Longer than a follower waits for its leader. */
+    private static final int LONGEST_WAIT_MS = 500;
 
     List<Fault> all() {
         return List.of(
@@ -34,10 +43,35 @@ record ProcessFaults(Operator operator, Victims victims, Progress progress) {
                 new Fault("clock-behind", Fault.Reach.MINORITY, episode -> shiftClock(episode, CLOCK_ERROR.negated())));
     }
 
+    Fault starvedReboot() {
+        return new Fault("reboot-all-starved", Fault.Reach.ALONE, this::rebootStarved);
+    }
+
+    /**
+     * Cold nodes meet the whole load on a machine that has little time for them. They need not serve meanwhile (5.2), but
+     * the backlog must not keep them down afterwards.
+     */
+    private Optional<Episode.Blow> rebootStarved(Episode episode) {
+        List<LocalNode> nodes = operator.voters();
+        nodes.forEach(LocalNode::kill);
+        nodes.forEach(LocalNode::forgetWitness);
+        nodes.forEach(LocalNode::start);
+        nodes.forEach(Operator::awaitAnswer);
+        for (LocalNode node : nodes) {
+            episode.repeat("starving " + node, random -> {
+                node.freeze();
+                Pace.sleepUpTo(LONGEST_WAIT_MS, random);
+                node.thaw();
+                Pace.sleepUpTo(LONGEST_TURN_MS, random);
+            });
+        }
+        Pace.sleep(FAMINE);
+        return Episode.Blow.of(nodes);
+    }
+
     private Optional<Episode.Blow> kill(Episode episode, int count) {
         return victims.take(episode, count).flatMap(nodes -> {
-            nodes.forEach(LocalNode::kill);
-            nodes.forEach(node -> episode.onHealing(node::start));
+            episode.kill(nodes);
             return Episode.Blow.stranding(strandedWithout(nodes), nodes);
         });
     }
@@ -63,17 +97,15 @@ record ProcessFaults(Operator operator, Victims victims, Progress progress) {
 
     private Optional<Episode.Blow> reboot(Episode episode, int count) {
         return victims.take(episode, count).flatMap(nodes -> {
-            nodes.forEach(LocalNode::kill);
+            episode.kill(nodes);
             nodes.forEach(LocalNode::forgetWitness);
-            nodes.forEach(node -> episode.onHealing(node::start));
             return Episode.Blow.stranding(strandedWithout(nodes), nodes);
         });
     }
 
     private Optional<Episode.Blow> freeze(Episode episode, int count) {
         return victims.take(episode, count).flatMap(nodes -> {
-            nodes.forEach(LocalNode::freeze);
-            nodes.forEach(node -> episode.onHealing(node::thaw));
+            episode.freeze(nodes);
             return Episode.Blow.stranding(strandedWithout(nodes), nodes);
         });
     }

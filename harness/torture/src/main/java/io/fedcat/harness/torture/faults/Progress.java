@@ -1,9 +1,12 @@
 package io.fedcat.harness.torture.faults;
 
+import io.fedcat.client.FedcatClient;
+import io.fedcat.harness.torture.history.Pace;
 import io.fedcat.harness.torture.history.Promise;
 import io.fedcat.harness.torture.wire.Node;
 import io.fedcat.harness.torture.wire.Wire;
 import io.fedcat.harness.torture.wire.Writes;
+import io.fedcat.harness.torture.workload.JavaClient;
 import io.fedcat.harness.torture.workload.Tables;
 import io.fedcat.local.LocalNode;
 import io.fedcat.model.request.Commit;
@@ -21,6 +24,7 @@ public final class Progress {
     public static final Duration PATIENCE = Duration.ofSeconds(90);
 
     private static final String NAME = "inspector";
+    private static final int CUTS_TO_SETTLE = 20;
 
     private final Wire wire;
     private final Tables tables;
@@ -56,6 +60,28 @@ public final class Progress {
                                     .join()
                                     .isPresent());
         }
+    }
+
+    /** A client that has settled on a node of its zone, if one serves. */
+    JavaClient settleIn(String zone) {
+        // No two clients may share a name, since each is held to an order of its own.
+        String name = "resident of %s %d".formatted(zone, wire.recorder().now());
+        JavaClient client =
+                new JavaClient(name, FedcatClient.connect(wire.direct().withZone(zone)), wire);
+        for (int i = 0; i < CUTS_TO_SETTLE; i++) {
+            demandCut(client, "before any fault");
+            Pace.sleep(Duration.ofMillis(50));
+        }
+        return client;
+    }
+
+    void demandCut(JavaClient client, String when) {
+        wire.recorder()
+                .demand(
+                        Promise.CLIENT_MOVES,
+                        () -> "a Java client to get a cut " + when,
+                        PATIENCE,
+                        () -> client.cut(List.of(tables.real())).join().isPresent());
     }
 
     boolean allServe(Set<String> names) {

@@ -41,15 +41,13 @@ record ReplicaFaults(Operator operator, Victims victims, Progress progress) {
 
     private Optional<Episode.Blow> kill(Episode episode) {
         List<LocalNode> nodes = some(episode).stream().filter(episode::take).toList();
-        nodes.forEach(LocalNode::kill);
-        nodes.forEach(node -> episode.onHealing(node::start));
+        episode.kill(nodes);
         return nodes.isEmpty() ? Optional.empty() : Episode.Blow.of(nodes);
     }
 
     private Optional<Episode.Blow> freeze(Episode episode) {
         List<LocalNode> nodes = some(episode).stream().filter(episode::take).toList();
-        nodes.forEach(LocalNode::freeze);
-        nodes.forEach(node -> episode.onHealing(node::thaw));
+        episode.freeze(nodes);
         return nodes.isEmpty() ? Optional.empty() : Episode.Blow.of(nodes);
     }
 
@@ -67,12 +65,8 @@ record ReplicaFaults(Operator operator, Victims victims, Progress progress) {
 
     private Optional<Episode.Blow> oneWay(Episode episode) {
         LocalNode node = any(episode);
-        boolean deaf = episode.random().nextBoolean();
-        Network network = network(episode);
-        operator.cluster().nodes().stream()
-                .filter(other -> !other.equals(node))
-                .forEach(other -> network.drop(deaf ? other : node, deaf ? node : other));
-        return Episode.Blow.stranding(List.of(node), node + (deaf ? " hears nobody" : " is heard by nobody"));
+        episode.onHealing(operator.cluster().network()::heal);
+        return new LinkFaults(operator.cluster(), victims).oneWay(episode, node);
     }
 
     /** Once the voters have forgotten it, it comes back as a new one would, for it keeps nothing. */

@@ -67,11 +67,14 @@ public sealed interface Event {
     record HistoryRead(Call call, TableName table, long after, int limit, History history) implements Event, Exchange {}
 
     /**
-     * A backup, and the first cut of a cluster that was restored from it.
+     * A backup, and a cut of a cluster that was restored from it.
      *
      * @param call the one that fetched the backup
      */
     record Restored(Call call, long backupVersion, long version, List<Table> tables) implements Event, Exchange {}
+
+    /** What a restored cluster gave out for its first commit, its first claim and its first new table. */
+    record Resumed(long version, long token, long tableId) implements Event {}
 
     /** A read that got an error, or no reply. */
     record FailedRead(

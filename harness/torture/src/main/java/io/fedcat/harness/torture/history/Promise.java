@@ -39,7 +39,10 @@ public enum Promise {
     REPLICA_SERVES("10.5", "a read replica that reaches a serving voter serves"),
     REPLICAS_LISTED("10.6", "the voters list the read replicas that run"),
     BACKUP_IS_ONE_VERSION("11.1", "a backup is one version, with every commit saved before it"),
-    RESTORE_REUSES_NOTHING("11.2", "a restored cluster gives out no version of the old one"),
+    RESTORE_REUSES_NOTHING("11.2", "a restored cluster gives out no version, token or id of the old one"),
+    LOST_VERSIONS("11.3", "a request that names a lost version is told of the restore"),
+    QUARANTINE("11.4", "a restored table is left alone until its quarantine is lifted"),
+    CLIENT_MOVES("zones", "a client whose zone is lost reads from another"),
     ACCESS_IS_FRESH("security", "a read obeys every change of keys and grants saved before it"),
     PROGRESS("progress", "after healing, every voter serves and all work gets done"),
     SCENARIO("scenario", "the run did what it set out to do");

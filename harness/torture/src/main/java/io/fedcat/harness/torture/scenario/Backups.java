@@ -1,17 +1,16 @@
 package io.fedcat.harness.torture.scenario;
 
-import io.fedcat.client.FedcatClient;
-import io.fedcat.harness.torture.history.Event.Restored;
 import io.fedcat.harness.torture.wire.Reads;
 import io.fedcat.harness.torture.wire.Wire;
+import io.fedcat.harness.torture.workload.Crew;
 import io.fedcat.local.LocalCluster;
-import io.fedcat.model.report.RestoreList;
-import io.fedcat.model.table.Cut;
 import io.fedcat.model.table.TableName;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -28,8 +27,15 @@ final class Backups {
         this.stage = stage;
     }
 
+    void join(Crew crew) {
+        // A restore would have to be told what to do with the keys.
+        if (stage.cluster().isPresent() && !stage.plan().secured()) {
+            crew.hire("archivist", Duration.ofMillis(100), this::takeIfDue);
+        }
+    }
+
     /** Spreads them evenly over the run. */
-    void takeIfDue(Random random) {
+    private void takeIfDue(Random random) {
         Wire wire = stage.wire();
         if (taken.size() < MOST && stage.recorder().now() >= dueAt) {
             wire.reads().backup("archivist", wire.anyNode(random)).join().ifPresent(backup -> {
@@ -39,24 +45,28 @@ final class Backups {
         }
     }
 
-    void restoreAll(List<TableName> tables) {
+    /** @param voters of each new cluster, which gets faults if it has more than one */
+    void restoreAll(List<TableName> tables, int voters, PrintWriter log) {
         for (int i = 0; i < taken.size(); i++) {
-            restore(taken.get(i), stage.plan().scratch().resolve("restore-" + i), tables);
+            Path dir = stage.plan().scratch().resolve("restore-" + i);
+            try (LocalCluster cluster = found(taken.get(i), dir, voters)) {
+                new Restoration(stage, cluster, taken.get(i).call(), tables).play(i, log);
+            }
         }
     }
 
-    private void restore(Reads.Backup backup, Path dir, List<TableName> tables) {
-        try (LocalCluster cluster = LocalCluster.in(dir.resolve("cluster"))
-                        .nodes(1)
-                        .restoring(Files.write(
-                                Files.createDirectories(dir).resolve("backup"),
-                                backup.bytes().getBytes()))
-                        .start();
-                FedcatClient client = cluster.connect()) {
-            RestoreList.Restore restore =
-                    client.cluster().restores(null).join().restores().get(0);
-            Cut cut = client.cut(tables).join().cut();
-            stage.recorder().record(new Restored(backup.call(), restore.backupVersion(), cut.version(), cut.tables()));
+    /** Only the first voter gets the backup, so the others must get it from that one. */
+    private static LocalCluster found(Reads.Backup backup, Path dir, int voters) {
+        try {
+            Path file = Files.write(
+                    Files.createDirectories(dir).resolve("backup"),
+                    backup.bytes().getBytes());
+            return LocalCluster.in(dir.resolve("cluster"))
+                    .nodes(voters)
+                    .jvmFlags("-XX:TieredStopAtLevel=1")
+                    .proxied()
+                    .restoring(file)
+                    .found();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -18,12 +18,14 @@ final class FaultRun {
     private FaultRun() {}
 
     static void play(Stage stage, PrintWriter log) {
-        play(stage, log, nemesis -> {
-            if (!stage.plan().faults().isEmpty()) {
-                nemesis.keepTo(stage.plan().faults());
-            }
-            return nemesis.run(stage.plan().length(), log);
-        });
+        play(stage, log, nemesis -> dealAsPlanned(nemesis, stage.plan(), log));
+    }
+
+    static boolean dealAsPlanned(Nemesis nemesis, Plan plan, PrintWriter log) {
+        if (!plan.faults().isEmpty()) {
+            nemesis.keepTo(plan.faults());
+        }
+        return nemesis.run(plan.length(), log);
     }
 
     /** @param deal deals the faults once the load is running, and says whether the cluster recovered */
@@ -42,7 +44,7 @@ final class FaultRun {
                             () -> stage.recorder()
                                     .record(new FaultSkipped(
                                             "of nodes", "the cluster is not this run's; deal them from outside")));
-            if (plan.secured() && stage.cluster().isPresent()) {
+            if (plan.secured()) {
                 workload.changeAccess();
             }
             stage.awaitTable(

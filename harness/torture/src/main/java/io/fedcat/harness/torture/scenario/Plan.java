@@ -10,7 +10,8 @@ import java.util.Set;
  * What the user has asked of a run.
  *
  * @param catalog the URLs of a running cluster; none to start one
- * @param secured whether the cluster that is started has TLS and credentials
+ * @param zones how many the nodes are dealt out to; zero for the scenario's own
+ * @param secured whether the cluster has TLS and credentials, and the run is its admin
  * @param retention of the cluster that is started; zero for the scenario's own
  * @param faults the kinds to deal; none for the usual ones
  * @param realStores whether to start Kafka and PostgreSQL for the real table
@@ -21,6 +22,7 @@ public record Plan(
         Duration length,
         int voters,
         int replicas,
+        int zones,
         Duration retention,
         Set<String> faults,
         List<URI> catalog,

@@ -5,7 +5,6 @@ import io.fedcat.harness.torture.workload.Tables;
 import io.fedcat.harness.torture.workload.rush.Rush;
 import io.fedcat.model.request.Commit;
 import java.io.PrintWriter;
-import java.time.Duration;
 import java.util.stream.Stream;
 
 /** A {@link FaultRun} on nodes that are all busy with cuts, with bursts of commits, brief faults and backups. */
@@ -21,15 +20,12 @@ final class RushRun {
             try (Rush rush = new Rush(stage.wire(), tables, plan.seed());
                     Crew crew = new Crew(stage.recorder(), plan.seed())) {
                 rush.start();
-                // A restore would have to be told what to do with the keys.
-                if (stage.cluster().isPresent() && !plan.secured()) {
-                    crew.hire("archivist", Duration.ofMillis(100), backups::takeIfDue);
-                }
+                backups.join(crew);
                 nemesis.rush(plan.faults());
                 return nemesis.run(plan.length(), log);
             }
         });
         backups.restoreAll(
-                Stream.concat(tables.all().stream(), Stream.of(tables.wide())).toList());
+                Stream.concat(tables.all().stream(), Stream.of(tables.wide())).toList(), 1, log);
     }
 }

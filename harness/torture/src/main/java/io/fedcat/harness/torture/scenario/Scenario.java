@@ -13,6 +13,7 @@ import java.nio.file.Files;
 public enum Scenario {
     FAULTS("faults"),
     RUSH(RushCheck.SCENARIO),
+    RESTORE("restore"),
     SCHEMA_STORM(StormCheck.SCENARIO),
     PIN("pin"),
     PIN_WITHOUT_MAJORITY("pin-without-majority");
@@ -37,6 +38,7 @@ public enum Scenario {
                 switch (this) {
                     case FAULTS -> FaultRun.play(stage, log);
                     case RUSH -> RushRun.play(stage, log);
+                    case RESTORE -> RestoreRun.play(stage, log);
                     case SCHEMA_STORM -> new SchemaStorm(stage).play(log);
                     case PIN, PIN_WITHOUT_MAJORITY -> PinRun.play(stage, this == PIN, log);
                 }

@@ -35,6 +35,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** A cluster, the wire to it and the names of the run's tables. */
 record Stage(Plan plan, Optional<LocalCluster> cluster, Wire wire, Tables tables) implements AutoCloseable {
@@ -133,7 +134,7 @@ record Stage(Plan plan, Optional<LocalCluster> cluster, Wire wire, Tables tables
         cluster.ifPresent(LocalCluster::close);
     }
 
-    private void require(String what, BooleanSupplier condition) {
+    void require(String what, BooleanSupplier condition) {
         if (!recorder().demand(Promise.PROGRESS, () -> what, Progress.PATIENCE, condition)) {
             throw new IllegalStateException("Expected " + what);
         }
@@ -150,11 +151,14 @@ record Stage(Plan plan, Optional<LocalCluster> cluster, Wire wire, Tables tables
         }
         switch (plan.scenario()) {
             // Nodes that are restarted every few seconds would spend most of the machine on compiling.
-            case FAULTS -> builder.jvmFlags("-XX:TieredStopAtLevel=1");
-            case RUSH -> builder.zones(Rush.ZONES.toArray(String[]::new));
+            case FAULTS, RESTORE -> builder.jvmFlags("-XX:TieredStopAtLevel=1");
+            case RUSH -> builder.zones(Rush.zone(0), Rush.zone(1));
             default -> {
                 return builder.start();
             }
+        }
+        if (plan.zones() > 0) {
+            builder.zones(IntStream.range(0, plan.zones()).mapToObj(Rush::zone).toArray(String[]::new));
         }
         LocalCluster cluster = builder.retention(plan.retention().isZero() ? FAULT_RETENTION : plan.retention())
                 .snapshotEvery(FAULT_SNAPSHOT_EVERY)

@@ -38,6 +38,10 @@ public final class Writes {
         public static Letter of(RequestId id, Request<?> request) {
             return new Letter(id, RequestKind.of(request), new String(Json.write(request), UTF_8));
         }
+
+        public Request<?> request() {
+            return Json.read(body.getBytes(UTF_8), kind.type());
+        }
     }
 
     private final Http http;

@@ -16,15 +16,34 @@ import io.fedcat.model.request.ChangeAccess;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.table.TableName;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /** Lets a guest in and shuts it out again. As soon as either is saved, the guest tries every node. */
-record Doorkeeper(Wire wire, FedcatClient admin, TableName table) {
+final class Doorkeeper {
     private static final Duration VISIT = Duration.ofMillis(300);
 
+    private record ShutOut(Secret secret, ErrorCode due) {}
+
+    private final Wire wire;
+    private final FedcatClient admin;
+    private final TableName table;
+    private final List<ShutOut> shutOut = new ArrayList<>();
+
+    Doorkeeper(Wire wire, FedcatClient admin, TableName table) {
+        this.wire = wire;
+        this.admin = admin;
+        this.table = table;
+    }
+
     void turn(Random random) {
+        if (!shutOut.isEmpty()) {
+            // No restart, snapshot or new disk since may have let an earlier guest back in.
+            expectTurnedAway(Dice.any(shutOut, random));
+        }
         Secret secret = Secret.random();
         AccessKey key = secret.keyFor("guest_" + random.nextLong(Long.MAX_VALUE));
         Grant grant = new Grant(key.principal(), Privilege.READ, Scope.ALL);
@@ -42,8 +61,19 @@ record Doorkeeper(Wire wire, FedcatClient admin, TableName table) {
         boolean revoking = random.nextBoolean();
         ErrorCode due = revoking ? ErrorCode.UNAUTHENTICATED : ErrorCode.FORBIDDEN;
         if (save(revoking ? ChangeAccess.removeKey(key.id()) : ChangeAccess.removeGrants(grant))) {
-            knock(secret, call -> expect(call.status() == due.httpStatus(), call, due.label()));
+            ShutOut guest = new ShutOut(secret, due);
+            shutOut.add(guest);
+            expectTurnedAway(guest);
         }
+    }
+
+    private void expectTurnedAway(ShutOut guest) {
+        knock(
+                guest.secret(),
+                call -> expect(
+                        call.status() == guest.due().httpStatus(),
+                        call,
+                        guest.due().label()));
     }
 
     private boolean save(ChangeAccess change) {

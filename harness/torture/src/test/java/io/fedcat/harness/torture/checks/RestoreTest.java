@@ -3,6 +3,7 @@ package io.fedcat.harness.torture.checks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.harness.torture.history.Event.Restored;
+import io.fedcat.harness.torture.history.Event.Resumed;
 import io.fedcat.harness.torture.history.Promise;
 import io.fedcat.harness.torture.workload.Tables;
 import io.fedcat.model.claim.ClaimKind;
@@ -51,6 +52,29 @@ class RestoreTest {
     @Test
     void aRestoredClusterBeginsAtAVersionThatWasGivenOut() {
         restore(2, 2, story.table(2, 0, 10));
+
+        assertThat(story.broken()).containsExactly(Promise.RESTORE_REUSES_NOTHING);
+    }
+
+    @Test
+    void eachRestoreGoesOnAboveTheOneBefore() {
+        story.add(new Resumed(FAR_AHEAD, FAR_AHEAD, FAR_AHEAD));
+        story.add(new Resumed(2 * FAR_AHEAD, 2 * FAR_AHEAD, 2 * FAR_AHEAD));
+
+        assertThat(story.broken()).isEmpty();
+    }
+
+    @Test
+    void aRestoredClusterGivesOutAnOldToken() {
+        story.add(new Resumed(FAR_AHEAD, 1, FAR_AHEAD));
+
+        assertThat(story.broken()).containsExactly(Promise.RESTORE_REUSES_NOTHING);
+    }
+
+    @Test
+    void twoRestoresGiveOutOneTableId() {
+        story.add(new Resumed(FAR_AHEAD, FAR_AHEAD, FAR_AHEAD));
+        story.add(new Resumed(2 * FAR_AHEAD, 2 * FAR_AHEAD, FAR_AHEAD));
 
         assertThat(story.broken()).containsExactly(Promise.RESTORE_REUSES_NOTHING);
     }

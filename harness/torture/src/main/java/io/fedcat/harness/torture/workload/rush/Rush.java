@@ -19,7 +19,6 @@ import java.util.stream.IntStream;
 
 /** Thousands of cuts a second on every node, bursts of commits, and Java clients that follow those by deltas. */
 public final class Rush implements AutoCloseable {
-    public static final List<String> ZONES = List.of("east", "west");
 
     /** So that the tables that they hold are from one commit to thousands behind. */
     private static final List<Integer> READERS_PAUSES_MS = List.of(5, 20, 100, 500, 2000, 8000);
@@ -45,12 +44,16 @@ public final class Rush implements AutoCloseable {
         new Readers(wire, tables, crew).follow(wide);
         for (int i = 0; i < READERS_PAUSES_MS.size(); i++) {
             String name = "delta reader " + i;
-            JavaClient client = client(name, wire.direct().withZone(ZONES.get(i % ZONES.size())));
+            JavaClient client = client(name, wire.direct().withZone(zone(i % 2)));
             crew.hire(
                     name,
                     Duration.ofMillis(READERS_PAUSES_MS.get(i)),
                     random -> client.cut(List.of(wide)).join());
         }
+    }
+
+    public static String zone(int number) {
+        return "zone" + number;
     }
 
     public static CreateTable creation(Tables tables) {
