@@ -1,6 +1,7 @@
 package io.fedcat.stores.iceberg;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.fedcat.model.change.SourceSpec.ExistingSnapshot;
 import io.fedcat.model.schema.ColumnType;
@@ -63,16 +64,21 @@ final class Inspection {
         return fields;
     }
 
+    /** Iceberg's readers would find such fields by name, or take their values from the manifest. Ours would read null. */
     private void checkFieldIds(Listing listing) {
+        List<Integer> partitioning = List.copyOf(
+                requireNonNull(listing.specs().get(listing.manifest().partitionSpecId()))
+                        .identitySourceIds());
         try (LocalCopies local = new LocalCopies(io)) {
             Map<String, String> byCopy = new HashMap<>();
             listing.bareFiles(DataFile::location).forEach(location -> byCopy.put(local.withFooter(location), location));
             if (!byCopy.isEmpty()) {
-                ParquetReader.anyWithoutFieldIds(List.copyOf(byCopy.keySet())).ifPresent(copy -> {
-                    throw new StoreException(
-                            "expected field ids in %s; found none. Rewrite the table's data files first."
-                                    .formatted(byCopy.getOrDefault(copy, copy)));
-                });
+                ParquetReader.anyWithoutFields(List.copyOf(byCopy.keySet()), partitioning)
+                        .ifPresent(copy -> {
+                            throw new StoreException(
+                                    "expected %s to have field ids, and the columns that it is partitioned by. Rewrite the table's data files first."
+                                            .formatted(byCopy.getOrDefault(copy, copy)));
+                        });
             }
         }
     }

@@ -126,6 +126,17 @@ class AttachedTableTest {
     }
 
     @Test
+    void aFileThatLeavesItsPartitionsColumnToTheManifestIsRefused() throws Exception {
+        PlainIceberg theirs = partitionedTable(2);
+        theirs.table()
+                .newAppend()
+                .appendFile(theirs.file("a.parquet", "region=eu", "700 id", ", FIELD_IDS {id: 2}"))
+                .commit();
+
+        assertRefused(directory.toString(), "partitioned by");
+    }
+
+    @Test
     void aFieldThatItsColumnCannotHoldIsRefused() throws IOException {
         partitionedTable(2).table().newAppend().commit();
         List<ColumnSpec> columns = List.of(new ColumnSpec("region", ColumnType.parse("int"), false));

@@ -53,10 +53,11 @@ public final class ParquetReader implements RowReader {
         }
     }
 
-    /** One of these files that has no field ids, and so would read as all nulls. */
-    public static Optional<String> anyWithoutFieldIds(List<String> paths) {
-        String query = "SELECT file_name FROM parquet_schema(%s) GROUP BY ALL HAVING count(field_id) = 0 LIMIT 1"
-                .formatted(Sql.paths(paths));
+    /** One of these files that has no field ids, or lacks one of those that are needed. */
+    public static Optional<String> anyWithoutFields(List<String> paths, List<Integer> needed) {
+        String query = """
+                SELECT file_name FROM parquet_schema(%s) GROUP BY ALL
+                HAVING count(field_id) = 0 OR NOT list_has_all(list(field_id), %s) LIMIT 1""".formatted(Sql.paths(paths), needed);
         try (Connection database = Sql.connect();
                 Statement sql = database.createStatement();
                 ResultSet result = sql.executeQuery(query)) {
