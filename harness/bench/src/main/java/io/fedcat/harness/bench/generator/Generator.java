@@ -47,10 +47,8 @@ final class Generator {
     /** How often other machines are told the highest version known here. A staler cut than that, plus the trip, is caught. */
     private static final long ANNOUNCE_EVERY_NANOS = 200_000;
 
-    /** A client has at most 256 writes under way at a node, which is too few to find a commit rate. */
-    private static final int WRITING_CLIENTS_PER_THREAD = 4;
-
     private final Message.Prepare plan;
+    private final Subject subject;
     private final Link link;
     private final Consumer<Throwable> alarm;
     private final List<TablePlan> tables;
@@ -78,10 +76,7 @@ final class Generator {
         watches = Watch.of(workload, popularity);
         courier = new Courier(plan.share(), tables, link);
 
-        // Writers have threads of their own, so that a flood of cuts cannot delay them inside the generator.
-        int writerThreads = Math.max(1, plan.tireless() ? 2 * seats.otherThreads() / 3 : seats.otherThreads() / 2);
-        Subject subject = Subject.named(plan.system());
-        Target forWriters = subject.connect(plan.nodes(), writerThreads);
+        subject = Subject.named(plan.system());
         readerThreads = seats.readers().stream()
                 .map(unused -> ReaderThread.of(subject.connect(plan.nodes(), 1)))
                 .toList();
@@ -92,13 +87,9 @@ final class Generator {
         Duration leastPin = Collections.max(List.of(hold, Session.PATIENCE));
         String shared = plan.sharedFile();
         highestKnown = shared == null ? HighestVersion.ofThisProcess() : HighestVersion.sharedThrough(Path.of(shared));
-        checker = new Checker(forWriters.order(), highestKnown, tables.size(), leastPin, new Findings(), courier::post);
+        checker = new Checker(readerThreads.get(0).target().order(), highestKnown, tables.size(), leastPin, new Findings(), courier::post);
         Draws draws = new Draws(workload.seed());
-        writers = new Writers(
-                new Workshop(draws, meter, checker, watches, Threads.single("writers' timer"), alarm),
-                Stream.generate(forWriters::open)
-                        .limit((long) writerThreads * WRITING_CLIENTS_PER_THREAD)
-                        .toList());
+        writers = new Writers(                new Workshop(draws, meter, checker, watches, Threads.single("writers' timer"), alarm));
         crowd = new Crowd(
                 new ReadingRoom(
                         readers,
@@ -128,8 +119,11 @@ final class Generator {
             if (seats.pinned() && Ramp.isNeededFor(plan.workload().readers())) {
                 Affinity.compileWhenIdle(seats.all());
             }
+            // Writers have threads of their own, so that a flood of cuts cannot delay them inside the generator.
             writers.createTables(
-                    plan.share().of(tables.size()).mapToObj(tables::get).toList());
+                    plan.share().of(tables.size()).mapToObj(tables::get).toList(),
+                    threads -> subject.connect(plan.nodes(), threads),
+                    Math.max(1, plan.tireless() ? 2 * seats.otherThreads() / 3 : seats.otherThreads() / 2));
         } else if (order instanceof Message.Connect) {
             books.scheduleWithFixedDelay(alarmed(this::keepBooks), 0, BOOKKEEPING_MS, MILLISECONDS);
             Rehearsal.run();

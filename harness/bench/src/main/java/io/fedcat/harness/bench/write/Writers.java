@@ -22,6 +22,8 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
+import io.fedcat.harness.bench.subject.Target;
 
 /** The writers of all the tables that one generator owns, with their records and stores. */
 public final class Writers {
@@ -29,25 +31,22 @@ public final class Writers {
     private static final Duration SETTLING = Duration.ofSeconds(60);
 
     private final Workshop workshop;
-    private final List<Session> sessions;
     private final Map<Integer, TableWriters> tables = new ConcurrentHashMap<>();
 
-    public Writers(Workshop workshop, List<Session> sessions) {
+    public Writers(Workshop workshop) {
         this.workshop = workshop;
-        this.sessions = sessions;
     }
 
-    public void createTables(List<TablePlan> plans) {
-        List<CheckedClient> clients = sessions.stream()
-                .map(unused -> new CheckedClient(workshop.checker()))
-                .toList();
-        InTurn.all(plans.size(), SET_UP_AT_ONCE, i -> {
-            Session session = sessions.get(i % sessions.size());
+    /** @param connect makes a target with so many threads */
+    public void createTables(List<TablePlan> plans, IntFunction<Target> connect, int threadsForGroup) {
+        List<WritingClients.Pairing> pairings = WritingClients.deal(plans, connect, threadsForGroup, workshop.checker());
+        InTurn.all(pairings.size(), SET_UP_AT_ONCE, i -> {
+            TablePlan plan = pairings.get(i).table();
+            WritingClients.Client client = pairings.get(i).client();
             return InTurn.on(
-                            session.thread(),
-                            () -> TableWriters.create(
-                                    plans.get(i), workshop, session, clients.get(i % sessions.size())))
-                    .thenAccept(writers -> tables.put(plans.get(i).number(), writers));
+                            client.session().thread(),
+                            () -> TableWriters.create(plan, workshop, client.session(), client.checked()))
+                    .thenAccept(writers -> tables.put(plan.number(), writers));
         });
     }
 
