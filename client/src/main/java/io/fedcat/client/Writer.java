@@ -75,7 +75,8 @@ final class Writer {
             return CompletableFuture.failedFuture(tooLarge);
         }
         long startedAtNanos = System.nanoTime();
-        Supplier<CompletableFuture<Reply>> call = () -> caller.call(Call.submit(submission), startedAtNanos);
+        Supplier<CompletableFuture<Reply>> call =
+                () -> caller.callAfterWaiting(Call.submit(submission), startedAtNanos);
         return inTurn(request, call)
                 .handle((reply, failure) -> failure == null ? outcomeOf(reply) : unknown(id, failure));
     }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fedcat.acceptance.support.Events;
 import io.fedcat.acceptance.support.Testbed;
 import io.fedcat.client.FedcatClient;
+import io.fedcat.local.LocalCluster;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.Receipt;
 import java.time.Duration;
@@ -45,6 +46,27 @@ class BurstIT {
         long halfABurstLater = versions.get(Math.min(doneBefore + MOVERS / 2, MOVERS - 1));
         assertThat(List.of(versionOf(quietPublish), versionOf(ownPublish)))
                 .allSatisfy(version -> assertThat(version).isLessThan(halfABurstLater));
+    }
+
+    @Test
+    void claimsThatWaitOutTheirTimeInTheClientAreNotGrantedBehindItsBack() {
+        LocalCluster cluster = TESTBED.cluster(builder -> builder.nodes(1));
+        Events table = Events.create(TESTBED.client(cluster), 2 * MOVERS);
+        FedcatClient hasty = TESTBED.client(cluster.node(0).clientOptions().withTimeout(Duration.ofSeconds(2)));
+
+        List<CompletableFuture<Outcome<Receipt.Granted>>> burst = IntStream.range(0, 2 * MOVERS)
+                .mapToObj(lane -> hasty.submit(table.claimRequest(LOG, MOVE, false, lane)))
+                .toList();
+        long known = burst.stream()
+                .filter(outcome -> outcome.join() instanceof Outcome.Saved)
+                .count();
+        // One more passes through the leader's queue, behind any that are still in it.
+        table.takeOver(LOG, MOVE, 0);
+        long granted = table.client().claims(table.name()).join().claims().size();
+
+        assertThat(known).isBetween(1L, 2L * MOVERS - 1);
+        // A slow machine may leave a few unanswered. A client that gives up on all that are under way leaves 256.
+        assertThat(granted - known).isLessThan(32);
     }
 
     private static long versionOf(CompletableFuture<Outcome<Receipt.Committed>> outcome) {

@@ -33,8 +33,11 @@ public record Call(
     /** @param uri asked anew for each node that is tried */
     record Http(HttpMethod method, Supplier<String> uri) implements Message {}
 
-    /** A node answers within 2 s even without a majority, so a longer silence means that the connection is dead. */
-    static final long SILENCE_MS = 3000;
+    /** A node answers within this time, even without a majority. */
+    static final long ANSWER_MS = 2000;
+
+    /** So a longer silence means that the connection is dead. */
+    static final long SILENCE_MS = ANSWER_MS + 1000;
 
     public static Call cut(Collection<Wanted> tables) {
         return new Call(new Streamed(StreamRequest.Kind.CUT, Wanted.encode(tables)), false, 0, null);

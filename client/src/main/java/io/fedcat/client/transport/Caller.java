@@ -52,6 +52,19 @@ public final class Caller {
         return reply;
     }
 
+    /**
+     * For a call that may have waited for its turn. If its time ran out meanwhile, it is not sent. Otherwise it gets long
+     * enough to hear its answer. In a long line each call would else be sent with no time left, be carried out, and be
+     * given up all the same. A claim would then lapse before its holder knew of it.
+     */
+    public CompletableFuture<Reply> callAfterWaiting(Call call, long startedAtNanos) {
+        long waitedNanos = System.nanoTime() - startedAtNanos;
+        long uncountedNanos = waitedNanos < timeoutNanos
+                ? Math.max(0, waitedNanos + Math.min(timeoutNanos, MILLISECONDS.toNanos(Call.ANSWER_MS)) - timeoutNanos)
+                : 0;
+        return call(call, startedAtNanos + uncountedNanos);
+    }
+
     public boolean hasTimeLeft(long startedAtNanos) {
         return !closed && System.nanoTime() - startedAtNanos < timeoutNanos;
     }
