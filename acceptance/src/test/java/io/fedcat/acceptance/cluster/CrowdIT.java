@@ -1,5 +1,6 @@
 package io.fedcat.acceptance.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.acceptance.support.Checks;
@@ -14,11 +15,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Promise 8.3: clients cannot stop a node, even when there are more of them than it may have open files. */
+/** Promise 8.3: clients cannot stop a node, even when there are more of them than it has open files or time for. */
 class CrowdIT {
     private static final int OPEN_FILES = 600;
+    private static final int FLOOD = 3000;
 
     @RegisterExtension
     final Testbed testbed = new Testbed();
@@ -49,5 +53,40 @@ class CrowdIT {
             socket.close();
         }
         testbed.client(node).newRequestId().join();
+    }
+
+    /** A frozen node's kernel takes the connections, so that they all arrive in the same instant. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aFloodOfNewConnectionsIsToldWhenToComeBackAndOldOnesAreServed() throws IOException {
+        LocalNode node = testbed.cluster(builder -> builder.nodes(1).jvmFlags("-XX:ActiveProcessorCount=1"))
+                .node(0);
+        FedcatClient early = testbed.client(node);
+        Events events = Events.create(early, 1);
+        long writer = events.fillLog(1);
+
+        node.freeze();
+        List<Socket> flood = new ArrayList<>();
+        while (flood.size() < FLOOD) {
+            Socket socket =
+                    testbed.closing(new Socket(node.url().getHost(), node.url().getPort()));
+            socket.setSoTimeout((int) Checks.PATIENCE.toMillis());
+            socket.getOutputStream().write("GET /v1/clock HTTP/1.0\r\nHost: node\r\n\r\n".getBytes(UTF_8));
+            flood.add(socket);
+        }
+        node.thaw();
+        events.save(events.publish(writer, 0, 1, 2));
+
+        List<String> replies = new ArrayList<>();
+        for (Socket socket : flood) {
+            replies.add(new String(socket.getInputStream().readAllBytes(), UTF_8));
+        }
+        assertThat(replies)
+                .anyMatch(reply -> reply.contains(" 200 OK"))
+                .anyMatch(reply -> reply.contains("overloaded"));
+        assertThat(replies)
+                .filteredOn(reply -> !reply.contains(" 200 OK"))
+                .allSatisfy(reply -> assertThat(reply).contains(" 503 ", "retry-after: 1"));
+        testbed.client(node).cut(events.name()).join();
     }
 }

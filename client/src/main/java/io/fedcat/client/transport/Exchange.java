@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.error.Problem;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +22,9 @@ final class Exchange {
     private static final long FIRST_PAUSE_MS = 10;
     private static final long LONGEST_PAUSE_MS = 100;
 
+    /** What an overloaded node asks for, in {@code Retry-After}. */
+    private static final long RETRY_AFTER_MS = 1000;
+
     private final Loop loop;
     private final Nodes nodes;
     private final Patience patience;
@@ -35,6 +39,7 @@ final class Exchange {
     private @Nullable NodeConnections last;
     private @Nullable ScheduledFuture<?> timer;
     private int failures;
+    private int rebuffs;
     private String lastFailure = "no node answered";
 
     Exchange(
@@ -112,12 +117,21 @@ final class Exchange {
         failures++;
         if (call.node() != null) {
             giveUp();
+        } else if (isRebuff(failure) && !call.isWrite()) {
+            // Each try costs a flooded node a connection. Writers are few, and their claims would lapse meanwhile.
+            long pauseMs = RETRY_AFTER_MS * ++rebuffs;
+            advanceAfter(ThreadLocalRandom.current().nextLong(pauseMs, 2 * pauseMs));
         } else if (failures < nodes.count()) {
             advance();
         } else {
             long pauseMs = Math.min(LONGEST_PAUSE_MS, FIRST_PAUSE_MS * (failures / nodes.count()));
             advanceAfter(ThreadLocalRandom.current().nextLong(pauseMs / 2, pauseMs + 1));
         }
+    }
+
+    /** Whether the node had no room for the connection. */
+    private static boolean isRebuff(@Nullable Throwable failure) {
+        return failure != null && Problem.of(failure).code() == ErrorCode.OVERLOADED;
     }
 
     private void advanceAfter(long delayMs) {

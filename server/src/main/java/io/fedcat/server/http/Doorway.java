@@ -15,8 +15,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps clients from taking the last of the node's open files. A voter that cannot open its term or a new part of its log
- * must halt, and a crowd that does that to one voter goes on to the next.
+ * Turns new connections away when the event loops cannot keep up with {@link Newcomers}, and before they take the last of
+ * the node's open files. A voter that cannot open its term or a new part of its log must halt, and a crowd that does that
+ * to one voter goes on to the next.
  *
  * <p>It sits on the listener, since connections would otherwise pile up, open, in front of a busy event loop.
  */
@@ -31,11 +32,16 @@ final class Doorway extends ChannelInboundHandlerAdapter {
     private static final int KEPT_PART = 32;
 
     private final long mostConnections;
+    private final Newcomers newcomers;
+    private final boolean secured;
+    private final AtomicLong turnedAway = new AtomicLong();
     private final AtomicLong connections = new AtomicLong();
     private final AtomicBoolean onListener = new AtomicBoolean();
     private long warnAtNanos = System.nanoTime();
 
-    Doorway() {
+    Doorway(int loops, boolean secured) {
+        this.newcomers = new Newcomers(loops, System.nanoTime());
+        this.secured = secured;
         long files = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
                 ? unix.getMaxFileDescriptorCount()
                 : Long.MAX_VALUE;
@@ -56,18 +62,36 @@ final class Doorway extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext listener, Object accepted) {
         Channel channel = (Channel) accepted;
-        if (connections.get() < mostConnections) {
+        if (connections.get() >= mostConnections) {
+            // It has no event loop yet, which an ordinary close needs.
+            channel.unsafe().closeForcibly();
+            noteTurnedAway("too many are connected. Raise the limit on open files, or add read replicas.");
+        } else if (newcomers.admit(System.nanoTime())) {
             count(channel);
             listener.fireChannelRead(channel);
-            return;
+            // One that no event loop would take has been closed.
+            (channel.isOpen() ? channel.eventLoop() : listener.executor()).execute(newcomers::reached);
+        } else {
+            if (secured) {
+                // Saying why would take a handshake, which is the very work that there is no time for.
+                channel.unsafe().closeForcibly();
+            } else {
+                count(channel);
+                Rebuff.give(channel, listener.channel().eventLoop());
+            }
+            noteTurnedAway("they connect faster than they can be served. Reuse clients, or add read replicas.");
         }
-        // It has no event loop yet, which an ordinary close needs.
-        channel.unsafe().closeForcibly();
+    }
+
+    long turnedAway() {
+        return turnedAway.get();
+    }
+
+    private void noteTurnedAway(String why) {
+        turnedAway.incrementAndGet();
         if (System.nanoTime() - warnAtNanos >= 0) {
             warnAtNanos = System.nanoTime() + WARN_EVERY_NANOS;
-            LOG.warn(
-                    "Turning clients away, since {} are connected. Raise the limit on open files, or add read replicas.",
-                    mostConnections);
+            LOG.warn("Turning clients away, with {} connected, since {}", connections.get(), why);
         }
     }
 

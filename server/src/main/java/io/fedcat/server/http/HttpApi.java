@@ -29,11 +29,11 @@ public final class HttpApi {
                 .setPreferNativeTransport(true)
                 .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
         Security security = Security.of(config);
-        Metrics metrics = new Metrics(services, security);
+        Doorway doorway = new Doorway(loops, security != null);
+        Metrics metrics = new Metrics(services, security, doorway);
         Drain drain = new Drain();
         Backups backups = new Backups(config.cluster());
         Intake intake = new Intake();
-        Doorway doorway = new Doorway();
         try {
             vertx.deployVerticle(
                             () -> new ApiLoop(config, security, services, metrics, drain, backups, intake, doorway),

@@ -47,12 +47,13 @@ final class Metrics {
     private final Machine machine;
     private final LagGauges lags;
 
-    Metrics(Services services, @Nullable Security security) {
+    Metrics(Services services, @Nullable Security security, Doorway doorway) {
         machine = services.machine();
         lags = new LagGauges(services.watch().lags(), registry);
         ofTheCatalog();
         ofReplication(services);
         ofTheProcess(services.usage());
+        total("fedcat.turned.away", "New connections that there was no time or file for", doorway::turnedAway);
         gauge(
                 "fedcat.certificate.left.seconds",
                 "Until this node's certificate expires",

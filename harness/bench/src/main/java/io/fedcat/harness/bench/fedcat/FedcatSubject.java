@@ -39,7 +39,8 @@ public final class FedcatSubject implements Subject {
                         sum(metrics, "fedcat_process_cpu_seconds_total"),
                         (long) sum(metrics, "fedcat_process_resident_bytes"),
                         (long) sum(metrics, "fedcat_disk_bytes"),
-                        (long) sum(metrics, "fedcat_sent_bytes_total")));
+                        (long) sum(metrics, "fedcat_sent_bytes_total"),
+                        (long) sum(metrics, "fedcat_turned_away_total")));
     }
 
     private static double sum(String metrics, String name) {

@@ -21,7 +21,6 @@ import io.fedcat.harness.bench.schedule.Timeline;
 import io.fedcat.harness.bench.subject.InTurn;
 import io.fedcat.harness.bench.subject.Session;
 import io.fedcat.harness.bench.subject.Subject;
-import io.fedcat.harness.bench.subject.Target;
 import io.fedcat.harness.bench.workload.Readers;
 import io.fedcat.harness.bench.workload.Workload;
 import io.fedcat.harness.bench.write.Workshop;
@@ -37,7 +36,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One generator's readers, writers and books, and what each of the coordinator's orders does with them. */
@@ -87,9 +85,15 @@ final class Generator {
         Duration leastPin = Collections.max(List.of(hold, Session.PATIENCE));
         String shared = plan.sharedFile();
         highestKnown = shared == null ? HighestVersion.ofThisProcess() : HighestVersion.sharedThrough(Path.of(shared));
-        checker = new Checker(readerThreads.get(0).target().order(), highestKnown, tables.size(), leastPin, new Findings(), courier::post);
+        checker = new Checker(
+                readerThreads.get(0).target().order(),
+                highestKnown,
+                tables.size(),
+                leastPin,
+                new Findings(),
+                courier::post);
         Draws draws = new Draws(workload.seed());
-        writers = new Writers(                new Workshop(draws, meter, checker, watches, Threads.single("writers' timer"), alarm));
+        writers = new Writers(new Workshop(draws, meter, checker, watches, Threads.single("writers' timer"), alarm));
         crowd = new Crowd(
                 new ReadingRoom(
                         readers,
@@ -189,7 +193,7 @@ final class Generator {
 
     private synchronized void tally() {
         int second = (int) Math.ceil((double) requireNonNull(timeline).now() / Timeline.SECOND - 0.5);
-        Usage usage = Usage.of(ProcessHandle.current().pid(), 0, 0).orElse(Usage.NONE);
+        Usage usage = Usage.of(ProcessHandle.current().pid(), 0, Usage.NONE).orElse(Usage.NONE);
         link.send(new Message.Tally(meter.take(), checker.findings().take(), second, usage));
     }
 

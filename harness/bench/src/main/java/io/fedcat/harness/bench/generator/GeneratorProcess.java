@@ -124,7 +124,10 @@ public final class GeneratorProcess {
             double cold = held < group.count() ? 1 : Math.min(1, readers.coldFraction() + readers.oneShotFraction());
             garbagePerCut += 4 * share * (boundsBytes + cold * layoutBytes);
         }
-        double garbage = SECONDS_OF_GARBAGE * garbagePerCut * readers.cutsPerS();
+        double burstS = Math.min(SECONDS_OF_GARBAGE, readers.burst().forMs() / 1000.0);
+        double usualSeconds =
+                SECONDS_OF_GARBAGE + burstS * Math.max(0, readers.burst().factor() - 1);
+        double garbage = usualSeconds * garbagePerCut * readers.cutsPerS();
         return GIB + (long) (3 * live + Math.min(48 * GIB, garbage));
     }
 }

@@ -8,20 +8,26 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * What a process has used. CPU and bytes sent count from its start.
+ * What a process has used. All but memory and disk count from its start.
  *
  * @param sentBytes 0 if the system does not say
+ * @param turnedAway the connections that it refused; likewise
  */
-public record Usage(double cpuSeconds, long residentBytes, long diskBytes, long sentBytes) {
-    public static final Usage NONE = new Usage(0, 0, 0, 0);
+public record Usage(double cpuSeconds, long residentBytes, long diskBytes, long sentBytes, long turnedAway) {
+    public static final Usage NONE = new Usage(0, 0, 0, 0, 0);
 
     private static final Pattern RESIDENT = Pattern.compile("VmRSS:\\s*(\\d+) kB");
 
-    /** What the operating system says of a process on this machine, if it is alive. */
-    public static Optional<Usage> of(long pid, long diskBytes, long sentBytes) {
+    /** What the operating system says of a process on this machine, if it is alive, with the counts that only it knows. */
+    public static Optional<Usage> of(long pid, long diskBytes, Usage ownAccount) {
         return ProcessHandle.of(pid)
                 .flatMap(process -> process.info().totalCpuDuration())
-                .map(cpu -> new Usage(cpu.toMillis() / 1000.0, residentBytes(pid), diskBytes, sentBytes));
+                .map(cpu -> new Usage(
+                        cpu.toMillis() / 1000.0,
+                        residentBytes(pid),
+                        diskBytes,
+                        ownAccount.sentBytes,
+                        ownAccount.turnedAway));
     }
 
     private static long residentBytes(long pid) {

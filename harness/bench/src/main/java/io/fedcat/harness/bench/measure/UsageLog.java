@@ -12,7 +12,7 @@ public final class UsageLog {
         readings.put(second, usage);
     }
 
-    /** The CPU used and bytes sent within a window, and the most memory and disk. */
+    /** What was used and counted within a window, and the most memory and disk. */
     public synchronized Usage within(Window window) {
         Usage sum = Usage.NONE;
         Map.Entry<Integer, Usage> before = readings.floorEntry(window.first());
@@ -25,7 +25,8 @@ public final class UsageLog {
                     sum.cpuSeconds() + now.cpuSeconds() - base.cpuSeconds(),
                     Math.max(sum.residentBytes(), now.residentBytes()),
                     Math.max(sum.diskBytes(), now.diskBytes()),
-                    sum.sentBytes() + Math.max(0, now.sentBytes() - base.sentBytes()));
+                    sum.sentBytes() + Math.max(0, now.sentBytes() - base.sentBytes()),
+                    sum.turnedAway() + Math.max(0, now.turnedAway() - base.turnedAway()));
             last = now;
         }
         return sum;

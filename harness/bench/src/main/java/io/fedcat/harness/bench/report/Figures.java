@@ -41,13 +41,17 @@ public record Figures(
     private static final double FULL = 0.9;
     private static final List<String> KINDS = List.of("warm", "cold", "one_shot");
 
-    /** A process's mean use of cores, its greatest memory and disk, and what it sent if it says. */
-    public record Load(double cores, long residentBytes, long diskBytes, long sentBytes) {
+    /** A process's mean use of cores, its greatest memory and disk, and what it sent and turned away if it says. */
+    public record Load(double cores, long residentBytes, long diskBytes, long sentBytes, long turnedAway) {
         static Load of(UsageLog log, Window window) {
             Usage usage = log.within(window);
             double cores = usage.cpuSeconds() / Math.max(1, window.secondAfter() - window.first());
             return new Load(
-                    Math.round(100 * cores) / 100.0, usage.residentBytes(), usage.diskBytes(), usage.sentBytes());
+                    Math.round(100 * cores) / 100.0,
+                    usage.residentBytes(),
+                    usage.diskBytes(),
+                    usage.sentBytes(),
+                    usage.turnedAway());
         }
     }
 

@@ -53,13 +53,14 @@ public final class Summary {
                 ms(all.publishLagP99Ms()),
                 ms(all.handoffLagP99Ms())));
         lines.add(format(
-                "nodes      %.1f cores in all; at most %,d MiB resident",
+                "nodes      %.1f cores in all; at most %,d MiB resident; turned %,d connections away",
                 Figures.cores(all.nodes()),
                 all.nodes().stream()
                                 .mapToLong(Figures.Load::residentBytes)
                                 .max()
                                 .orElse(0)
-                        >> 20));
+                        >> 20,
+                all.nodes().stream().mapToLong(Figures.Load::turnedAway).sum()));
         lines.add(format(
                 "generator  %.1f cores, readers %.0f%% busy%s; sent %s late at p99; checked %,d cuts",
                 Figures.cores(all.generators()),

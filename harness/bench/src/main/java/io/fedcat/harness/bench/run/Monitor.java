@@ -54,15 +54,12 @@ final class Monitor implements AutoCloseable {
         });
     }
 
-    /** What the operating system says of a node on this machine, with the bytes that it says it has sent. */
+    /** What the operating system says of a node on this machine, with its own counts. */
     static Optional<Usage> usageOf(Cluster cluster, int node, Optional<Usage> ownAccount) {
         OptionalLong pid = cluster.pid(node);
         return pid.isEmpty() || (ownAccount.isEmpty() && cluster.reportsUsage())
                 ? Optional.empty()
-                : Usage.of(
-                        pid.getAsLong(),
-                        sizeOf(cluster.dataDir(node).toFile()),
-                        ownAccount.orElse(Usage.NONE).sentBytes());
+                : Usage.of(pid.getAsLong(), sizeOf(cluster.dataDir(node).toFile()), ownAccount.orElse(Usage.NONE));
     }
 
     @Override

@@ -3,14 +3,13 @@ package io.fedcat.harness.bench.write;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.fedcat.harness.bench.check.CheckedClient;
 import io.fedcat.harness.bench.check.Sighting;
 import io.fedcat.harness.bench.schedule.Arrivals;
 import io.fedcat.harness.bench.schedule.Popularity;
 import io.fedcat.harness.bench.schedule.TablePlan;
 import io.fedcat.harness.bench.schedule.Timeline;
 import io.fedcat.harness.bench.subject.InTurn;
-import io.fedcat.harness.bench.subject.Session;
+import io.fedcat.harness.bench.subject.Target;
 import io.fedcat.harness.bench.workload.Readers;
 import io.fedcat.harness.bench.workload.Workload;
 import io.fedcat.model.error.CatalogException;
@@ -23,7 +22,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import io.fedcat.harness.bench.subject.Target;
 
 /** The writers of all the tables that one generator owns, with their records and stores. */
 public final class Writers {
@@ -39,7 +37,8 @@ public final class Writers {
 
     /** @param connect makes a target with so many threads */
     public void createTables(List<TablePlan> plans, IntFunction<Target> connect, int threadsForGroup) {
-        List<WritingClients.Pairing> pairings = WritingClients.deal(plans, connect, threadsForGroup, workshop.checker());
+        List<WritingClients.Pairing> pairings =
+                WritingClients.deal(plans, connect, threadsForGroup, workshop.checker());
         InTurn.all(pairings.size(), SET_UP_AT_ONCE, i -> {
             TablePlan plan = pairings.get(i).table();
             WritingClients.Client client = pairings.get(i).client();

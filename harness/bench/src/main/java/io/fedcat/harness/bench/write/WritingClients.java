@@ -31,7 +31,8 @@ final class WritingClients {
     private WritingClients() {}
 
     /** @param connect makes a target with so many threads */
-    static List<Pairing> deal(List<TablePlan> tables, IntFunction<Target> connect, int threadsForGroup, Checker checker) {
+    static List<Pairing> deal(
+            List<TablePlan> tables, IntFunction<Target> connect, int threadsForGroup, Checker checker) {
         List<Pairing> pairings = new ArrayList<>();
         for (List<TablePlan> group : tables.stream()
                 .collect(groupingBy(table -> table.groupNumber() % MOST_GROUPS_APART))

@@ -1,0 +1,43 @@
+package io.fedcat.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import io.fedcat.model.codec.Json;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.error.Problem;
+import io.fedcat.model.table.TableName;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+class BackOffTest {
+    @Test
+    void aReaderThatIsTurnedAwayWaitsASecondOrMoreBeforeItConnectsAgain() throws IOException {
+        AtomicInteger tries = new AtomicInteger();
+        byte[] problem = Json.write(new Problem(ErrorCode.OVERLOADED, "no room"));
+        HttpServer door = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        door.createContext("/", exchange -> {
+            tries.incrementAndGet();
+            exchange.getResponseHeaders().add("content-type", "application/json");
+            exchange.sendResponseHeaders(503, problem.length);
+            exchange.getResponseBody().write(problem);
+            exchange.close();
+        });
+        door.start();
+        ClientOptions options = ClientOptions.parse(
+                        "http://127.0.0.1:" + door.getAddress().getPort())
+                .withTimeout(Duration.ofSeconds(4));
+
+        try (FedcatClient client = FedcatClient.connect(options)) {
+            assertThatThrownBy(client.cut(TableName.parse("any.table"))::join).hasMessageContaining("no room");
+        } finally {
+            door.stop(0);
+        }
+        assertThat(tries).hasValueBetween(1, 3);
+    }
+}

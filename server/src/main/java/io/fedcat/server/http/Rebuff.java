@@ -1,0 +1,62 @@
+package io.fedcat.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.fedcat.model.codec.Json;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.error.Problem;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.util.concurrent.Future;
+
+/** Answers whatever a connection sends with {@code overloaded}, and closes it. It parses nothing, so it costs little. */
+@ChannelHandler.Sharable
+final class Rebuff extends SimpleChannelInboundHandler<ByteBuf> {
+    private static final long SILENCE_S = 3;
+    private static final Rebuff HANDLER = new Rebuff();
+    private static final ByteBuf REPLY = reply();
+
+    private Rebuff() {}
+
+    /** @param accepted has no event loop yet */
+    static void give(Channel accepted, EventLoop loop) {
+        accepted.pipeline().addLast(HANDLER);
+        loop.register(accepted);
+        Future<?> silence = loop.schedule(() -> accepted.close(), SILENCE_S, SECONDS);
+        accepted.closeFuture().addListener(closed -> silence.cancel(false));
+    }
+
+    /** It waits for the request, since closing a socket with unread bytes resets it, and the reply might be lost. */
+    @Override
+    protected void channelRead0(ChannelHandlerContext connection, ByteBuf request) {
+        connection.writeAndFlush(REPLY.duplicate()).addListener(ChannelFutureListener.CLOSE);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext connection, Throwable cause) {
+        connection.close();
+    }
+
+    private static ByteBuf reply() {
+        byte[] body =
+                Json.write(new Problem(ErrorCode.OVERLOADED, "this node gets more new connections than it can serve"));
+        String head = String.join(
+                "\r\n",
+                "HTTP/1.1 503 Service Unavailable",
+                "retry-after: 1",
+                "connection: close",
+                "cache-control: no-store",
+                "content-type: application/json",
+                "content-length: " + body.length,
+                "\r\n");
+        return Unpooled.unreleasableBuffer(
+                Unpooled.directBuffer().writeBytes(head.getBytes(UTF_8)).writeBytes(body));
+    }
+}
