@@ -53,7 +53,7 @@ final class NodeProcess {
             own(jvm);
             Files.writeString(home.pid(), jvm.pid() + "\n");
         } catch (IOException e) {
-            throw new LocalClusterException("Could not launch " + builder.command(), e);
+            throw new LocalClusterException("Could not launch a node: " + e.getMessage(), e);
         }
     }
 
@@ -70,7 +70,8 @@ final class NodeProcess {
         List<String> command = new ArrayList<>();
         if (reaper == null) {
             // A session of its own keeps the terminal's Ctrl-C and hang-up from the node. Only Linux has setsid.
-            command.add(Files.isExecutable(Path.of("/usr/bin/setsid")) ? "setsid" : "nohup");
+            Path setsid = Path.of("/usr/bin/setsid");
+            command.add(Files.isExecutable(setsid) ? setsid.toString() : "nohup");
         }
         command.addAll(prefix);
         command.addAll(List.of(Jvm.JAVA.toString(), "@" + home.jvmOptions(), "@" + home.classPath(), MAIN_CLASS));
