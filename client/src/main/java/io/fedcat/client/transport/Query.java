@@ -1,18 +1,15 @@
 package io.fedcat.client.transport;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.fedcat.model.table.TableName;
-import java.net.URLEncoder;
+import io.netty.handler.codec.http.QueryStringEncoder;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a path with its parameters. */
 public final class Query {
-    private final StringBuilder uri;
-    private char separator = '?';
+    private final QueryStringEncoder uri;
 
     public Query(String path) {
-        uri = new StringBuilder(path);
+        uri = new QueryStringEncoder(path);
     }
 
     public static Query of(TableName table, String resource) {
@@ -22,8 +19,7 @@ public final class Query {
     /** Adds a parameter, unless its value is null. */
     public Query with(String name, @Nullable Object value) {
         if (value != null) {
-            uri.append(separator).append(name).append('=').append(URLEncoder.encode(value.toString(), UTF_8));
-            separator = '&';
+            uri.addParam(name, value.toString());
         }
         return this;
     }
