@@ -8,13 +8,12 @@ import io.fedcat.harness.bench.report.ReportFiles;
 import io.fedcat.harness.bench.report.Summary;
 import io.fedcat.harness.bench.run.Coordinator;
 import io.fedcat.harness.bench.run.Cores;
+import io.fedcat.harness.bench.run.FileBudget;
 import io.fedcat.harness.bench.run.Mode;
-import io.fedcat.harness.bench.run.Sockets;
 import io.fedcat.harness.bench.run.Stage;
 import io.fedcat.harness.bench.subject.Cluster;
 import io.fedcat.harness.bench.subject.ClusterPlan;
 import io.fedcat.harness.bench.subject.Subject;
-import io.fedcat.harness.bench.workload.Fault;
 import io.fedcat.harness.bench.workload.Workload;
 import io.fedcat.harness.bench.workload.WorkloadFile;
 import io.fedcat.local.Directories;
@@ -23,15 +22,14 @@ import java.io.PrintWriter;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -86,48 +84,8 @@ public final class BenchCommand implements Callable<Integer> {
     @Nullable
     Double durationS;
 
-    @Option(
-            names = "--nodes",
-            paramLabel = "N",
-            description =
-                    "How many nodes to start, unless --catalog names running ones. FEDCAT_URL is ignored. Default: 3.")
-    int nodes = 3;
-
-    @Option(
-            names = "--replicas",
-            paramLabel = "N",
-            description =
-                    "How many read replicas of fedcat to start besides. Default: 0, unless the clients need more open files than the nodes may have.")
-    @Nullable
-    Integer replicas;
-
-    @Option(
-            names = "--secured",
-            description =
-                    "Start fedcat's nodes with TLS, and give the clients an access key. With --catalog, set FEDCAT_CREDENTIAL_FILE and FEDCAT_CA_FILE instead.")
-    boolean secured;
-
-    @Option(
-            names = "--node-cores",
-            paramLabel = "N",
-            description = "Each node's own cores, or 0 to share all. Default: 4, if there are enough.")
-    @Nullable
-    Integer nodeCores;
-
-    @Option(
-            names = "--node-jvm-option",
-            paramLabel = "OPTION",
-            description =
-                    "One more option for each node's JVM, as in --node-jvm-option=-Xmx2g. The heap is otherwise at most 5 GiB.")
-    List<String> nodeJvmOptions = new ArrayList<>();
-
-    @Option(
-            names = "--dir",
-            paramLabel = "DIR",
-            description =
-                    "Keep the nodes' disks and logs in this new directory. Default: a temporary one, kept only if the run fails.")
-    @Nullable
-    Path dir;
+    @Mixin
+    NodeOptions nodes = new NodeOptions();
 
     @Option(
             names = "--generators",
@@ -161,12 +119,14 @@ public final class BenchCommand implements Callable<Integer> {
                 listen == null || (generators != null && !running.isEmpty()),
                 "--listen needs --generators and --catalog");
         require(
-                replicas == null || replicas == 0 || (replicas > 0 && system.equals("fedcat")),
+                nodes.replicas == null || nodes.replicas == 0 || (nodes.replicas > 0 && system.equals("fedcat")),
                 "only fedcat has read replicas");
         require(
-                !secured || (system.equals("fedcat") && running.isEmpty()),
+                !nodes.secured || (system.equals("fedcat") && running.isEmpty()),
                 "--secured is for nodes of fedcat that the run starts");
-        require(nodes > 0 && (generators == null || generators > 0), "expected at least one node and one generator");
+        require(
+                nodes.voters > 0 && (generators == null || generators > 0),
+                "expected at least one node and one generator");
         Report report = running.isEmpty() ? onOwnNodes(workload) : run(workload, running, null, Cores.divide(0, 0));
         Path page = ReportFiles.write(report, reportFile);
         PrintWriter out = command().getOut();
@@ -177,29 +137,20 @@ public final class BenchCommand implements Callable<Integer> {
 
     private Report onOwnNodes(Workload workload) throws IOException, InterruptedException {
         Subject subject = Subject.named(system);
-        int needed = system.equals("fedcat") ? Sockets.onThisMachine(workload).nodes() : 0;
-        int replicaCount = Objects.requireNonNullElse(replicas, Math.max(0, needed - nodes));
-        Cores cores = Cores.divide(nodes + replicaCount, nodeCores);
-        Path home = dir == null ? Files.createTempDirectory("fedcat-bench-") : Files.createDirectories(dir);
+        Cores cores = nodes.cores(workload, system.equals("fedcat"));
+        ClusterPlan plan = nodes.plan(workload, cores);
         progress("starting %d nodes of %s in %s, %s"
                 .formatted(
-                        nodes + replicaCount,
+                        plan.nodes(),
                         system,
-                        home,
+                        plan.dir(),
                         cores.pinned() ? "on " + cores.nodes().get(0).size() + " cores each" : "sharing all cores"));
-        ClusterPlan plan = new ClusterPlan(
-                home.toAbsolutePath(),
-                cores.nodes().stream().map(cores::prefix).toList(),
-                replicaCount,
-                Stream.concat(Stream.of("-Xmx5g"), nodeJvmOptions.stream()).toList(),
-                workload.faults().stream().anyMatch(fault -> fault.action() == Fault.Action.ISOLATE),
-                secured);
         Report report;
         try (Cluster cluster = subject.start(plan)) {
             report = run(workload, cluster.urls(), cluster, cores);
         }
-        if (dir == null && !report.failed()) {
-            Directories.delete(home);
+        if (nodes.dir == null && !report.failed()) {
+            Directories.delete(plan.dir());
         }
         return report;
     }
@@ -211,7 +162,7 @@ public final class BenchCommand implements Callable<Integer> {
                 urls,
                 cluster,
                 cores,
-                generators == null ? Sockets.onThisMachine(workload).generators() : generators,
+                generators == null ? FileBudget.onThisMachine(workload).generators() : generators,
                 listen == null ? null : GeneratorCommand.addressOf(listen));
         return new Coordinator(workload, mode, mostP99Ms, stage, this::progress).run();
     }

@@ -18,8 +18,12 @@ public final class FedcatTarget implements Target {
     private final EventLoopGroup slowLoop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
 
     public FedcatTarget(List<URI> nodes, int threads) {
-        this.options = ClientOptions.of(nodes).withTimeout(Session.PATIENCE).withHeldTables(Session.HELD_TABLES);
+        this.options = optionsFor(nodes);
         this.threads = new ClientThreads(threads);
+    }
+
+    public static ClientOptions optionsFor(List<URI> nodes) {
+        return ClientOptions.of(nodes).withTimeout(Session.PATIENCE).withHeldTables(Session.HELD_TABLES);
     }
 
     @Override

@@ -29,11 +29,10 @@ public final class Crowd {
 
     private record Reader(Session session, CheckedClient client) {}
 
-    /** A group's series. */
-    private record Waits(Series warm, Series cold, Series oneShot) {
-        static Waits of(int group) {
+    private record GroupSeries(Series warm, Series cold, Series oneShot) {
+        static GroupSeries of(int group) {
             Function<String, Series> series = kind -> new Series(Series.Measure.CUT, kind, Integer.toString(group));
-            return new Waits(series.apply("warm"), series.apply("cold"), series.apply("one_shot"));
+            return new GroupSeries(series.apply("warm"), series.apply("cold"), series.apply("one_shot"));
         }
     }
 
@@ -42,7 +41,7 @@ public final class Crowd {
     private final Share share;
     private final int streamCount;
     private final Reader[] readers;
-    private final List<Waits> waits;
+    private final List<GroupSeries> waits;
     private final Holds holds;
     private final LongAdder underWay = new LongAdder();
 
@@ -53,7 +52,8 @@ public final class Crowd {
         this.streamCount = CutStream.countFor(room.settings());
         this.readers = new Reader[room.settings().clients()];
         int lastGroup = room.tables().get(room.tables().size() - 1).groupNumber();
-        this.waits = IntStream.rangeClosed(0, lastGroup).mapToObj(Waits::of).toList();
+        this.waits =
+                IntStream.rangeClosed(0, lastGroup).mapToObj(GroupSeries::of).toList();
         this.holds = new Holds(room);
     }
 
@@ -105,7 +105,7 @@ public final class Crowd {
         Reader reader = ask.oneShot() ? newReader(ask.client()) : readers[ask.client()];
         underWay.increment();
         TablePlan table = ask.table();
-        Waits ofGroup = waits.get(table.groupNumber());
+        GroupSeries ofGroup = waits.get(table.groupNumber());
         Series series = ask.oneShot()
                 ? ofGroup.oneShot
                 : ask.cold() || !reader.client.holds(table) ? ofGroup.cold : ofGroup.warm;

@@ -10,7 +10,7 @@ import java.lang.management.ManagementFactory;
  *
  * @param openFiles the most that a process may have
  */
-public record Sockets(Workload workload, long openFiles) {
+public record FileBudget(Workload workload, long openFiles) {
     /** What a process needs for itself, and for writers. */
     private static final int SPARE_FILES = 4000;
 
@@ -20,8 +20,8 @@ public record Sockets(Workload workload, long openFiles) {
     /** From about this rate on, a client keeps a second stream open. */
     private static final double BUSY_CUTS_PER_S = 2;
 
-    public static Sockets onThisMachine(Workload workload) {
-        return new Sockets(
+    public static FileBudget onThisMachine(Workload workload) {
+        return new FileBudget(
                 workload,
                 ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
                         ? unix.getMaxFileDescriptorCount()

@@ -2,16 +2,17 @@ package io.fedcat.harness.peers.ceiling;
 
 import io.fedcat.client.ClientOptions;
 import io.fedcat.client.ClientThreads;
+import io.fedcat.harness.bench.fedcat.FedcatTarget;
 import io.fedcat.harness.bench.subject.Cluster;
 import io.fedcat.harness.bench.subject.ClusterPlan;
-import io.fedcat.harness.bench.subject.Session;
 import io.fedcat.harness.bench.subject.Subject;
 import io.fedcat.harness.bench.subject.Target;
 import io.fedcat.harness.peers.keyed.KeyedSession;
+import io.fedcat.harness.peers.keyed.KeyedTarget;
 import io.fedcat.harness.peers.keyed.Loop;
 import io.fedcat.harness.peers.nodes.Layout;
-import io.fedcat.harness.peers.nodes.Probe;
 import io.fedcat.harness.peers.nodes.ProcessCluster;
+import io.fedcat.harness.peers.nodes.Question;
 import io.fedcat.harness.peers.nodes.Recipe;
 import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.PoolOptions;
@@ -35,25 +36,16 @@ public final class CeilingSubject implements Subject, Recipe {
     @Override
     public Target connect(List<URI> nodes, int threads) {
         ClientThreads loops = new ClientThreads(threads);
-        ClientOptions options =
-                ClientOptions.of(nodes).withTimeout(Session.PATIENCE).withHeldTables(Session.HELD_TABLES);
+        ClientOptions options = FedcatTarget.optionsFor(nodes);
         HttpClient pushes = Loop.threads(1)
                 .httpClientBuilder()
                 .with(new PoolOptions().setHttp1MaxSize(64))
                 .withConnectHandler(connection -> connection.exceptionHandler(unused -> {}))
                 .build();
-        return new Target() {
-            @Override
-            public Order order() {
-                return Order.NONE;
-            }
-
-            @Override
-            public Session open() {
-                CeilingClient client = new CeilingClient(loops.connect(options), pushes, nodes);
-                return new KeyedSession(client, client);
-            }
-        };
+        return new KeyedTarget(Target.Order.NONE, () -> {
+            CeilingClient client = new CeilingClient(loops.connect(options), pushes, nodes);
+            return new KeyedSession(client, client);
+        });
     }
 
     @Override
@@ -69,7 +61,7 @@ public final class CeilingSubject implements Subject, Recipe {
 
     @Override
     public boolean leads(URI node) throws IOException {
-        Probe.ask(node, "GET /readyz HTTP/1.0\r\n\r\n");
+        Question.ask(node, "GET /readyz HTTP/1.0\r\n\r\n");
         return true;
     }
 }

@@ -3,15 +3,15 @@ package io.fedcat.harness.peers.etcd;
 import io.fedcat.harness.bench.subject.Cluster;
 import io.fedcat.harness.bench.subject.ClusterPlan;
 import io.fedcat.harness.bench.subject.Programs;
-import io.fedcat.harness.bench.subject.Session;
 import io.fedcat.harness.bench.subject.Subject;
 import io.fedcat.harness.bench.subject.Target;
 import io.fedcat.harness.peers.keyed.KeyedSession;
+import io.fedcat.harness.peers.keyed.KeyedTarget;
 import io.fedcat.harness.peers.keyed.Loop;
 import io.fedcat.harness.peers.keyed.MergingCuts;
 import io.fedcat.harness.peers.nodes.Layout;
-import io.fedcat.harness.peers.nodes.Probe;
 import io.fedcat.harness.peers.nodes.ProcessCluster;
+import io.fedcat.harness.peers.nodes.Question;
 import io.fedcat.harness.peers.nodes.Recipe;
 import io.fedcat.local.net.Port;
 import io.vertx.core.Vertx;
@@ -58,19 +58,11 @@ public final class EtcdSubject implements Subject, Recipe {
     public Target connect(List<URI> nodes, int threads) {
         Vertx loops = Loop.threads(threads);
         HttpClientAgent http = Grpc.clientOn(loops);
-        return new Target() {
-            @Override
-            public Order order() {
-                return Order.TABLE;
-            }
-
-            @Override
-            public Session open() {
-                Loop loop = Loop.next(loops);
-                EtcdClient client = new EtcdClient(new Grpc(loop, http, nodes));
-                return new KeyedSession(new MergingCuts(loop, client), client);
-            }
-        };
+        return new KeyedTarget(Target.Order.TABLE, () -> {
+            Loop loop = Loop.next(loops);
+            EtcdClient client = new EtcdClient(new Grpc(loop, http, nodes));
+            return new KeyedSession(new MergingCuts(loop, client), client);
+        });
     }
 
     @Override
@@ -101,8 +93,8 @@ public final class EtcdSubject implements Subject, Recipe {
 
     @Override
     public boolean leads(URI node) throws IOException {
-        Matcher status =
-                STATUS.matcher(Probe.ask(node, "POST /v3/maintenance/status HTTP/1.0\r\nContent-Length: 2\r\n\r\n{}"));
+        Matcher status = STATUS.matcher(
+                Question.ask(node, "POST /v3/maintenance/status HTTP/1.0\r\nContent-Length: 2\r\n\r\n{}"));
         if (!status.find()) {
             throw new IOException(node + " has no leader");
         }

@@ -8,10 +8,10 @@ import java.net.Socket;
 import java.net.URI;
 
 /** Asks a node one question, on a connection of its own. */
-public final class Probe {
+public final class Question {
     private static final int TIMEOUT_MS = 1000;
 
-    private Probe() {}
+    private Question() {}
 
     /** Sends a text, and reads until the node hangs up. */
     public static String ask(URI node, String question) throws IOException {

@@ -10,17 +10,17 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** What Linux says of other processes' sockets. */
-final class Sockets {
+/** Asks Linux which process a socket belongs to. */
+final class SocketOwner {
     private static final int INODE_COLUMN = 9;
 
-    private Sockets() {}
+    private SocketOwner() {}
 
     /** Whether a process has the TCP connection from one local port to another. */
-    static boolean owns(long pid, int fromPort, int toPort) {
+    static boolean is(long pid, int fromPort, int toPort) {
         Pattern ports = Pattern.compile(":%04X \\w+:%04X ".formatted(fromPort, toPort));
         Set<Path> names = Stream.of("tcp6", "tcp")
-                .flatMap(Sockets::table)
+                .flatMap(SocketOwner::table)
                 .filter(line -> ports.matcher(line).find())
                 .map(line -> Path.of("socket:[" + line.strip().split("\\s+", -1)[INODE_COLUMN] + "]"))
                 .collect(Collectors.toSet());

@@ -105,7 +105,7 @@ final class Switchboard implements AutoCloseable {
                                     node,
                                     unused -> pidOf.apply(node).stream()
                                             .anyMatch(pid ->
-                                                    Sockets.owns(pid, caller.getPort(), caller.getLocalPort()))));
+                                                    SocketOwner.is(pid, caller.getPort(), caller.getLocalPort()))));
         }
 
         void hangUp() {

@@ -4,15 +4,15 @@ import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import io.fedcat.harness.bench.subject.Cluster;
 import io.fedcat.harness.bench.subject.ClusterPlan;
-import io.fedcat.harness.bench.subject.Session;
 import io.fedcat.harness.bench.subject.Subject;
 import io.fedcat.harness.bench.subject.Target;
 import io.fedcat.harness.peers.keyed.KeyedSession;
+import io.fedcat.harness.peers.keyed.KeyedTarget;
 import io.fedcat.harness.peers.keyed.Loop;
 import io.fedcat.harness.peers.keyed.MergingCuts;
 import io.fedcat.harness.peers.nodes.Layout;
-import io.fedcat.harness.peers.nodes.Probe;
 import io.fedcat.harness.peers.nodes.ProcessCluster;
+import io.fedcat.harness.peers.nodes.Question;
 import io.fedcat.harness.peers.nodes.Recipe;
 import io.fedcat.local.net.Port;
 import io.vertx.core.Vertx;
@@ -69,19 +69,11 @@ public final class ZooKeeperSubject implements Subject, Recipe {
         System.setProperty("zookeeper.sasl.client", "false");
         Vertx loops = Loop.threads(threads);
         String ensemble = nodes.stream().map(URI::getAuthority).collect(Collectors.joining(","));
-        return new Target() {
-            @Override
-            public Order order() {
-                return Order.TABLE;
-            }
-
-            @Override
-            public Session open() {
-                Loop loop = Loop.next(loops);
-                ZooKeeperClient client = new ZooKeeperClient(loop, ensemble);
-                return new KeyedSession(new MergingCuts(loop, client), client);
-            }
-        };
+        return new KeyedTarget(Target.Order.TABLE, () -> {
+            Loop loop = Loop.next(loops);
+            ZooKeeperClient client = new ZooKeeperClient(loop, ensemble);
+            return new KeyedSession(new MergingCuts(loop, client), client);
+        });
     }
 
     @Override
@@ -116,7 +108,7 @@ public final class ZooKeeperSubject implements Subject, Recipe {
 
     @Override
     public boolean leads(URI node) throws IOException {
-        String status = Probe.ask(node, "srvr");
+        String status = Question.ask(node, "srvr");
         if (!status.contains("Mode: ")) {
             throw new IOException(node + " does not serve");
         }

@@ -1,0 +1,80 @@
+package io.fedcat.harness.bench;
+
+import io.fedcat.harness.bench.run.Cores;
+import io.fedcat.harness.bench.run.FileBudget;
+import io.fedcat.harness.bench.subject.ClusterPlan;
+import io.fedcat.harness.bench.workload.Fault;
+import io.fedcat.harness.bench.workload.Workload;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of {@code fedcat bench} for the nodes that it starts. */
+final class NodeOptions {
+    @Option(
+            names = "--nodes",
+            paramLabel = "N",
+            description =
+                    "How many nodes to start, unless --catalog names running ones. FEDCAT_URL is ignored. Default: 3.")
+    int voters = 3;
+
+    @Option(
+            names = "--replicas",
+            paramLabel = "N",
+            description =
+                    "How many read replicas of fedcat to start besides. Default: 0, unless the clients need more open files than the nodes may have.")
+    @Nullable
+    Integer replicas;
+
+    @Option(
+            names = "--secured",
+            description =
+                    "Start fedcat's nodes with TLS, and give the clients an access key. With --catalog, set FEDCAT_CREDENTIAL_FILE and FEDCAT_CA_FILE instead.")
+    boolean secured;
+
+    @Option(
+            names = "--node-cores",
+            paramLabel = "N",
+            description = "Each node's own cores, or 0 to share all. Default: 4, if there are enough.")
+    @Nullable
+    Integer coresEach;
+
+    @Option(
+            names = "--node-jvm-option",
+            paramLabel = "OPTION",
+            description =
+                    "One more option for each node's JVM, as in --node-jvm-option=-Xmx2g. The heap is otherwise at most 5 GiB.")
+    List<String> jvmOptions = new ArrayList<>();
+
+    @Option(
+            names = "--dir",
+            paramLabel = "DIR",
+            description =
+                    "Keep the nodes' disks and logs in this new directory. Default: a temporary one, kept only if the run fails.")
+    @Nullable
+    Path dir;
+
+    /** @param mayAddReplicas whether the system has any */
+    Cores cores(Workload workload, boolean mayAddReplicas) {
+        int needed = mayAddReplicas ? FileBudget.onThisMachine(workload).nodes() : 0;
+        return Cores.divide(voters + Objects.requireNonNullElse(replicas, Math.max(0, needed - voters)), coresEach);
+    }
+
+    /** It makes the nodes' directory. */
+    ClusterPlan plan(Workload workload, Cores cores) throws IOException {
+        Path home = dir == null ? Files.createTempDirectory("fedcat-bench-") : Files.createDirectories(dir);
+        return new ClusterPlan(
+                home.toAbsolutePath(),
+                cores.nodes().stream().map(cores::prefix).toList(),
+                cores.nodes().size() - voters,
+                Stream.concat(Stream.of("-Xmx5g"), jvmOptions.stream()).toList(),
+                workload.faults().stream().anyMatch(fault -> fault.action() == Fault.Action.ISOLATE),
+                secured);
+    }
+}
