@@ -32,18 +32,8 @@ final class ApiLoop extends VerticleBase {
 
     private static final int BACKLOG = 16_384;
 
-    private final NodeConfig config;
-    private final @Nullable Security security;
-    private final Services services;
-    private final Metrics metrics;
-    private final Drain drain;
-    private final Backups backups;
-    private final Intake intake;
-    private final Doorway doorway;
-
-    private @Nullable HttpServer server;
-
-    ApiLoop(
+    /** What all the event loops of a node have in common. */
+    record Shared(
             NodeConfig config,
             @Nullable Security security,
             Services services,
@@ -51,28 +41,30 @@ final class ApiLoop extends VerticleBase {
             Drain drain,
             Backups backups,
             Intake intake,
-            Doorway doorway) {
-        this.security = security;
-        this.config = config;
-        this.services = services;
-        this.metrics = metrics;
-        this.drain = drain;
-        this.backups = backups;
-        this.intake = intake;
-        this.doorway = doorway;
+            Doorway doorway) {}
+
+    private final Shared shared;
+    private final Services services;
+    private @Nullable HttpServer server;
+
+    ApiLoop(Shared shared) {
+        this.shared = shared;
+        this.services = shared.services;
     }
 
     @Override
     public Future<?> start() {
         EventLoop loop = ((ContextInternal) context).nettyEventLoop();
         Lobby lobby = new Lobby(loop, services.barrier());
-        Reads reads = new Reads(context, lobby, services, drain);
-        Cuts cuts = new Cuts(reads, metrics);
-        Entrance entrance =
-                security == null ? Entrance.OPEN : new GuardedEntrance(context, security, services.machine(), reads);
-        Writes writes = new Writes(context, config, entrance, intake, services, metrics);
+        Reads reads = new Reads(context, lobby, services, shared.drain);
+        Cuts cuts = new Cuts(reads, shared.metrics);
+        Entrance entrance = shared.security == null
+                ? Entrance.OPEN
+                : new GuardedEntrance(context, shared.security, services.machine(), reads);
+        Writes writes = new Writes(context, shared.config, entrance, shared.intake, services, shared.metrics);
         Router router = router(
-                entrance, new CallStream.Endpoints(loop, reads, cuts, writes, drain, services.roster()::listings));
+                entrance,
+                new CallStream.Endpoints(loop, reads, cuts, writes, shared.drain, services.roster()::listings));
         HttpServerOptions options = new HttpServerOptions()
                 .setMaxInitialLineLength(LONGEST_REQUEST_LINE)
                 .setAcceptBacklog(BACKLOG)
@@ -85,11 +77,11 @@ final class ApiLoop extends VerticleBase {
                 // Clients hang up all the time, and their retries are the remedy.
                 .exceptionHandler(unused -> {})
                 .connectionHandler(connection -> {
-                    doorway.connected(connection);
+                    shared.doorway.connected(connection);
                     Pipelining.limit(connection);
                     entrance.connected(connection.exceptionHandler(unused -> {}));
                 })
-                .listen(config.member().httpPort(), config.bindAddress())
+                .listen(shared.config.member().httpPort(), shared.config.bindAddress())
                 .onSuccess(listening -> server = listening);
     }
 
@@ -147,7 +139,7 @@ final class ApiLoop extends VerticleBase {
             case ACCESS -> reads::access;
             case CLOCK -> reads::clock;
             case READY -> reads::ready;
-            case BACKUP -> exchange -> reads.whenFresh(exchange, catalog -> backups.send(exchange, catalog));
+            case BACKUP -> exchange -> reads.whenFresh(exchange, catalog -> shared.backups.send(exchange, catalog));
             case RESTORES -> reads::restores;
             case VOTERS -> writes::listVoters;
             case ADD_VOTER -> writes::addVoter;
@@ -159,7 +151,7 @@ final class ApiLoop extends VerticleBase {
             case VOUCH -> exchange -> exchange.jsonLater(node.vouch(), context);
             case SNAPSHOT -> exchange -> exchange.jsonLater(node.snapshot(), context);
             case METRICS ->
-                exchange -> context.executeBlocking(metrics::scrape, false)
+                exchange -> context.executeBlocking(shared.metrics::scrape, false)
                         .onSuccess(text -> exchange.send(200, Metrics.MEDIA_TYPE, Buffer.buffer(text)))
                         .onFailure(exchange::fail);
         };
@@ -173,7 +165,7 @@ final class ApiLoop extends VerticleBase {
                         .response()
                         .putHeader(Headers.NODES, services.roster().listings());
             }
-            if (drain.hasBegun()) {
+            if (shared.drain.hasBegun()) {
                 exchange.request().response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
             }
             endpoint.accept(exchange);

@@ -32,12 +32,10 @@ public final class HttpApi {
         Doorway doorway = new Doorway(loops, security != null);
         Metrics metrics = new Metrics(services, security, doorway);
         Drain drain = new Drain();
-        Backups backups = new Backups(config.cluster());
-        Intake intake = new Intake();
+        ApiLoop.Shared shared = new ApiLoop.Shared(
+                config, security, services, metrics, drain, new Backups(config.cluster()), new Intake(), doorway);
         try {
-            vertx.deployVerticle(
-                            () -> new ApiLoop(config, security, services, metrics, drain, backups, intake, doorway),
-                            new DeploymentOptions().setInstances(loops))
+            vertx.deployVerticle(() -> new ApiLoop(shared), new DeploymentOptions().setInstances(loops))
                     .toCompletionStage()
                     .toCompletableFuture()
                     .join();
