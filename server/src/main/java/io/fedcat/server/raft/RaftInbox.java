@@ -121,7 +121,7 @@ public final class RaftInbox {
                     .setTerm(gate.leastTerm())
                     .build();
         }
-        if (!Checkpoint.passes(gate, request)) {
+        if (!GateCheck.passes(gate, request)) {
             throw ErrorCode.UNAVAILABLE.exception("%s is still recovering", self.name());
         }
         if (request instanceof AppendEntriesRequest append) {

@@ -129,7 +129,7 @@ public final class RaftNode {
         try {
             return PeerIds.members(node.listAlivePeers().stream());
         } catch (IllegalStateException e) {
-            throw ErrorCode.UNAVAILABLE.exception("the leader has just changed");
+            throw Leadership.lost();
         }
     }
 

@@ -31,7 +31,7 @@ final class RaftOutbox {
     }
 
     CompletableFuture<Message> send(Endpoint to, Message request, long timeoutMs) {
-        if (!Checkpoint.passes(gate, request)) {
+        if (!GateCheck.passes(gate, request)) {
             return CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.exception("this node is still recovering"));
         }
         if (request instanceof AppendEntriesRequest append) {

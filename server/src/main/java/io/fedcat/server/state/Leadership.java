@@ -3,6 +3,8 @@ package io.fedcat.server.state;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.fedcat.model.cluster.Member;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.error.ErrorCode;
 import java.util.List;
 import java.util.function.LongSupplier;
 
@@ -21,6 +23,11 @@ public final class Leadership {
         this.clockAtStartMs = atStart.catalog().clock().clockMs();
         this.holdBack = new HoldBack(atStart, nanos);
         this.voters = voters;
+    }
+
+    /** For work that only a leader can do, on a node that no longer is one. */
+    public static CatalogException lost() {
+        return ErrorCode.UNAVAILABLE.exception("the leader has changed");
     }
 
     public long term() {

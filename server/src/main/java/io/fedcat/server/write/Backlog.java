@@ -1,5 +1,8 @@
 package io.fedcat.server.write;
 
+import io.fedcat.model.request.AcquireClaim;
+import io.fedcat.model.request.Commit;
+import io.fedcat.model.request.Request;
 import io.fedcat.model.table.TableName;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -55,6 +58,14 @@ final class Backlog<T> {
     private final Queue<Line> turns = new ArrayDeque<>();
     private long tablesSize;
     private int count;
+
+    /** The table in whose line a request waits; null for upkeep. */
+    static @Nullable TableName lineOf(Request<?> request) {
+        if (request instanceof Commit commit) {
+            return commit.changes().get(0).table();
+        }
+        return request instanceof AcquireClaim claim ? claim.table() : null;
+    }
 
     int count() {
         return count;

@@ -2,10 +2,6 @@ package io.fedcat.server.write;
 
 import io.fedcat.catalog.Command;
 import io.fedcat.model.error.ErrorCode;
-import io.fedcat.model.request.AcquireClaim;
-import io.fedcat.model.request.Commit;
-import io.fedcat.model.request.Request;
-import io.fedcat.model.table.TableName;
 import io.fedcat.server.raft.RaftNode;
 import io.fedcat.server.state.Entries;
 import io.fedcat.server.state.Leadership;
@@ -16,7 +12,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Puts many requests in one log entry, so that they share its syncs, messages and changes of thread. It has no timer: a
@@ -43,7 +38,7 @@ final class Batcher {
     /** @param bytes what the request weighs, with what it may add to the state */
     synchronized CompletableFuture<Result> submit(Sent sent, long bytes) {
         Awaited awaited = new Awaited(sent, new CompletableFuture<>());
-        if (!backlog.offer(tableOf(sent.submission().request()), awaited, bytes)) {
+        if (!backlog.offer(Backlog.lineOf(sent.submission().request()), awaited, bytes)) {
             return CompletableFuture.failedFuture(
                     ErrorCode.OVERLOADED.exception("the leader has too many requests waiting"));
         }
@@ -57,7 +52,7 @@ final class Batcher {
             List<Awaited> batch = backlog.take();
             Leadership leadership = raft.machine().leadership();
             if (leadership == null) {
-                fail(batch, ErrorCode.UNAVAILABLE.exception("the leader has changed"));
+                fail(batch, Leadership.lost());
             } else {
                 propose(leadership, batch);
             }
@@ -100,12 +95,5 @@ final class Batcher {
 
     private static void fail(List<Awaited> batch, Throwable why) {
         batch.forEach(awaited -> awaited.result.completeExceptionally(why));
-    }
-
-    static @Nullable TableName tableOf(Request<?> request) {
-        if (request instanceof Commit commit) {
-            return commit.changes().get(0).table();
-        }
-        return request instanceof AcquireClaim claim ? claim.table() : null;
     }
 }

@@ -8,7 +8,6 @@ import io.fedcat.model.cluster.Voters;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.codec.Json;
-import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.Submission;
 import io.fedcat.server.peer.Peers;
@@ -57,7 +56,7 @@ public final class Forwarder {
     private CompletableFuture<Verdict> submitOnce(Identity sender, Submission submission, Executor replyOn) {
         Member leader = machine.leader();
         if (leader == null) {
-            return CompletableFuture.failedFuture(noLeader());
+            return noLeader();
         }
         return leader.equals(self)
                 ? office().proposer().submit(sender, submission).thenApplyAsync(Verdict::of, replyOn)
@@ -66,7 +65,10 @@ public final class Forwarder {
     }
 
     public CompletableFuture<Voters> change(VoterChange change) {
-        Member leader = leader();
+        Member leader = machine.leader();
+        if (leader == null) {
+            return noLeader();
+        }
         return leader.equals(self)
                 ? changeHere(change)
                 : peers.call(leader, Verb.CHANGE_VOTERS, Json.write(change), VOTER_CHANGE_TIMEOUT_MS)
@@ -103,15 +105,7 @@ public final class Forwarder {
         return requireNonNull(office, "a read replica never leads");
     }
 
-    private Member leader() {
-        Member leader = machine.leader();
-        if (leader == null) {
-            throw noLeader();
-        }
-        return leader;
-    }
-
-    private static CatalogException noLeader() {
-        return ErrorCode.UNAVAILABLE.exception("this node knows of no leader");
+    private static <T> CompletableFuture<T> noLeader() {
+        return CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.exception("this node knows of no leader"));
     }
 }

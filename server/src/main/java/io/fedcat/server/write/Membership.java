@@ -44,7 +44,7 @@ public final class Membership {
     CompletableFuture<List<Member>> change(VoterChange change) {
         Leadership leadership = raft.machine().leadership();
         if (leadership == null) {
-            return CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.exception("the leader has changed"));
+            return CompletableFuture.failedFuture(Leadership.lost());
         }
         // The tick proves that this node still leads, also when there turns out to be nothing to change.
         return proposer.tick()
@@ -52,7 +52,7 @@ public final class Membership {
                 .thenComposeAsync(
                         unused -> {
                             if (!leadership.equals(raft.machine().leadership())) {
-                                throw ErrorCode.UNAVAILABLE.exception("the leader has changed");
+                                throw Leadership.lost();
                             }
                             List<Member> before = leadership.voters();
                             List<Member> after = change.applyTo(before);

@@ -7,7 +7,6 @@ import io.fedcat.catalog.Command;
 import io.fedcat.model.access.Identity;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.error.CatalogException;
-import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.Submission;
 import io.fedcat.model.retention.Pin;
 import io.fedcat.server.process.OldHeap;
@@ -76,7 +75,7 @@ public final class Proposer {
     CompletableFuture<Result> tick() {
         Leadership leadership = machine.leadership();
         if (leadership == null) {
-            return notLeading();
+            return CompletableFuture.failedFuture(Leadership.lost());
         }
         // The version first: the tick says that the versions before it were superseded by the time of its stamp.
         long version = leadership.holdBack().revealed().catalog().version();
@@ -95,9 +94,5 @@ public final class Proposer {
                     leadership.stampMs(), costly.get(costly.size() - 1).version() + 1);
             var unused = raft.propose(leadership, List.of(end), Entries.endPins(end));
         }
-    }
-
-    private static CompletableFuture<Result> notLeading() {
-        return CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.exception("the leader has changed"));
     }
 }

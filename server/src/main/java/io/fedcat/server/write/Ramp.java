@@ -28,17 +28,13 @@ final class Ramp {
         this.nextTurnNanos = nowNanos;
     }
 
-    /** How long a request that arrives now must wait. */
-    long delayNanos(long nowNanos) {
-        return Math.max(0, nextTurnNanos - nowNanos - SLACK_NANOS);
-    }
-
-    /** Gives a request that arrives now its turn. */
-    void take(long nowNanos) {
+    /** Gives a request that arrives now its turn, and says how long it must wait for that. */
+    long takeTurn(long nowNanos) {
         long turnNanos = nowNanos + Math.max(0, nextTurnNanos - nowNanos);
         recentPerSecond *= Math.exp((lastTurnNanos - turnNanos) / SECOND / MEMORY_SECONDS);
         recentPerSecond += 1 / MEMORY_SECONDS;
         lastTurnNanos = turnNanos;
         nextTurnNanos = turnNanos + (long) (SECOND / (leastPerSecond + 2 * recentPerSecond));
+        return Math.max(0, turnNanos - nowNanos - SLACK_NANOS);
     }
 }

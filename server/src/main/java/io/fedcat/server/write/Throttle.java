@@ -26,12 +26,14 @@ final class Throttle {
     /** More than can have a burst, or be waiting, at one time. */
     private static final int REMEMBERED = 8192;
 
-    /** Claims have a line of their own, or they would raise the rate for the hand-offs that follow them. */
-    private record Line(TableName table, Class<?> kind) {}
+    /** Claims have a ramp of their own, or they would raise the rate for the hand-offs that follow them. */
+    private record Flow(TableName table, Class<?> kind) {}
 
-    private final Map<Line, Ramp> lines = recent();
-    private final Map<RequestId, Long> dueNanos = recent();
+    private final Map<Flow, Ramp> ramps = recent();
     private final Ramp all;
+
+    /** A client that hears nothing sends copies, which go with the first and must not use up turns. */
+    private final Map<RequestId, Long> dueNanos = recent();
 
     Throttle(long nowNanos) {
         all = new Ramp(LEAST_FOR_ALL, nowNanos);
@@ -39,25 +41,27 @@ final class Throttle {
 
     /** How long a request must wait before it is proposed. */
     long delayNanos(RequestId id, Request<?> request, long nowNanos) {
-        TableName table = Batcher.tableOf(request);
-        return table != null && request.byMover() ? turn(id, new Line(table, request.getClass()), nowNanos) : 0;
+        TableName table = Backlog.lineOf(request);
+        return table != null && request.byMover() ? takeTurn(id, new Flow(table, request.getClass()), nowNanos) : 0;
     }
 
-    private synchronized long turn(RequestId id, Line line, long nowNanos) {
-        // A client that hears nothing sends copies, which must not use up turns.
-        Long due = dueNanos.get(id);
-        if (due != null) {
-            return Math.max(0, due - nowNanos);
+    private synchronized long takeTurn(RequestId id, Flow flow, long nowNanos) {
+        Long dueAlready = dueNanos.get(id);
+        if (dueAlready != null) {
+            return Math.max(0, dueAlready - nowNanos);
         }
-        Ramp own = lines.computeIfAbsent(line, unused -> new Ramp(LEAST_FOR_A_TABLE, nowNanos));
-        long delay = Math.max(own.delayNanos(nowNanos), all.delayNanos(nowNanos)) % LONGEST_NANOS;
-        own.take(nowNanos);
-        all.take(nowNanos);
-        if (delay > 0) {
-            delay += Math.floorMod(-(nowNanos + delay), BEAT_NANOS);
-            dueNanos.put(id, nowNanos + delay);
+        Ramp own = ramps.computeIfAbsent(flow, unused -> new Ramp(LEAST_FOR_A_TABLE, nowNanos));
+        long delay = Math.max(own.takeTurn(nowNanos), all.takeTurn(nowNanos)) % LONGEST_NANOS;
+        if (delay == 0) {
+            return 0;
         }
-        return delay;
+        long due = firstBeatFrom(nowNanos + delay);
+        dueNanos.put(id, due);
+        return due - nowNanos;
+    }
+
+    private static long firstBeatFrom(long nanos) {
+        return nanos + Math.floorMod(-nanos, BEAT_NANOS);
     }
 
     private static <K, V> Map<K, V> recent() {

@@ -10,8 +10,8 @@ import io.fedcat.server.disk.Position;
 import io.fedcat.server.gate.Gate;
 
 /** Holds the library's messages to the gate's rules, the same in both directions. */
-final class Checkpoint {
-    private Checkpoint() {}
+final class GateCheck {
+    private GateCheck() {}
 
     static boolean passes(Gate gate, Message request) {
         if (request instanceof AppendEntriesRequest append) {
