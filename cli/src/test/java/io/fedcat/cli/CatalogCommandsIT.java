@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.fedcat.cli.support.ExitCode;
-import io.fedcat.local.LocalCluster;
 import io.fedcat.local.net.Proxy;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,33 +11,17 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** The commands for tables, schemas, cuts, commits, claims and pins, against a real node. Each test has its own table. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class CatalogCommandsIT {
-    @TempDir
-    static Path dir;
+class CatalogCommandsIT extends OnOneNode {
 
-    private static LocalCluster cluster;
     private String table;
     private long createdAt;
-
-    @BeforeAll
-    static void start() {
-        cluster = LocalCluster.in(dir.resolve("cluster")).nodes(1).start();
-    }
-
-    @AfterAll
-    static void stop() {
-        cluster.close();
-    }
 
     @BeforeEach
     void createATable(TestInfo test) throws IOException {
@@ -238,6 +221,6 @@ class CatalogCommandsIT {
     }
 
     private Run fedcat(String line, Object... more) {
-        return Run.of("--catalog " + cluster.catalogUrl() + " " + line.replace("TABLE", table), more);
+        return run(line.replace("TABLE", table), more);
     }
 }

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.fedcat.cli.support.ExitCode;
 import io.fedcat.local.Directories;
+import io.fedcat.local.Jvm;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.local.net.Port;
 import java.io.IOException;
@@ -126,13 +127,8 @@ class ClusterCommandsIT {
             Run.of("cluster found --config", config).assertFailed(ExitCode.FAILED, "Founding happens once");
             Run.of("cluster up --base-port " + http.number() + " --dir", dir).assertFailed(ExitCode.FAILED, "in use");
 
-            ProcessBuilder command = new ProcessBuilder(
-                    Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                    Fedcat.class.getName(),
-                    "server",
-                    "--config",
-                    config.toString());
-            command.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+            ProcessBuilder command =
+                    new ProcessBuilder(Jvm.command(List.of(), Fedcat.class, "server", "--config", config.toString()));
             Process server = command.redirectError(dir.resolve("log").toFile()).start();
             try {
                 urls = "http://127.0.0.1:" + http.number();

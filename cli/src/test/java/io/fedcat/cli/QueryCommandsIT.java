@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.cli.support.ExitCode;
 import io.fedcat.client.FedcatClient;
-import io.fedcat.local.LocalCluster;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
 import io.fedcat.workers.WorkerContext;
@@ -15,50 +14,32 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** The sql and attach-iceberg commands, against a real node. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class QueryCommandsIT {
+class QueryCommandsIT extends OnOneNode {
     private static final String AWKWARD =
             "SELECT * FROM (VALUES (1, 'a,\"b\"', 12345678.5::double), (20, '', NULL), (3, '港' || chr(10) || chr(27), 'NaN'::double)) t(id, note, kg)";
-
-    @TempDir
-    static Path dir;
-
-    private static LocalCluster cluster;
-
-    @BeforeAll
-    static void start() {
-        cluster = LocalCluster.in(dir.resolve("cluster")).nodes(1).start();
-    }
-
-    @AfterAll
-    static void stop() {
-        cluster.close();
-    }
 
     @Test
     void theExampleTableHasNoRowsBeforeItsStoresExist() {
         Path stores = dir.resolve("untouched");
-        fedcat("table create -f", Path.of("..", "examples", "shipment_events.yaml"), "--store-dir", stores)
+        run("table create -f", Path.of("..", "examples", "shipment_events.yaml"), "--store-dir", stores)
                 .text();
 
-        Run all = fedcat("sql", "SELECT * FROM tidewater.shipment_events");
+        Run all = run("sql", "SELECT * FROM tidewater.shipment_events");
 
         assertThat(all.text()).startsWith("event_id shipment_id").hasLineCount(2);
         assertThat(all.err()).startsWith("0 rows at version ");
-        assertThat(fedcat("verify tidewater.shipment_events").text()).contains("No gap");
+        assertThat(run("verify tidewater.shipment_events").text()).contains("No gap");
         assertThat(stores).doesNotExist();
     }
 
     @Test
     void eachFormatKeepsAwkwardValuesApart() {
-        assertThat(fedcat("sql", AWKWARD).out()).isEqualTo("""
+        assertThat(run("sql", AWKWARD).out()).isEqualTo("""
                 id  note           kg
                 --  -----  ----------
                  1  a,"b"  12345678.5
@@ -66,9 +47,9 @@ class QueryCommandsIT {
                  3  港            NaN
                     \\x1b
                 """);
-        assertThat(fedcat("sql --csv", AWKWARD).out())
+        assertThat(run("sql --csv", AWKWARD).out())
                 .isEqualTo("id,note,kg\n1,\"a,\"\"b\"\"\",12345678.5\n20,\"\",\n3,\"港\n\033\",NaN\n");
-        assertThat(fedcat("sql --json", AWKWARD).out()).isEqualTo("""
+        assertThat(run("sql --json", AWKWARD).out()).isEqualTo("""
                 {"id":1,"note":"a,\\"b\\"","kg":12345678.5}
                 {"id":20,"note":"","kg":null}
                 {"id":3,"note":"港\\n\\u001B","kg":"NaN"}
@@ -77,17 +58,17 @@ class QueryCommandsIT {
 
     @Test
     void aResultOfWholePagesHasOneHeadingAndEveryRow() {
-        assertThat(fedcat("sql --csv", "FROM range(2000)").out())
+        assertThat(run("sql --csv", "FROM range(2000)").out())
                 .hasLineCount(2001)
                 .containsOnlyOnce("range");
     }
 
     @Test
     void aScriptStopsAtItsFirstFailure() {
-        Run script = fedcat("sql --csv", "SELECT 1 AS a; SELECT error('boom'); SELECT 3");
+        Run script = run("sql --csv", "SELECT 1 AS a; SELECT error('boom'); SELECT 3");
 
         assertThat(script.assertFailed(ExitCode.FAILED, "boom").out()).isEqualTo("a\n1\n");
-        fedcat("sql", "FROM no.such").assertFailed(ExitCode.REFUSED, "unknown_table");
+        run("sql", "FROM no.such").assertFailed(ExitCode.REFUSED, "unknown_table");
     }
 
     @Test
@@ -97,7 +78,7 @@ class QueryCommandsIT {
                 columns: [{name: id, type: long, key: true}, {name: port, type: string}, {name: berth, type: int}]
                 sources: [{name: log, kind: log, lanes: 1, location: calls/log}]
                 """);
-        long before = fedcat("table create --json -f", definition, "--store-dir", dir)
+        long before = run("table create --json -f", definition, "--store-dir", dir)
                 .json()
                 .at("/receipt/version")
                 .asLong();
@@ -107,20 +88,16 @@ class QueryCommandsIT {
                     .write(List.of(Map.of("id", 3, "port", "Busan", "berth", 7)));
         }
 
-        fedcat("table attach-iceberg port.calls", IcebergTables.partitionedByPort(dir.resolve("iceberg")))
+        run("table attach-iceberg port.calls", IcebergTables.partitionedByPort(dir.resolve("iceberg")))
                 .text();
 
-        assertThat(fedcat("sql --csv", "FROM port.calls ORDER BY id").text())
+        assertThat(run("sql --csv", "FROM port.calls ORDER BY id").text())
                 .isEqualTo("id,port,berth\n1,Santos,\n2,Durban,\n3,Busan,7\n");
-        assertThat(fedcat("sql --csv --at " + before, "SELECT count(*) AS n FROM port.calls")
+        assertThat(run("sql --csv --at " + before, "SELECT count(*) AS n FROM port.calls")
                         .text())
                 .isEqualTo("n\n0\n");
-        assertThat(fedcat("verify port.calls").text()).contains("history 2", "No gap");
-        fedcat("table attach-iceberg port.calls --source other", dir.resolve("nothing.json"))
+        assertThat(run("verify port.calls").text()).contains("history 2", "No gap");
+        run("table attach-iceberg port.calls --source other", dir.resolve("nothing.json"))
                 .assertFailed(ExitCode.FAILED, "nothing.json");
-    }
-
-    private static Run fedcat(String line, Object... more) {
-        return Run.of("--catalog " + cluster.catalogUrl() + " " + line, more);
     }
 }

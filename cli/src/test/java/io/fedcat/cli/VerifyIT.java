@@ -4,10 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.fedcat.cli.support.ExitCode;
-import io.fedcat.client.FedcatClient;
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
-import io.fedcat.local.LocalCluster;
 import io.fedcat.model.change.ColumnSpec;
 import io.fedcat.model.change.CreateTable;
 import io.fedcat.model.change.Destination;
@@ -40,41 +38,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Each fault is planted as a faulty mover would make it: by a commit that the catalog has no way to refuse. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class VerifyIT {
-    @TempDir
-    static Path dir;
-
-    private static LocalCluster cluster;
-    private static FedcatClient client;
+class VerifyIT extends OnOneNode {
 
     @AutoClose
     private final Stores stores = new Stores();
 
     private WorkerContext context;
     private Path home;
-
-    @BeforeAll
-    static void start() {
-        cluster = LocalCluster.in(dir.resolve("cluster")).nodes(1).start();
-        client = cluster.connect();
-    }
-
-    @AfterAll
-    static void stop() {
-        client.close();
-        cluster.close();
-    }
 
     @BeforeEach
     void createATableWithTenRowsInItsLog(TestInfo test) {
@@ -213,6 +191,6 @@ class VerifyIT {
     }
 
     private Run verify(String option) {
-        return Run.of("verify --catalog " + cluster.catalogUrl(), context.table(), option);
+        return run("verify", context.table(), option);
     }
 }

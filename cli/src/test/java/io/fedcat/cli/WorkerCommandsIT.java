@@ -4,9 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.fedcat.cli.support.ExitCode;
-import io.fedcat.client.FedcatClient;
 import io.fedcat.engines.splits.TableScan;
-import io.fedcat.local.LocalCluster;
 import io.fedcat.model.claim.Claim;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
@@ -16,32 +14,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-@SuppressWarnings("NullAway.Init") // JUnit fills the fields.
-class WorkerCommandsIT {
+class WorkerCommandsIT extends OnOneNode {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
-
-    @TempDir
-    private static Path dir;
-
-    private static LocalCluster cluster;
-    private static FedcatClient client;
-
-    @BeforeAll
-    static void start() {
-        cluster = LocalCluster.in(dir.resolve("cluster")).nodes(1).start();
-        client = cluster.connect();
-    }
-
-    @AfterAll
-    static void stop() {
-        client.close();
-        cluster.close();
-    }
 
     @Test
     void aUsersRowsGoThroughEveryStoreWithNoWorkerRunning() throws IOException {
@@ -110,10 +86,6 @@ class WorkerCommandsIT {
         run("folder t.wrong --source log").assertFailed(ExitCode.USAGE, "has [files]");
         run("collector t.absent").assertFailed(ExitCode.REFUSED, "unknown_table");
         assertThat(scan("t.wrong")).isEmpty();
-    }
-
-    private static Run run(String line, Object... more) {
-        return Run.of("--catalog " + cluster.catalogUrl() + " " + line, more);
     }
 
     private static void create(String name) throws IOException {

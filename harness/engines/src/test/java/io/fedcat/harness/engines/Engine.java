@@ -1,5 +1,7 @@
 package io.fedcat.harness.engines;
 
+import static java.util.Objects.requireNonNull;
+
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -20,6 +22,11 @@ interface Engine extends AutoCloseable {
 
     /** Runs a query with no catalog, as the engine's own users would: its table is the Parquet files of a directory. */
     List<List<@Nullable String>> queryFiles(Path directory, String sql);
+
+    /** The one value that a query gives. */
+    default String one(String sql) {
+        return requireNonNull(query(sql).get(0).get(0));
+    }
 
     @Override
     default void close() {}

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.fedcat.local.Jvm;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.stores.StoreSettings;
 import java.io.BufferedReader;
@@ -140,7 +141,7 @@ final class SparkEngine implements Engine {
     /** As Spark's own scripts would, which Maven does not serve. */
     private Process start(String name, String line) throws IOException {
         List<String> command = new ArrayList<>(List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                Jvm.JAVA.toString(),
                 "-Xmx1g",
                 "-XX:+UseSerialGC",
                 "--add-opens=java.base/sun.nio.ch=ALL-UNNAMED",

@@ -3,7 +3,6 @@ package io.fedcat.harness.engines;
 import static io.fedcat.harness.engines.LiveTable.FILES;
 import static io.fedcat.harness.engines.LiveTable.LOG;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -82,8 +81,8 @@ class SparkLongIT {
         assertThat(inTasksOf(500_000, "SELECT count(DISTINCT n) || ' of ' || count(*) FROM [s.pushed] WHERE file = 0"))
                 .as("with the file cut into several tasks")
                 .isEqualTo("300000 of 300000");
-        assertThatThrownBy(() -> one("SELECT count(*) FROM [s.pushed]")).hasMessageContaining("found none");
-        assertThatThrownBy(() -> one("SELECT max(noise) FROM [s.pushed] WHERE file = 0"))
+        assertThatThrownBy(() -> spark.one("SELECT count(*) FROM [s.pushed]")).hasMessageContaining("found none");
+        assertThatThrownBy(() -> spark.one("SELECT max(noise) FROM [s.pushed] WHERE file = 0"))
                 .hasMessageContaining("found it damaged");
         // Each ends with the first row of the second group.
         for (String filter : List.of(
@@ -92,7 +91,7 @@ class SparkLongIT {
                 "seen <= timestamp_seconds(122880)",
                 "price <= -27120",
                 "label <= '122880'")) {
-            assertThat(one("SELECT count(noise) FROM [s.pushed] WHERE file = 0 AND " + filter))
+            assertThat(spark.one("SELECT count(noise) FROM [s.pushed] WHERE file = 0 AND " + filter))
                     .as(filter)
                     .isEqualTo("122881");
         }
@@ -108,9 +107,9 @@ class SparkLongIT {
         long version = table.cut().version();
         table.ingest(List.of(Map.of("id", 2)));
 
-        assertThat(one("SELECT count(*) FROM earlier JOIN [s.viewed] USING (id)"))
+        assertThat(spark.one("SELECT count(*) FROM earlier JOIN [s.viewed] USING (id)"))
                 .isEqualTo("2");
-        assertThat(one("SELECT id FROM [s.viewed] EXCEPT SELECT id FROM [s.viewed] VERSION AS OF " + version))
+        assertThat(spark.one("SELECT id FROM [s.viewed] EXCEPT SELECT id FROM [s.viewed] VERSION AS OF " + version))
                 .isEqualTo("2");
         await("the query's pin to be released")
                 .atMost(PATIENCE)
@@ -129,7 +128,7 @@ class SparkLongIT {
             spark.query("SET `spark.sql.catalog.brief.ca-file` = " + reader.authorityFile());
             Path gate = dir.resolve("gate");
             // The scan waits for the subquery, which waits for the gate.
-            CompletableFuture<String> sum = CompletableFuture.supplyAsync(() -> one("""
+            CompletableFuture<String> sum = CompletableFuture.supplyAsync(() -> spark.one("""
                     SELECT sum(id) FROM brief.s.slow WHERE id > (
                         SELECT TRANSFORM(id) USING 'until test -e %s; do sleep 0.1; done; cat' AS (least long)
                         FROM range(1))""".formatted(gate)));
@@ -164,9 +163,10 @@ class SparkLongIT {
         assertThat(spark.query("DESCRIBE [shown.parcels]"))
                 .map(row -> row.get(0) + " " + row.get(1))
                 .containsExactly("id string", "weight decimal(9,2)");
-        assertThat(one("SELECT count(*) FROM [shown.parcels]")).isEqualTo("0");
-        assertThatThrownBy(() -> one("SELECT * FROM [shown.other]")).hasMessageContaining("TABLE_OR_VIEW_NOT_FOUND");
-        assertThatThrownBy(() -> one("DROP TABLE [shown.parcels]")).hasMessageContaining("can only read");
+        assertThat(spark.one("SELECT count(*) FROM [shown.parcels]")).isEqualTo("0");
+        assertThatThrownBy(() -> spark.one("SELECT * FROM [shown.other]"))
+                .hasMessageContaining("TABLE_OR_VIEW_NOT_FOUND");
+        assertThatThrownBy(() -> spark.one("DROP TABLE [shown.parcels]")).hasMessageContaining("can only read");
     }
 
     /** Random numbers do not compress, so they lie in a file as they are. */
@@ -182,13 +182,9 @@ class SparkLongIT {
     private String inTasksOf(long bytes, String sql) {
         spark.query("SET spark.sql.files.maxPartitionBytes = " + bytes);
         try {
-            return one(sql);
+            return spark.one(sql);
         } finally {
             spark.query("RESET spark.sql.files.maxPartitionBytes");
         }
-    }
-
-    private String one(String sql) {
-        return requireNonNull(spark.query(sql).get(0).get(0));
     }
 }

@@ -2,7 +2,6 @@ package io.fedcat.harness.engines;
 
 import static io.fedcat.harness.engines.LiveTable.FILES;
 import static io.fedcat.harness.engines.LiveTable.LOG;
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -68,9 +67,9 @@ class TrinoLongIT {
 
         assertThat(trino.query("SELECT count(DISTINCT n), count(*) FROM [r.pushed] WHERE file = 0"))
                 .containsExactly(List.of("300000", "300000"));
-        assertThatThrownBy(() -> one("SELECT count(noise) FROM [r.pushed] WHERE file = 0"))
+        assertThatThrownBy(() -> trino.one("SELECT count(noise) FROM [r.pushed] WHERE file = 0"))
                 .hasMessageContaining("found it damaged");
-        assertThatThrownBy(() -> one("SELECT count(*) FROM [r.pushed]")).hasMessageContaining("found none");
+        assertThatThrownBy(() -> trino.one("SELECT count(*) FROM [r.pushed]")).hasMessageContaining("found none");
     }
 
     /** One key keeps the rows in order, and the file has three row groups. */
@@ -84,8 +83,8 @@ class TrinoLongIT {
         table.alter(new SchemaEdit.Rename("up", "was_up"), new SchemaEdit.Rename("down", "up"));
 
         String query = "SELECT count(*) FROM [r.grouped] WHERE up > -1000";
-        assertThat(one(query)).isEqualTo("1000");
-        assertThat(one("EXPLAIN ANALYZE " + query)).contains("Input: 122880 rows");
+        assertThat(trino.one(query)).isEqualTo("1000");
+        assertThat(trino.one("EXPLAIN ANALYZE " + query)).contains("Input: 122880 rows");
     }
 
     /** Each constant is all that one file has. The other file is gone, so the query fails unless it is ruled out. */
@@ -122,7 +121,7 @@ class TrinoLongIT {
         for (List<String> column : columns) {
             for (String operator : List.of("=", ">=")) {
                 String condition = "c%d %s %s".formatted(columns.indexOf(column), operator, column.get(3));
-                assertThat(one("SELECT sum(id) FROM [r.ordered] WHERE " + condition))
+                assertThat(trino.one("SELECT sum(id) FROM [r.ordered] WHERE " + condition))
                         .as(condition)
                         .isEqualTo("1");
             }
@@ -144,11 +143,12 @@ class TrinoLongIT {
         table.ingest(List.of(Map.of("id", 1000, "small", 3, "added", 1)));
         table.moveAll(LOG, FILES);
 
-        assertThat(one("SELECT count(*) FROM [r.evolved] WHERE small = 3 AND rough = 0.5"))
+        assertThat(trino.one("SELECT count(*) FROM [r.evolved] WHERE small = 3 AND rough = 0.5"))
                 .isEqualTo("100");
-        assertThat(one("SELECT count(*) FROM [r.evolved] WHERE added IS NULL OR added = 2"))
+        assertThat(trino.one("SELECT count(*) FROM [r.evolved] WHERE added IS NULL OR added = 2"))
                 .isEqualTo("1000");
-        assertThat(one("SELECT id FROM [r.evolved] EXCEPT SELECT id FROM [r.evolved] FOR VERSION AS OF " + version))
+        assertThat(trino.one(
+                        "SELECT id FROM [r.evolved] EXCEPT SELECT id FROM [r.evolved] FOR VERSION AS OF " + version))
                 .isEqualTo("1000");
         await("the query's pin to be released")
                 .atMost(PATIENCE)
@@ -164,13 +164,14 @@ class TrinoLongIT {
             trino.query("""
                     CREATE CATALOG brief USING fedcat
                     WITH ("fedcat.url" = '%s', "fedcat.ca-file" = '%s', "fedcat.credential-file" = '%s')""".formatted(reader.url(), reader.authorityFile(), reader.credentialFile()));
-            assertThatThrownBy(() -> one("SELECT * FROM brief.other.secret")).hasMessageContaining("forbidden");
-            assertThat(one("SHOW TABLES FROM brief.r")).isEqualTo("slow");
+            assertThatThrownBy(() -> trino.one("SELECT * FROM brief.other.secret"))
+                    .hasMessageContaining("forbidden");
+            assertThat(trino.one("SHOW TABLES FROM brief.r")).isEqualTo("slow");
 
             List<Process> workers = trino.server().workers();
             workers.forEach(worker -> Signals.freeze(worker.pid()));
             CompletableFuture<String> sum =
-                    CompletableFuture.supplyAsync(() -> one("SELECT sum(id) FROM brief.r.slow"));
+                    CompletableFuture.supplyAsync(() -> trino.one("SELECT sum(id) FROM brief.r.slow"));
             try {
                 brief.awaitPinOf(sum, PATIENCE);
                 assertThat(sum).isNotDone();
@@ -188,22 +189,18 @@ class TrinoLongIT {
         engines.create("Listed.Crates", List.of("Id uuid", "seen timestamptz"));
 
         assertThat(trino.query("SHOW SCHEMAS FROM fedcat")).contains(List.of("listed"));
-        assertThat(one("SHOW TABLES FROM fedcat.listed")).isEqualTo("crates");
+        assertThat(trino.one("SHOW TABLES FROM fedcat.listed")).isEqualTo("crates");
         assertThat(trino.query("SELECT column_name, data_type FROM fedcat.information_schema.columns"))
                 .containsSequence(List.of("id", "uuid"), List.of("seen", "timestamp(6) with time zone"));
         assertThat(trino.query("SELECT table_name FROM system.metadata.table_comments WHERE catalog_name = 'fedcat'"))
                 .contains(List.of("crates"));
-        assertThat(one("SELECT count(id) FROM [listed.crates]")).isEqualTo("0");
-        assertThatThrownBy(() -> one("SELECT * FROM [listed.other]")).hasMessageContaining("does not exist");
-        assertThatThrownBy(() -> one("SELECT * FROM [listed.crates] FOR TIMESTAMP AS OF DATE '2020-01-01'"))
+        assertThat(trino.one("SELECT count(id) FROM [listed.crates]")).isEqualTo("0");
+        assertThatThrownBy(() -> trino.one("SELECT * FROM [listed.other]")).hasMessageContaining("does not exist");
+        assertThatThrownBy(() -> trino.one("SELECT * FROM [listed.crates] FOR TIMESTAMP AS OF DATE '2020-01-01'"))
                 .hasMessageContaining("expected FOR VERSION AS OF");
-        assertThatThrownBy(() -> one("SELECT * FROM [listed.crates] FOR VERSION AS OF 999999999"))
+        assertThatThrownBy(() -> trino.one("SELECT * FROM [listed.crates] FOR VERSION AS OF 999999999"))
                 .hasMessageContaining("future_version");
-        assertThatThrownBy(() -> one("DROP TABLE [listed.crates]")).hasMessageContaining("does not support");
-    }
-
-    private String one(String sql) {
-        return requireNonNull(trino.query(sql).get(0).get(0));
+        assertThatThrownBy(() -> trino.one("DROP TABLE [listed.crates]")).hasMessageContaining("does not support");
     }
 
     private static byte[] bytes(Random random, int count) {

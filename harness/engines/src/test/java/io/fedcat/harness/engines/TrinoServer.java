@@ -2,6 +2,7 @@ package io.fedcat.harness.engines;
 
 import io.fedcat.local.LocalCluster;
 import io.fedcat.local.net.Port;
+import io.fedcat.stores.disk.Disk;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -110,7 +111,7 @@ final class TrinoServer implements AutoCloseable {
     /** Maven has its jars, but not the plugin that they make. */
     private static void installHive(Path plugin) throws IOException {
         write(plugin.resolve("services/META-INF/services/io.trino.spi.Plugin"), "io.trino.plugin.hive.HivePlugin");
-        for (Path jar : list(LIB)) {
+        for (Path jar : Disk.list(LIB)) {
             Files.createSymbolicLink(plugin.resolve(jar.getFileName()), jar);
         }
     }
@@ -121,12 +122,6 @@ final class TrinoServer implements AutoCloseable {
             for (Path entry : entries.skip(1).toList()) {
                 Files.copy(entry, into.resolve(entry.toString()));
             }
-        }
-    }
-
-    private static List<Path> list(Path directory) throws IOException {
-        try (Stream<Path> files = Files.list(directory)) {
-            return files.toList();
         }
     }
 
