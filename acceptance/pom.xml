@@ -15,6 +15,8 @@
   <properties>
     <!-- Each fork runs a cluster of its own. -->
     <acceptance.forks>0.34C</acceptance.forks>
+    <!-- It holds only tests, so there is no jar to install. -->
+    <maven.install.skip>true</maven.install.skip>
   </properties>
 
   <dependencies>

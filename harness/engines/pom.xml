@@ -13,6 +13,11 @@
   <artifactId>fedcat-harness-engines</artifactId>
   <description>Puts the same queries to every engine, each installed as its users would, and compares the answers.</description>
 
+  <properties>
+    <!-- It holds only tests, so there is no jar to install. -->
+    <maven.install.skip>true</maven.install.skip>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.fedcat</groupId>

@@ -13,6 +13,11 @@
   <artifactId>fedcat-fuzz</artifactId>
   <description>Fuzz targets for all that a node reads. The build replays their corpus; ./run looks for more.</description>
 
+  <properties>
+    <!-- It holds only tests, so there is no jar to install. -->
+    <maven.install.skip>true</maven.install.skip>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.fedcat</groupId>
