@@ -814,7 +814,7 @@ components:
         exposed: {type: boolean, description: Whether setting it may have changed what existing rows read as.}
         from:
           $ref: "#/components/schemas/LaneVector"
-          description: In a log, positions below these read as null, whatever their records hold. Ignore it in a row store.
+          description: In a log, positions below these read as null, whatever their records hold. Other sources have none.
     LaneBounds:
       description: Of a log or row store. Lane `i` shows the positions from `start[i]` up to, but not including, `end[i]`.
       type: object
@@ -998,6 +998,12 @@ components:
         op: {const: add}
         column: {$ref: "#/components/schemas/Identifier"}
         type: {$ref: "#/components/schemas/ColumnType"}
+        unique_field:
+          type: boolean
+          default: false
+          description: |
+            Its key in a log is then `<column>__v<schema id>`, which no mapping has ever had, and producers must take it
+            from a cut. In return its field has no `from`, which costs cuts a number for each lane.
     Rename:
       description: Changes the name that queries use. No mapping changes.
       type: object

@@ -216,7 +216,11 @@ final class Fixture {
     }
 
     static SchemaEdit add(String column) {
-        return new SchemaEdit.Add(column, ColumnType.parse("string"));
+        return add(column, false);
+    }
+
+    static SchemaEdit add(String column, boolean uniqueField) {
+        return new SchemaEdit.Add(column, ColumnType.parse("string"), uniqueField);
     }
 
     static SchemaEdit widen(String column, String type) {

@@ -6,6 +6,7 @@ import static io.fedcat.catalog.Fixture.assertRefused;
 import static io.fedcat.catalog.Fixture.widen;
 import static io.fedcat.model.claim.ClaimKind.MOVE;
 import static io.fedcat.model.claim.ClaimKind.WRITE;
+import static io.fedcat.model.error.ErrorCode.BAD_MAPPING;
 import static io.fedcat.model.error.ErrorCode.SCHEMA_CHANGED;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,6 +28,8 @@ import io.fedcat.model.table.LaneVector;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rule 3: work under an older schema is saved only if it reads the same under the current one. */
 class SchemaChangeTest {
@@ -55,14 +58,54 @@ class SchemaChangeTest {
 
         assertThat(f.schemaId()).isEqualTo(version);
         assertThat(lastField("log")).isEqualTo(new Field(5, "note", version, false, LaneVector.of(10, 0, 0, 0)));
-        assertThat(lastField("rows")).isEqualTo(new Field(5, "c5", version, false, LaneVector.of(1, 0, 0, 0)));
+        assertThat(lastField("rows")).isEqualTo(new Field(5, "c5", version, false, LaneVector.EMPTY));
         assertThat(lastField("files")).isEqualTo(new Field(5, "5", version, false, LaneVector.EMPTY));
     }
 
     @Test
-    void anOldSchemaCannotCopyRowsThatMayHaveTheNewColumn() {
+    void aUniqueFieldIsNewEachTimeAndPutsNoPositionsIntoCuts() {
+        long first = f.save(f.alter(add("note", true)));
+        assertThat(lastField("log")).isEqualTo(new Field(5, "note__v" + first, first, false, LaneVector.EMPTY));
+
+        long again = f.save(f.alter(new SchemaEdit.Drop("note"), add("note", true)));
+        assertThat(lastField("log").name()).isEqualTo("note__v" + again);
+
+        long twice = f.save(f.alter(add("x", true), new SchemaEdit.Rename("x", "y"), add("x", true)));
+        assertThat(lastField("log").name()).isEqualTo("x_8__v" + twice);
+    }
+
+    @Test
+    void noColumnMayHaveTheKeyOfALaterUniqueField() {
+        String later = "note__v" + (f.catalog.version() + 2);
+
+        f.refuse(BAD_MAPPING, f.alter(add(later)), later);
+        f.refuse(BAD_MAPPING, f.alter(new SchemaEdit.Remap("weight", "log", later)), later);
+        f.save(f.alter(add("note__v" + f.catalog.version())));
+    }
+
+    @Test
+    void columnsThatShareAMarkKeepItUntilTheLastIsDropped() {
         long old = f.schemaId();
-        f.save(f.alter(add("note")));
+        f.save(f.alter(add("one", true), add("two", true)));
+        f.publish("log", 0, 20);
+        f.save(f.alter(add("three", true)));
+        f.publish("log", 0, 30);
+        long token = f.claim("log", MOVE);
+
+        f.save(f.alter(new SchemaEdit.Drop("one")));
+        f.refuse(SCHEMA_CHANGED, f.handOff("log", token, old, LaneRange.of(0, 0, 11)), "'two'");
+        f.save(f.handOff("log", token, old, LaneRange.of(0, 0, 5)));
+
+        f.save(f.alter(new SchemaEdit.Drop("two")));
+        f.refuse(SCHEMA_CHANGED, f.handOff("log", token, old, LaneRange.of(0, 5, 21)), "'three'");
+        f.save(f.handOff("log", token, old, LaneRange.of(0, 5, 20)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOldSchemaCannotCopyRowsThatMayHaveTheNewColumn(boolean uniqueField) {
+        long old = f.schemaId();
+        f.save(f.alter(add("note", uniqueField)));
         f.publish("log", 0, 20);
         f.save(f.correction(0, 3L));
         f.save(f.alter(add("later")));
@@ -84,16 +127,18 @@ class SchemaChangeTest {
         f.refuse(SCHEMA_CHANGED, f.handOff("log", f.claim("log", MOVE), old, LaneRange.of(4, 0, 1)));
     }
 
-    @Test
-    void aLaterAlterPrunesFirstPositionsThatHaveLeftTheLog() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLaterAlterPrunesFirstPositionsThatHaveLeftTheLog(boolean uniqueField) {
         long old = f.schemaId();
-        f.save(f.alter(add("note")));
+        f.save(f.alter(add("note", uniqueField)));
         f.save(f.copy("log", 0, 10));
         f.publish("log", 0, 20);
 
         f.save(f.alter(new SchemaEdit.Drop("price")));
 
         assertThat(lastField("log").from().size()).isZero();
+        f.save(f.alter(add("later", uniqueField)));
         f.refuse(SCHEMA_CHANGED, f.handOff("log", f.claim("log", MOVE), old, LaneRange.of(0, 10, 20)));
     }
 

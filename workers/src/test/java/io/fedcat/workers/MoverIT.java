@@ -113,15 +113,16 @@ class MoverIT extends OnOneTable {
                 .containsEntry(-1L, Map.of("id", -1L, "weight", 5_000_000_000L));
     }
 
-    @Test
-    void aDroppedAndReAddedColumnBringsNoOldValueBack() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDroppedAndReAddedColumnBringsNoOldValueBack(boolean uniqueField) {
         shipments.ingest(LOG, 50);
         shipments.move(LOG, FILES);
         shipments.ingest(ROWS, 50);
         shipments.ingest(LOG, 50);
         Steps steps = new Steps().once(Step.COPIED, copied -> {
             shipments.alter(new SchemaEdit.Drop("status"));
-            shipments.alter(new SchemaEdit.Add("status", ColumnType.parse("string")));
+            shipments.alter(new SchemaEdit.Add("status", ColumnType.parse("string"), uniqueField));
             shipments.expectNoValuesOf("status");
             shipments.assertExact();
         });

@@ -10,8 +10,8 @@ import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.report.History;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
-import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -27,7 +27,9 @@ final class Alters {
     private Alters(TableState state, long version) {
         table = state.table();
         columns = new ColumnEditor(table.schema().columns(), state.lastColumnId());
-        table.sources().forEach(source -> mappings.put(source.name(), new MappingEditor(source, version)));
+        table.sources()
+                .forEach(source ->
+                        mappings.put(source.name(), new MappingEditor(source, state.marks(source.name()), version)));
     }
 
     static History.Note apply(Draft draft, Alter alter) {
@@ -42,16 +44,22 @@ final class Alters {
         List<Source> sources =
                 editing.mappings.values().stream().map(MappingEditor::build).toList();
         Table altered = Definitions.redefined(table, draft.version(), editing.columns.build(), sources);
-        draft.define(state.with(altered, editing.columns.lastId()));
+        TableState next = state.with(altered, editing.columns.lastId());
+        for (Map.Entry<String, MappingEditor> mapping : editing.mappings.entrySet()) {
+            next = next.withMarks(mapping.getKey(), mapping.getValue().marks());
+        }
+        draft.define(next);
         return new History.Note("alter", 0, Summaries.firstFew(done));
     }
 
-    /** Each added column notes a position in every lane. This comes before those are packed, which could fill the heap. */
+    /** An added column may note a position in every lane of a log. Packing those unchecked could fill the heap. */
     private static void requireRoom(Table table, Alter alter) {
-        long added =
-                alter.edits().stream().filter(SchemaEdit.Add.class::isInstance).count();
+        long added = alter.edits().stream()
+                .filter(edit -> edit instanceof SchemaEdit.Add add && !add.uniqueField())
+                .count();
         long lanes = table.sources().stream()
-                .mapToLong(source -> source.bounds() instanceof LaneBounds bounds ? bounds.count() : 0)
+                .filter(source -> source.kind() == SourceKind.LOG)
+                .mapToLong(source -> source.lanes().count())
                 .sum();
         Limits.atMost("bytes of new mappings", added * lanes * Long.BYTES, Limits.DEFINED_BYTES_PER_COMMIT);
     }
@@ -60,7 +68,7 @@ final class Alters {
     private String edit(SchemaEdit edit) {
         if (edit instanceof SchemaEdit.Add add) {
             Column added = columns.add(add.column(), add.type(), false);
-            mappings.values().forEach(mapping -> mapping.add(added));
+            mappings.values().forEach(mapping -> mapping.add(added, add.uniqueField()));
             return "add " + added.name() + " " + added.type();
         }
         Column column = columns.get(edit.column());

@@ -43,7 +43,8 @@ final class Corrections {
                     "expected a position from %d on in lane %d of '%s'; found %d, which the mover with token %d has sealed",
                     rowLane.sealedTo(), lane, source.name(), lowest, rowLane.sealToken());
         }
-        SchemaFit.require(state.table(), source, correct.schemaId()).requireNoNewValues(lane, correct.revision());
+        SchemaFit.require(state.table(), source, correct.schemaId())
+                .requireNoNewValues(state.marks(source.name()), lane, correct.revision());
 
         long revision = correct.revision() + 1;
         draft.put(state.with(source.with(new LaneBounds(

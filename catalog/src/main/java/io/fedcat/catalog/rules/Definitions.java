@@ -1,6 +1,7 @@
 package io.fedcat.catalog.rules;
 
 import io.fedcat.catalog.history.Summaries;
+import io.fedcat.catalog.tables.Marks;
 import io.fedcat.catalog.tables.TableState;
 import io.fedcat.model.Limits;
 import io.fedcat.model.change.AddLanes;
@@ -80,8 +81,9 @@ final class Definitions {
         List<Source> others = table.sources().stream()
                 .filter(other -> !other.name().equals(source.name()))
                 .toList();
-        TableState rest =
-                state.with(redefined(table, draft.version(), table.schema().columns(), others));
+        TableState rest = state.with(
+                        redefined(table, draft.version(), table.schema().columns(), others))
+                .withMarks(source.name(), Marks.NONE);
         define(draft, source.kind() == SourceKind.ROWS ? rest.withoutRowStore(source.name()) : rest);
         draft.endClaims(table.name(), claim -> claim.source().equals(source.name()));
         return new History.Note("detach_source", 0, source.name());

@@ -2,6 +2,7 @@ package io.fedcat.catalog.rules;
 
 import io.fedcat.catalog.claims.Claims;
 import io.fedcat.catalog.history.Note;
+import io.fedcat.catalog.tables.Marks;
 import io.fedcat.catalog.tables.TableState;
 import io.fedcat.model.Limits;
 import io.fedcat.model.change.Destination;
@@ -50,6 +51,7 @@ final class HandOffs {
         Continuity.requireWellFormed(source, handOff.ranges());
         Claim claim = Fence.require(claims, handOff.token(), before.table(), source, ClaimKind.MOVE);
         SchemaFit fit = SchemaFit.require(before.table(), source, handOff.schemaId());
+        Marks marks = before.marks(source.name());
         LaneBounds bounds = source.lanes();
         LaneVector.Editor start = bounds.start().edit(bounds.count());
         TableState state = before;
@@ -64,9 +66,9 @@ final class HandOffs {
             }
             if (source.kind() == SourceKind.ROWS) {
                 state = Corrections.leave(state, source, range);
-                fit.requireNoNewValues(lane, range.revision());
+                fit.requireNoNewValues(marks, lane, range.revision());
             } else {
-                fit.requireNoNewValues(lane, range.to());
+                fit.requireNoNewValues(marks, lane, range.to());
             }
         }
         return state.with(source.with(new LaneBounds(start.build(), bounds.end(), bounds.revision())));

@@ -1,6 +1,7 @@
 package io.fedcat.catalog.rules;
 
 import io.fedcat.catalog.tables.Fields;
+import io.fedcat.catalog.tables.Marks;
 import io.fedcat.model.codec.Packing;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Column;
@@ -10,46 +11,49 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 
-/** One source's mapping while it is being changed. No two columns ever share a field. */
+/** One source's mapping and marks while they are being changed. No two columns ever share a field. */
 final class MappingEditor {
     private static final Pattern FILE_FIELD = Pattern.compile("([1-9]\\d{0,9})");
     private static final Pattern FRESH_ROW_FIELD = Pattern.compile("[cC]([1-9]\\d{0,9})");
+    private static final String UNIQUE_INFIX = "__v";
+    private static final Pattern UNIQUE_LOG_FIELD = Pattern.compile(UNIQUE_INFIX + "([1-9]\\d{0,17})\\z");
 
     private final Source source;
     private final long version;
     private final ListEditor<Field> byColumn;
+    private Marks marks;
 
     /** @param version the id of the schema that is being made */
-    MappingEditor(Source source, long version) {
+    MappingEditor(Source source, Marks marks, long version) {
+        this.marks = marks;
         this.source = source;
         this.version = version;
         this.byColumn = new ListEditor<>(Packing.FIELD, source.mapping(), Field::column, field -> key(field.name()));
         if (source.kind() == SourceKind.LOG) {
-            prune();
+            prune(source.lanes().start());
         }
     }
 
     /** Maps a new column, so that it is null in every row that the source has now. */
-    void add(Column column) {
-        String name = Source.freshField(source.kind(), source.fieldOffset(), column);
-        // Elsewhere a fresh field is numbered by its column, and no other may use it.
-        while (source.kind() == SourceKind.LOG && isTaken(name)) {
-            name = name + "_" + column.id();
+    void add(Column column, boolean uniqueField) {
+        if (source.kind() == SourceKind.LOG) {
+            byColumn.put(logField(column, uniqueField));
+            marks = marks.added(column.id(), source.lanes().end());
+            return;
         }
-        LaneVector from = switch (source.kind()) {
-            case LOG -> source.lanes().end();
-            case ROWS -> source.lanes().revision();
-            case FILES -> LaneVector.EMPTY;
-        };
-        byColumn.put(new Field(column.id(), name, version, false, from));
+        // Here a fresh field is numbered by its column, and no other may use it.
+        String name = Source.freshField(source.kind(), source.fieldOffset(), column);
+        byColumn.put(new Field(column.id(), name, version, false, LaneVector.EMPTY));
+        if (source.kind() == SourceKind.ROWS) {
+            marks = marks.added(column.id(), source.lanes().revision());
+        }
     }
 
     /** Maps a column to a field that may hold values already. */
     void map(Column column, String name) {
         requireUsable(column, name);
-        drop(column);
+        byColumn.remove(column.id());
         if (isTaken(name)) {
             throw ErrorCode.BAD_MAPPING.exception(
                     "expected a field of its own for '%s' in '%s'; found '%s', which another column has",
@@ -69,6 +73,11 @@ final class MappingEditor {
 
     void drop(Column column) {
         byColumn.remove(column.id());
+        marks = marks.dropped(column.id());
+    }
+
+    Marks marks() {
+        return marks;
     }
 
     Source build() {
@@ -84,6 +93,7 @@ final class MappingEditor {
     /** A fresh field must never have held values, so no other column may use it, before or after its own. */
     private void requireUsable(Column column, String name) {
         if (source.kind() == SourceKind.LOG) {
+            requireNotKeptForLater(column, name);
             return;
         }
         boolean files = source.kind() == SourceKind.FILES;
@@ -104,15 +114,40 @@ final class MappingEditor {
         }
     }
 
+    /** The keys of later schemas' unique fields are kept for them, or records could have those before their time. */
+    private void requireNotKeptForLater(Column column, String name) {
+        Matcher unique = UNIQUE_LOG_FIELD.matcher(name);
+        if (unique.find() && Long.parseLong(unique.group(1)) > version) {
+            throw ErrorCode.BAD_MAPPING.exception(
+                    "expected for '%s' a key in '%s' that does not end in %s and a later version than %d; found '%s'",
+                    column.name(), source.name(), UNIQUE_INFIX, version, name);
+        }
+    }
+
+    /** Any key but a unique one may be in earlier records, so readers must be told where those end. */
+    private Field logField(Column column, boolean unique) {
+        String stem = Source.freshField(source.kind(), source.fieldOffset(), column);
+        String ending = unique ? UNIQUE_INFIX + version : "";
+        while (isTaken(stem + ending)) {
+            stem = stem + "_" + column.id();
+        }
+        requireNotKeptForLater(column, stem + ending);
+        return new Field(
+                column.id(),
+                stem + ending,
+                version,
+                false,
+                unique ? LaneVector.EMPTY : source.lanes().end());
+    }
+
     /**
-     * Once a log has no row left from before a column was added, every cut can do without those positions. Ends only rise,
-     * so the first column that must keep them ends the search.
+     * Once a log has no row left from before a column was added, all can do without those positions. Ends only rise, so
+     * the first column that must keep them ends the search.
      */
-    private void prune() {
+    private void prune(LaneVector start) {
+        marks = marks.notPassedBy(start);
         Fields.withPositions(source.mapping())
-                .takeWhile(field -> IntStream.range(0, field.from().size())
-                        .allMatch(lane ->
-                                source.lanes().start().get(lane) >= field.from().get(lane)))
+                .takeWhile(field -> start.hasReached(field.from()))
                 .forEach(field -> byColumn.put(
                         new Field(field.column(), field.name(), field.since(), field.exposed(), LaneVector.EMPTY)));
     }

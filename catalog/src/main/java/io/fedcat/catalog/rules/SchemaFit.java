@@ -1,10 +1,12 @@
 package io.fedcat.catalog.rules;
 
 import io.fedcat.catalog.tables.Fields;
+import io.fedcat.catalog.tables.Marks;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.Field;
+import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import org.jspecify.annotations.Nullable;
@@ -45,13 +47,16 @@ record SchemaFit(
     /**
      * Checks work that copied or rewrote rows of a lane.
      *
+     * @param marks the source's
      * @param readUpTo in a log, the end of what was read. In a row store, the revision that was read.
      */
-    void requireNoNewValues(int lane, long readUpTo) {
+    void requireNoNewValues(Marks marks, int lane, long readUpTo) {
+        if (firstAdded == null) {
+            return;
+        }
+        LaneVector mark = marks.of(firstAdded.column());
         // A lane without an entry is younger than the column, or has no row left that is older.
-        if (firstAdded != null
-                && (lane >= firstAdded.from().size()
-                        || readUpTo > firstAdded.from().get(lane))) {
+        if (lane >= mark.size() || readUpTo > mark.get(lane)) {
             throw changed(table, source, schemaId, firstAdded);
         }
     }

@@ -1,5 +1,6 @@
 package io.fedcat.catalog.rules;
 
+import io.fedcat.catalog.tables.Marks;
 import io.fedcat.model.Limits;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.claim.FileToken;
@@ -29,7 +30,7 @@ final class Sources {
                 throw badMapping(spec, "two for", column);
             }
         });
-        MappingEditor mapping = new MappingEditor(unmapped, version);
+        MappingEditor mapping = new MappingEditor(unmapped, Marks.NONE, version);
         for (Column column : columns) {
             String field = spec.mapping().isEmpty()
                     ? Source.freshField(spec.kind(), spec.fieldOffset(), column)

@@ -28,9 +28,14 @@ import org.pcollections.TreePSet;
  * @param lastColumnId the highest id that any of its columns has had
  * @param rowLanes the row-store lanes that have been corrected or sealed
  * @param detachedRowStores the names of the row stores that it once had
+ * @param marks by source, for those that have any
  */
 public record TableState(
-        Table table, int lastColumnId, TreePMap<LaneId, RowLane> rowLanes, TreePSet<String> detachedRowStores) {
+        Table table,
+        int lastColumnId,
+        TreePMap<LaneId, RowLane> rowLanes,
+        TreePSet<String> detachedRowStores,
+        TreePMap<String, Marks> marks) {
     private static final long LANE_BYTES = 3L * Long.BYTES;
     private static final Comparator<LaneId> LANE_ORDER =
             Comparator.comparing(LaneId::source).thenComparingInt(LaneId::lane);
@@ -38,7 +43,7 @@ public record TableState(
     public record LaneId(String source, int lane) {}
 
     public static TableState of(Table table, int lastColumnId) {
-        return new TableState(table, lastColumnId, TreePMap.empty(LANE_ORDER), TreePSet.empty());
+        return new TableState(table, lastColumnId, TreePMap.empty(LANE_ORDER), TreePSet.empty(), TreePMap.empty());
     }
 
     public TableState with(Table changed) {
@@ -46,7 +51,7 @@ public record TableState(
     }
 
     public TableState with(Table changed, int newLastColumnId) {
-        return new TableState(changed, newLastColumnId, rowLanes, detachedRowStores);
+        return new TableState(changed, newLastColumnId, rowLanes, detachedRowStores, marks);
     }
 
     public TableState with(Source changed) {
@@ -63,20 +68,35 @@ public record TableState(
                 table,
                 lastColumnId,
                 changed.equals(RowLane.UNTOUCHED) ? rowLanes.minus(id) : rowLanes.plus(id, changed),
-                detachedRowStores);
+                detachedRowStores,
+                marks);
+    }
+
+    public Marks marks(String source) {
+        return Objects.requireNonNullElse(marks.get(source), Marks.NONE);
+    }
+
+    public TableState withMarks(String source, Marks changed) {
+        return new TableState(
+                table,
+                lastColumnId,
+                rowLanes,
+                detachedRowStores,
+                changed.byFirstColumn().isEmpty() ? marks.minus(source) : marks.plus(source, changed));
     }
 
     public TableState withoutRowStore(String source) {
         Set<LaneId> lanes = rowLanes.subMap(new LaneId(source, 0), new LaneId(source, Limits.LANES_PER_SOURCE))
                 .keySet();
-        return new TableState(table, lastColumnId, rowLanes.minusAll(lanes), detachedRowStores.plus(source));
+        return new TableState(table, lastColumnId, rowLanes.minusAll(lanes), detachedRowStores.plus(source), marks);
     }
 
-    /** Roughly the memory that its mappings and lanes take, when they share nothing. */
+    /** Roughly the memory that its mappings, marks and lanes take, when they share nothing. */
     public long estimatedBytes() {
         long bytes = 0;
         for (Source source : table.sources()) {
             bytes += Fields.estimatedBytes(source.mapping());
+            bytes += Long.BYTES * marks(source.name()).positions();
             bytes += source.bounds() instanceof LaneBounds lanes ? LANE_BYTES * lanes.count() : 0;
         }
         return bytes;
@@ -112,6 +132,8 @@ public record TableState(
                 .list(List.copyOf(detachedRowStores), ByteWriter::text)
                 .number(rowLanes.size());
         rowLanes.forEach((id, lane) -> lane.write(out.text(id.source).number(id.lane)));
+        out.number(marks.size());
+        marks.forEach((source, own) -> own.write(out.text(source)));
     }
 
     static TableState read(ByteReader in) {
@@ -119,9 +141,13 @@ public record TableState(
                 TableDelta.read(in, TableDelta.blank(TableName.read(in))),
                 in.upTo(Integer.MAX_VALUE),
                 TreePMap.empty(LANE_ORDER),
-                TreePSet.from(in.list(ByteReader::text)));
+                TreePSet.from(in.list(ByteReader::text)),
+                TreePMap.empty());
         for (long left = in.number(); left > 0; left--) {
             state = state.withRowLane(in.text(), Values.readLane(in), RowLane.read(in));
+        }
+        for (long left = in.number(); left > 0; left--) {
+            state = state.withMarks(in.text(), Marks.read(in));
         }
         return state;
     }

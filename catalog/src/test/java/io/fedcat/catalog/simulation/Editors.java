@@ -136,7 +136,7 @@ final class Editors {
         String name = dice.pick(StoredRow.NAMES);
         int kind = dice.below(cut.sources().isEmpty() ? 9 : 11);
         if (kind < 4) {
-            return new SchemaEdit.Add(name, dice.pick(TYPES));
+            return new SchemaEdit.Add(name, dice.pick(TYPES), dice.oneIn(3));
         } else if (kind < 6) {
             return new SchemaEdit.Drop(name);
         } else if (kind < 7) {
@@ -152,6 +152,11 @@ final class Editors {
         Truth truth = world.truth(after.name());
         if (edit instanceof SchemaEdit.Add add) {
             truth.addColumn(add.column(), add.type(), false);
+            if (add.uniqueField()) {
+                after.sources().stream()
+                        .filter(source -> source.kind() == SourceKind.LOG)
+                        .forEach(world.stores::produceAsMapped);
+            }
             return;
         }
         Column column = truth.column(edit.column());

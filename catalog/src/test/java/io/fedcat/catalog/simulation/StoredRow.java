@@ -25,10 +25,15 @@ record StoredRow(String origin, int lane, long position, Map<String, Double> fie
     }
 
     /** A log's record. Its numbers have more digits than a float holds. */
-    static StoredRow record(String location, int lane, long position) {
+    static StoredRow record(String location, int lane, long position, Map<String, Long> laterKeys) {
         String origin = location + "/" + lane + "/" + position;
         Map<String, Double> fields = new HashMap<>();
         NAMES.forEach(key -> fields.put(key, arbitrary(origin + key) + 0.1));
+        laterKeys.forEach((key, first) -> {
+            if (position >= first) {
+                fields.put(key, arbitrary(origin + key) + 0.1);
+            }
+        });
         return new StoredRow(origin, lane, position, fields);
     }
 

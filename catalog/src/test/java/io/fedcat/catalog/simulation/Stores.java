@@ -3,6 +3,7 @@ package io.fedcat.catalog.simulation;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.claim.FileToken;
 import io.fedcat.model.retention.Retention;
+import io.fedcat.model.schema.Field;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
@@ -33,6 +34,10 @@ final class Stores {
     private final Map<Lane, List<Revision>> revisions = new HashMap<>();
     private final Map<File, List<StoredRow>> files = new HashMap<>();
     private final Map<Lane, Long> firstPosition = new HashMap<>();
+
+    /** The keys that producers have learnt from a mapping, each with the first position whose record has it. */
+    private final Map<Lane, Map<String, Long>> learnt = new HashMap<>();
+
     private final Map<Lane, Long> firstRevision = new HashMap<>();
     private long names;
 
@@ -65,6 +70,16 @@ final class Stores {
         return rows;
     }
 
+    /** Every record that is published from now on has each key of this mapping. */
+    void produceAsMapped(Source log) {
+        for (int lane = 0; lane < log.lanes().count(); lane++) {
+            Map<String, Long> keys = learnt.computeIfAbsent(new Lane(log.location(), lane), unused -> new HashMap<>());
+            for (Field field : log.mapping()) {
+                keys.putIfAbsent(field.name(), log.lanes().end().get(lane));
+            }
+        }
+    }
+
     /** A log has records at nearly every position, published or not. */
     List<StoredRow> read(Source source, LaneRange range) {
         Lane lane = new Lane(source.location(), range.lane());
@@ -75,7 +90,8 @@ final class Stores {
         if (source.kind() == SourceKind.LOG) {
             return LongStream.range(range.from(), range.to())
                     .filter(position -> position % GAP_EVERY != 0)
-                    .mapToObj(position -> StoredRow.record(source.location(), range.lane(), position))
+                    .mapToObj(position -> StoredRow.record(
+                            source.location(), range.lane(), position, learnt.getOrDefault(lane, Map.of())))
                     .toList();
         }
         Map<Long, StoredRow> rows = new TreeMap<>();

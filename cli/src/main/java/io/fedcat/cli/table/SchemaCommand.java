@@ -10,6 +10,7 @@ import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "schema", description = "Change a table's columns, in all its sources at once.")
@@ -27,8 +28,13 @@ public final class SchemaCommand extends CatalogCommand {
     void addColumn(
             @Parameters(paramLabel = "TABLE") TableName table,
             @Parameters(paramLabel = "NAME") String column,
-            @Parameters(paramLabel = "TYPE", description = TYPES) ColumnType type) {
-        alter(table, new SchemaEdit.Add(column, type), "Added " + column);
+            @Parameters(paramLabel = "TYPE", description = TYPES) ColumnType type,
+            @Option(
+                            names = "--unique-field",
+                            description =
+                                    "Give it a key in logs that no record has, which keeps cuts small. Producers must look it up.")
+                    boolean uniqueField) {
+        alter(table, new SchemaEdit.Add(column, type, uniqueField), "Added " + column);
     }
 
     @Command(name = "rename-column", description = "Change the name that queries use. Producers keep the old one.")

@@ -3,6 +3,7 @@ package io.fedcat.model.change;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.fedcat.model.Limits;
+import io.fedcat.model.codec.Omittable;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Source;
 
@@ -21,10 +22,18 @@ public sealed interface SchemaEdit {
     /**
      * Appends a column that is null in every existing row. Each source gets its {@link Source#freshField}; in a log
      * where another column is still mapped to that key, it gets {@code <name>_<id>}.
+     *
+     * @param uniqueField whether its key in a log is to be {@code <name>__v<schema id>}, which no mapping has ever had.
+     *     Producers must then take the key from a cut. In return no earlier record has it, so cuts need not say where
+     *     in each lane the column begins.
      */
-    record Add(String column, ColumnType type) implements SchemaEdit {
+    record Add(String column, ColumnType type, @Omittable boolean uniqueField) implements SchemaEdit {
         public Add {
             Limits.identifier("a column name", column);
+        }
+
+        public Add(String column, ColumnType type) {
+            this(column, type, false);
         }
     }
 

@@ -8,13 +8,13 @@ import org.jspecify.annotations.Nullable;
  * A lane vector as its differences from a base: runs of changed lanes, each after a count of unchanged ones. A run's
  * differences all take the same number of bytes, so that reading them needs no branch, and checking them no reading.
  */
-final class VectorDelta {
+public final class VectorDelta {
     /** A new array for each vector was an eighth of the garbage that serving cuts made. */
     private static final ThreadLocal<long[]> DIFFERENCES = ThreadLocal.withInitial(() -> new long[LaneVector.CHUNK]);
 
     private VectorDelta() {}
 
-    static void write(ByteWriter out, LaneVector base, LaneVector target) {
+    public static void write(ByteWriter out, LaneVector base, LaneVector target) {
         out.number(target.size());
         int lane = target.nextDifference(base, 0);
         long[] differences = DIFFERENCES.get();
@@ -24,7 +24,7 @@ final class VectorDelta {
         out.number(0);
     }
 
-    static LaneVector read(ByteReader in, LaneVector base) {
+    public static LaneVector read(ByteReader in, LaneVector base) {
         int size = in.upTo(Limits.LANES_PER_SOURCE);
         int firstRun = in.upTo(size);
         if (firstRun == 0 && size == base.size()) {

@@ -12,10 +12,9 @@ import io.fedcat.model.table.LaneVector;
  * @param since the id of the schema that last set this field
  * @param exposed whether setting it may have changed what rows already in the source read as. A remap does, and so
  *     does attaching the source; adding a column does not.
- * @param from set for a column that was added later, with one entry a lane. In a log it holds each lane's {@code end}
- *     at that moment, and <b>positions below it read as null</b> whatever their records hold. In a row store it holds
- *     each lane's revision at that moment, which readers can ignore because the field was new. A lane with no entry is
- *     mapped throughout. A log's entries are dropped by a later alter once every lane's {@code start} has passed them.
+ * @param from set in a log for a column that was added under a key which earlier records may have. It holds each lane's
+ *     {@code end} at that moment, and <b>positions below it read as null</b> whatever their records hold. A lane with no
+ *     entry is mapped throughout. A later alter drops the entries once every lane's {@code start} has passed them.
  */
 public record Field(
         int column,

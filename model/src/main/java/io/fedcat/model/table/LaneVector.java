@@ -92,6 +92,16 @@ public final class LaneVector {
         return own.length - first;
     }
 
+    /** Whether it is at or past {@code other} in each of that one's lanes, all of which it must have. */
+    public boolean hasReached(LaneVector other) {
+        for (int lane = 0; lane < other.size; lane++) {
+            if (get(lane) < other.get(lane)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** Roughly the memory that it takes beyond what it shares with {@code other}. */
     public long bytesBeyond(LaneVector other) {
         long bytes = chunks == other.chunks ? 0 : (long) Long.BYTES * chunks.length;

@@ -16,7 +16,6 @@ import io.fedcat.model.table.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /** What a definition or a schema change must make of a table's schema and mappings. */
 final class Layouts {
@@ -42,11 +41,10 @@ final class Layouts {
     static Table altered(Table table, SchemaEdit edit, int freeId, long version) {
         List<Column> columns = new ArrayList<>(table.schema().columns());
         List<Source> sources = new ArrayList<>(table.sources());
-        sources.replaceAll(Layouts::withoutPassedEntries);
-        if (edit instanceof SchemaEdit.Add add) {
+        if (edit instanceof SchemaEdit.Add add && add.uniqueField()) {
             Column added = new Column(freeId, add.column(), add.type(), false);
             columns.add(added);
-            sources.replaceAll(source -> remapped(source, fields -> fields.add(fieldOf(added, source, version))));
+            sources.replaceAll(source -> remapped(source, fields -> fields.add(uniqueField(added, source, version))));
         } else if (edit instanceof SchemaEdit.Rename rename) {
             Column old = table.schema().column(edit.column());
             columns.set(columns.indexOf(old), new Column(old.id(), rename.to(), old.type(), old.key()));
@@ -70,30 +68,10 @@ final class Layouts {
         };
     }
 
-    private static Field fieldOf(Column column, Source source, long version) {
-        String fresh = Source.freshField(source.kind(), 0, column);
-        boolean taken = source.mapping().stream().anyMatch(field -> field.name().equals(fresh));
-        LaneVector from = switch (source.kind()) {
-            case LOG -> source.lanes().end();
-            case ROWS -> source.lanes().revision();
-            case FILES -> LaneVector.EMPTY;
-        };
-        return new Field(column.id(), taken ? fresh + "_" + column.id() : fresh, version, false, from);
-    }
-
-    private static Source withoutPassedEntries(Source source) {
-        if (source.kind() != SourceKind.LOG) {
-            return source;
-        }
-        LaneVector start = source.lanes().start();
-        return remapped(
-                source,
-                fields -> fields.replaceAll(field -> IntStream.range(
-                                        0, field.from().size())
-                                .allMatch(
-                                        lane -> start.get(lane) >= field.from().get(lane))
-                        ? new Field(field.column(), field.name(), field.since(), field.exposed(), LaneVector.EMPTY)
-                        : field));
+    private static Field uniqueField(Column column, Source source, long version) {
+        String name =
+                Source.freshField(source.kind(), 0, column) + (source.kind() == SourceKind.LOG ? "__v" + version : "");
+        return new Field(column.id(), name, version, false, LaneVector.EMPTY);
     }
 
     private static Source remapped(Source source, Consumer<List<Field>> edit) {

@@ -107,15 +107,10 @@ public final class GeneratorProcess {
         for (Group group : workload.tables()) {
             double share = group.weight() / weights;
             double boundsBytes = 16.0 * group.partitions();
-            double layoutBytes = 1000 + 70.0 * group.columns();
+            double added = workload.schemaChanges().perS() * share * seconds / group.count();
+            double layoutBytes = 1000 + 70.0 * (group.columns() + added);
             double held = Math.min(group.count(), Math.ceil(Session.HELD_TABLES * share));
             live += (boundsBytes + layoutBytes) * (readers.clients() * held + 3.0 * group.count());
-            // An added column notes a position in every lane, until the movers have passed them.
-            double noted = group.movers().perTable() == 0
-                    ? seconds
-                    : Math.min(seconds, 2 * group.movers().everyS());
-            double added = workload.schemaChanges().perS() * share * noted;
-            live += 5.0 * group.partitions() * added * readers.clients();
             double holdsPerS =
                     Math.min(readers.cutsPerS() * share * readers.hold().fraction(), 30.0 * group.count());
             live += (boundsBytes + 2000)

@@ -69,7 +69,7 @@ final class Rehearsal {
                 table -> new Alter(
                         table.name(),
                         table.schema().id(),
-                        List.of(new SchemaEdit.Add("c" + round, ColumnType.parse("long")))),
+                        List.of(new SchemaEdit.Add("c" + round, ColumnType.parse("long"), true))),
                 table -> {
                     String first = table.source(TablePlan.FILES)
                             .files()

@@ -68,7 +68,8 @@ final class SchemaEditor {
                         && schema.find(lastFreed).isEmpty()
                 ? lastFreed
                 : unusedName(schema);
-        return new SchemaEdit.Add(name, TablePlan.columnType(random));
+        // The simulated producers go by the mapping, so no record needs hiding.
+        return new SchemaEdit.Add(name, TablePlan.columnType(random), true);
     }
 
     private String unusedName(Schema schema) {

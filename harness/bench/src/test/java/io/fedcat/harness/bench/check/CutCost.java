@@ -47,7 +47,7 @@ final class CutCost {
         Replay replay = new Replay(plan.definition(new Draws(1)), 1, 1);
         Table held = apply(replay, publish(replay.table()));
         Table published = apply(replay, publish(held));
-        SchemaEdit add = new SchemaEdit.Add("added", ColumnType.parse("long"));
+        SchemaEdit add = new SchemaEdit.Add("added", ColumnType.parse("long"), true);
         Table altered = apply(replay, new Alter(plan.name(), 1, List.of(add)));
 
         System.out.printf("%d lanes, %d columns%n", lanes, columns);
