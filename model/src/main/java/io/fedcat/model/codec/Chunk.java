@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** Some neighbouring items of a {@link PackedList}, as bytes that are known to decode. */
@@ -19,6 +20,12 @@ final class Chunk<T> {
     private volatile @Nullable WeakReference<List<T>> decoded;
 
     private volatile @Nullable Summary summary;
+
+    /** Where each item starts, once that was needed. None starts beyond {@link #FULL_BYTES}. */
+    private volatile char @Nullable [] starts;
+
+    /** 0 until it was needed. */
+    private int checksum;
 
     private record Summary(Function<?, ?> by, Object value) {}
 
@@ -70,15 +77,15 @@ final class Chunk<T> {
         return (S) kept.value;
     }
 
+    /** One item, without building the others. */
+    T item(Packing<T> packing, int index) {
+        return packing.read(new ByteReader(bytes, startOf(packing, index)));
+    }
+
     Chunk<T> slice(Packing<T> packing, int from, int to) {
-        if (to - from == size) {
-            return this;
-        }
-        ByteReader in = new ByteReader(bytes);
-        for (int skipped = 0; skipped < from; skipped++) {
-            packing.check(in);
-        }
-        return take(packing, in, to - from);
+        return to - from == size
+                ? this
+                : new Chunk<>(Arrays.copyOfRange(bytes, startOf(packing, from), startOf(packing, to)), to - from);
     }
 
     Chunk<T> followedBy(Chunk<T> next) {
@@ -87,7 +94,51 @@ final class Chunk<T> {
         return new Chunk<>(joined, size + next.size);
     }
 
-    boolean hasSameItems(Chunk<?> other) {
-        return Arrays.equals(bytes, other.bytes);
+    /** How many items in a row are the same, from an index in each chunk on: some, and 0 only if the first differ. */
+    @SuppressWarnings("ReferenceEquality")
+    int sameFrom(Packing<T> packing, int index, Chunk<T> other, int otherIndex) {
+        if (this == other && index == otherIndex) {
+            return size - index;
+        }
+        int start = startOf(packing, index);
+        int alike = Arrays.mismatch(
+                bytes, start, bytes.length, other.bytes, other.startOf(packing, otherIndex), other.bytes.length);
+        if (alike < 0 || start + alike == bytes.length) {
+            return size - index;
+        }
+        int found = Arrays.binarySearch(starts(packing), (char) Math.min(start + alike, Character.MAX_VALUE));
+        int same = (found < 0 ? -found - 2 : found) - index;
+        // Bytes that were received may spell the same item in a longer way.
+        return same == 0 && item(packing, index).equals(other.item(packing, otherIndex)) ? 1 : same;
+    }
+
+    /** The CRC-32C of its bytes. */
+    int checksum() {
+        int known = checksum;
+        if (known == 0) {
+            CRC32C sum = new CRC32C();
+            sum.update(bytes);
+            known = (int) sum.getValue();
+            checksum = known;
+        }
+        return known;
+    }
+
+    private int startOf(Packing<T> packing, int index) {
+        return index == 0 ? 0 : index == size ? bytes.length : starts(packing)[index];
+    }
+
+    private char[] starts(Packing<T> packing) {
+        char[] known = starts;
+        if (known == null) {
+            known = new char[size];
+            ByteReader in = new ByteReader(bytes);
+            for (int index = 1; index < size; index++) {
+                packing.check(in);
+                known[index] = (char) (bytes.length - in.remaining());
+            }
+            starts = known;
+        }
+        return known;
     }
 }

@@ -1,5 +1,7 @@
 package io.fedcat.model.codec;
 
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.Field;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.Source;
@@ -15,8 +17,11 @@ public final class Lineage {
     /** Earlier bounds may take this many times the memory of the present ones. Versions share most of theirs. */
     private static final int BOUNDS_BUDGET = 16;
 
-    private static final int MOST_SCHEMAS = 16;
+    /** Earlier schemas and mappings may take this many times the memory of the present ones. An alter changes little. */
+    private static final int LAYOUT_BUDGET = 16;
+
     private static final int VERSION_BYTES = 256;
+    private static final int SCHEMA_BYTES = 1024;
     private static final long MANIFEST_BYTES = 100;
 
     private final Table table;
@@ -24,7 +29,7 @@ public final class Lineage {
     /** Newest first. */
     private final List<Earlier> versions;
 
-    /** The last version served under each earlier schema, newest first. */
+    /** The last version served under each earlier schema, without its bounds, newest first. */
     private final List<Earlier> schemas;
 
     /** @param bytes the memory that keeping it takes */
@@ -67,22 +72,42 @@ public final class Lineage {
 
     /** The lineage of the next version that is served. */
     public Lineage then(Table next) {
+        List<Earlier> keptSchemas = next.schema().id() == table.schema().id() ? schemas : schemasBefore(next);
+        // A version under a schema that is no longer counted would keep that in memory unseen.
+        long oldestSchema = keptSchemas.isEmpty()
+                ? 0
+                : keptSchemas.get(keptSchemas.size() - 1).table.schema().id();
         List<Earlier> kept = new ArrayList<>(versions.size() + 1);
         kept.add(new Earlier(table, boundsBytes(table, next)));
         long budget = BOUNDS_BUDGET * boundsBytes(next, TableDelta.blank(next.name()));
         for (Earlier version : versions) {
             budget -= version.bytes;
-            if (budget < 0 || !hasSchemaKept(version.table)) {
+            if (budget < 0 || version.table.schema().id() < oldestSchema) {
                 break;
             }
             kept.add(version);
         }
-        if (next.schema().id() == table.schema().id()) {
-            return new Lineage(next, kept, schemas);
-        }
-        List<Earlier> keptSchemas = new ArrayList<>(schemas.subList(0, Math.min(schemas.size(), MOST_SCHEMAS - 1)));
-        keptSchemas.add(0, new Earlier(table, bytesOf(table)));
         return new Lineage(next, kept, keptSchemas);
+    }
+
+    private List<Earlier> schemasBefore(Table next) {
+        Table layout = new Table(
+                table.name(),
+                table.id(),
+                table.changedAt(),
+                table.schema(),
+                TableDelta.withoutBounds(table).sources());
+        List<Earlier> kept = new ArrayList<>(schemas.size() + 1);
+        kept.add(new Earlier(layout, layoutBytesBeyond(table, next)));
+        long budget = LAYOUT_BUDGET * (SCHEMA_BYTES + layoutBytes(next));
+        for (Earlier schema : schemas) {
+            budget -= schema.bytes;
+            if (budget < 0) {
+                break;
+            }
+            kept.add(schema);
+        }
+        return kept;
     }
 
     /** The shortest part for a client whose copy last changed at {@code held}. */
@@ -96,7 +121,7 @@ public final class Lineage {
             }
         }
         Table base = table;
-        for (int i = 0; i < schemas.size() && !sharesSchema(base, held); i++) {
+        for (int i = 0; i < schemas.size() && held > 0 && !sharesSchema(base, held); i++) {
             base = schemas.get(i).table;
         }
         return new Choice(sharesSchema(base, held) ? CutPart.BOUNDS : CutPart.WHOLE, base, table);
@@ -115,9 +140,8 @@ public final class Lineage {
 
     /** Roughly the memory that a table takes. */
     public static long bytesOf(Table table) {
-        long bytes = PackedList.of(Packing.COLUMN, table.schema().columns()).bytes();
+        long bytes = layoutBytes(table);
         for (Source source : table.sources()) {
-            bytes += PackedList.of(Packing.FIELD, source.mapping()).bytes();
             bytes += source.bounds() instanceof FileBounds files
                     ? MANIFEST_BYTES * files.manifests().size()
                     : 0;
@@ -125,11 +149,30 @@ public final class Lineage {
         return bytes + boundsBytes(table, TableDelta.blank(table.name()));
     }
 
-    /** A version under a schema that is no longer counted would keep that in memory unseen. */
-    private boolean hasSchemaKept(Table version) {
-        return schemas.size() < MOST_SCHEMAS
-                || version.schema().id()
-                        > schemas.get(MOST_SCHEMAS - 1).table.schema().id();
+    private static long layoutBytes(Table table) {
+        long bytes = columnsOf(table).bytes();
+        for (int i = 0; i < table.sources().size(); i++) {
+            bytes += mappingOf(table, i).bytes();
+        }
+        return bytes;
+    }
+
+    /** Roughly the memory that a version's schema and mappings take beyond what they share with another's. */
+    private static long layoutBytesBeyond(Table version, Table other) {
+        long bytes = SCHEMA_BYTES + columnsOf(version).bytesBeyond(columnsOf(other));
+        for (int i = 0; i < version.sources().size(); i++) {
+            PackedList<Field> own = mappingOf(version, i);
+            bytes += i < other.sources().size() ? own.bytesBeyond(mappingOf(other, i)) : own.bytes();
+        }
+        return bytes;
+    }
+
+    private static PackedList<Column> columnsOf(Table table) {
+        return PackedList.of(Packing.COLUMN, table.schema().columns());
+    }
+
+    private static PackedList<Field> mappingOf(Table table, int source) {
+        return PackedList.of(Packing.FIELD, table.sources().get(source).mapping());
     }
 
     /** A schema's id is the version that made it, so every copy from then up to this version has these mappings too. */

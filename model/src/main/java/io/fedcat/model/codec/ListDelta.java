@@ -74,17 +74,17 @@ final class ListDelta<T> {
         if (inBase == base.size() || inTarget == target.size()) {
             return null;
         }
-        if (base.get(inBase).equals(target.get(inTarget))) {
+        if (at(base, inBase).equals(at(target, inTarget))) {
             return new Match(inBase, inTarget);
         }
         Map<T, Integer> passedInBase = new HashMap<>();
         Map<T, Integer> passedInTarget = new HashMap<>();
         for (int old = inBase, next = inTarget; old < base.size() || next < target.size(); old++, next++) {
-            Integer found = old < base.size() ? pass(base.get(old), old, passedInBase, passedInTarget) : null;
+            Integer found = old < base.size() ? pass(at(base, old), old, passedInBase, passedInTarget) : null;
             if (found != null) {
                 return new Match(old, found);
             }
-            found = next < target.size() ? pass(target.get(next), next, passedInTarget, passedInBase) : null;
+            found = next < target.size() ? pass(at(target, next), next, passedInTarget, passedInBase) : null;
             if (found != null) {
                 return new Match(found, next);
             }
@@ -121,7 +121,13 @@ final class ListDelta<T> {
         if (to - from == target.size() && target instanceof PackedList<T> packed) {
             packed.writeTo(out);
         } else {
-            target.subList(from, to).forEach(item -> packing.write(out, item));
+            for (int index = from; index < to; index++) {
+                packing.write(out, at(target, index));
+            }
         }
+    }
+
+    private T at(List<T> list, int index) {
+        return list instanceof PackedList<T> packed ? packed.pick(index) : list.get(index);
     }
 }

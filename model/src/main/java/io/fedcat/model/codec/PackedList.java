@@ -1,7 +1,11 @@
 package io.fedcat.model.codec;
 
+import static java.util.function.Predicate.not;
+
 import java.util.AbstractList;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -9,7 +13,6 @@ import java.util.RandomAccess;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import java.util.zip.Checksum;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,12 +25,14 @@ import org.jspecify.annotations.Nullable;
 public final class PackedList<T> extends AbstractList<T> implements RandomAccess {
     private final Packing<T> packing;
     private final List<Chunk<T>> chunks;
-    private final int size;
 
-    private PackedList(Packing<T> packing, List<Chunk<T>> chunks, int size) {
+    /** For each chunk, how many items it and those before it have. With these an edit need not touch the other chunks. */
+    private final int[] ends;
+
+    private PackedList(Packing<T> packing, List<Chunk<T>> chunks, int[] ends) {
         this.packing = packing;
         this.chunks = chunks;
-        this.size = size;
+        this.ends = ends;
     }
 
     public static <T> PackedList<T> of(Packing<T> packing, List<T> items) {
@@ -38,12 +43,13 @@ public final class PackedList<T> extends AbstractList<T> implements RandomAccess
 
     @Override
     public int size() {
-        return size;
+        return firstOf(ends.length);
     }
 
     @Override
     public T get(int index) {
-        return cursor(Objects.checkIndex(index, size)).item();
+        int chunk = chunkOf(Objects.checkIndex(index, size()));
+        return chunks.get(chunk).items(packing).get(index - firstOf(chunk));
     }
 
     @Override
@@ -82,15 +88,21 @@ public final class PackedList<T> extends AbstractList<T> implements RandomAccess
         return bytes;
     }
 
-    /** Adds all its bytes to a checksum. Equal lists have equal bytes, however they were built. */
-    public void addTo(Checksum checksum) {
-        chunks.forEach(chunk -> checksum.update(chunk.bytes));
+    /** The CRC-32C of all its bytes. Equal lists have equal bytes, however they were built. */
+    public int checksum() {
+        int checksum = 0;
+        for (int i = 0; i < chunks.size(); i++) {
+            checksum = Crc.join(checksum, chunks.get(i).checksum(), chunks.get(i).bytes.length);
+        }
+        return checksum;
     }
 
     @Override
+    @SuppressWarnings("unchecked") // They have the same packing.
     public boolean equals(@Nullable Object other) {
         if (other instanceof PackedList<?> packed && packed.packing.equals(packing)) {
-            return size == packed.size && sameFrom(0, packed, 0) == size;
+            int size = size();
+            return size == packed.size() && sameFrom(0, (PackedList<T>) packed, 0) == size;
         }
         return super.equals(other);
     }
@@ -100,22 +112,40 @@ public final class PackedList<T> extends AbstractList<T> implements RandomAccess
         return super.hashCode();
     }
 
+    /** As {@link #get}, for one who wants a few items that lie far apart. */
+    T pick(int index) {
+        int chunk = chunkOf(index);
+        return chunks.get(chunk).item(packing, index - firstOf(chunk));
+    }
+
     /** How many items in a row are the same, from an index in each list on. Chunks that they share are not read. */
-    int sameFrom(int index, PackedList<?> other, int otherIndex) {
-        Cursor own = cursor(index);
-        PackedList<?>.Cursor theirs = other.cursor(otherIndex);
+    int sameFrom(int index, PackedList<T> other, int otherIndex) {
+        int own = chunkOf(index);
+        int theirs = other.chunkOf(otherIndex);
         int same = 0;
-        while (index + same < size && otherIndex + same < other.size) {
-            boolean whole = own.within == 0 && theirs.within == 0 && own.chunk().hasSameItems(theirs.chunk());
-            if (!whole && !own.item().equals(theirs.item())) {
-                break;
-            }
-            int step = whole ? own.chunk().size : 1;
-            own.skip(step);
-            theirs.skip(step);
+        for (int step = 1; step > 0 && own < ends.length && theirs < other.ends.length; ) {
+            step = chunks.get(own)
+                    .sameFrom(
+                            packing,
+                            index + same - firstOf(own),
+                            other.chunks.get(theirs),
+                            otherIndex + same - other.firstOf(theirs));
             same += step;
+            own += index + same == ends[own] ? 1 : 0;
+            theirs += otherIndex + same == other.ends[theirs] ? 1 : 0;
         }
         return same;
+    }
+
+    /** The bytes of those of its chunks that {@code other} does not share. */
+    @SuppressWarnings("ReferenceEquality")
+    long bytesBeyond(PackedList<T> other) {
+        return this == other
+                ? 0
+                : chunks.stream()
+                        .filter(not(new HashSet<>(other.chunks)::contains))
+                        .mapToLong(chunk -> chunk.bytes.length)
+                        .sum();
     }
 
     void writeTo(ByteWriter out) {
@@ -127,37 +157,21 @@ public final class PackedList<T> extends AbstractList<T> implements RandomAccess
         return chunks.size() > 1;
     }
 
-    private Cursor cursor(int index) {
-        Cursor cursor = new Cursor();
-        cursor.skip(index);
-        return cursor;
+    /** The chunk that has this item, or the number of chunks for the list's end. */
+    private int chunkOf(int index) {
+        int found = Arrays.binarySearch(ends, index);
+        return found < 0 ? -found - 1 : found + 1;
     }
 
-    /** A place in the list, or its end. */
-    private final class Cursor {
-        private int chunk;
-        private int within;
-
-        void skip(int items) {
-            within += items;
-            while (chunk < chunks.size() && within >= chunk().size) {
-                within -= chunks.get(chunk++).size;
-            }
-        }
-
-        Chunk<T> chunk() {
-            return chunks.get(chunk);
-        }
-
-        T item() {
-            return chunk().items(packing).get(within);
-        }
+    private int firstOf(int chunk) {
+        return chunk == 0 ? 0 : ends[chunk - 1];
     }
 
     /** Makes a list of new items and of stretches of other lists. */
     public static final class Builder<T> {
         private final Packing<T> packing;
         private final List<Chunk<T>> chunks = new ArrayList<>(2);
+        private int[] ends = new int[2];
         private int size;
 
         public Builder(Packing<T> packing) {
@@ -173,18 +187,20 @@ public final class PackedList<T> extends AbstractList<T> implements RandomAccess
 
         /** Adds the items of {@code list} from one index up to another, sharing all the chunks that it can. */
         public Builder<T> add(PackedList<T> list, int from, int to) {
-            int first = 0;
-            for (Chunk<T> chunk : list.chunks) {
-                if (Math.max(from, first) < Math.min(to, first + chunk.size)) {
-                    append(chunk.slice(packing, Math.max(0, from - first), Math.min(chunk.size, to - first)));
+            for (int next = from, chunk = list.chunkOf(from); next < to; next = list.ends[chunk++]) {
+                int first = list.firstOf(chunk);
+                // An earlier edit has had its chance to join the chunks that lie well within the stretch.
+                if (chunk > 0 && list.firstOf(chunk - 1) > from && list.ends[chunk] <= to) {
+                    place(list.chunks.get(chunk), list.ends[chunk] - first);
+                } else {
+                    append(list.chunks.get(chunk).slice(packing, next - first, Math.min(to, list.ends[chunk]) - first));
                 }
-                first += chunk.size;
             }
             return this;
         }
 
         public PackedList<T> build() {
-            return new PackedList<>(packing, List.copyOf(chunks), size);
+            return new PackedList<>(packing, List.copyOf(chunks), Arrays.copyOf(ends, chunks.size()));
         }
 
         void read(ByteReader in, int count) {
@@ -202,11 +218,21 @@ public final class PackedList<T> extends AbstractList<T> implements RandomAccess
             int last = chunks.size() - 1;
             if (last >= 0 && chunks.get(last).bytes.length + chunk.bytes.length <= Chunk.FULL_BYTES) {
                 chunks.set(last, chunks.get(last).followedBy(chunk));
+                size += chunk.size;
+                ends[last] = size;
             } else {
-                chunks.add(chunk);
+                place(chunk, chunk.size);
             }
-            size += chunk.size;
             return chunk.size;
+        }
+
+        private void place(Chunk<T> chunk, int items) {
+            if (chunks.size() == ends.length) {
+                ends = Arrays.copyOf(ends, 2 * ends.length);
+            }
+            size += items;
+            ends[chunks.size()] = size;
+            chunks.add(chunk);
         }
     }
 }

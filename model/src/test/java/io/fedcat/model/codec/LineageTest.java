@@ -52,6 +52,31 @@ class LineageTest {
     }
 
     @Test
+    void aWideTableOutlastsManyAltersThatChangeLittle() {
+        Table first = withColumns(newest, 1, longs(10_000));
+        Table altered = first;
+        Lineage lineage = Lineage.of(first);
+        for (int version = 2; version < 200; version++) {
+            PackedList<Column> was =
+                    PackedList.of(Packing.COLUMN, altered.schema().columns());
+            int dropped = 40 * version;
+            altered = withColumns(
+                    altered,
+                    version,
+                    new PackedList.Builder<>(Packing.COLUMN)
+                            .add(was, 0, dropped)
+                            .add(was, dropped + 1, was.size())
+                            .build());
+            lineage = lineage.then(altered);
+        }
+
+        byte[] reply = lineage.forHolderOf(first.changedAt()).encode(new ByteWriter());
+
+        assertThat(reply).hasSizeLessThan(1500);
+        assertThat(CutPart.decode(new ByteReader(reply), first)).isEqualTo(altered);
+    }
+
+    @Test
     void whatItKeepsDoesNotGrow() {
         assertThat(servedEvery(1).earlierBytes()).isLessThan(40 * Lineage.bytesOf(newest));
         assertThat(servedEvery(1).forHolderOf(100).part()).isEqualTo(CutPart.WHOLE);
@@ -65,11 +90,19 @@ class LineageTest {
         return lineage.then(newest);
     }
 
-    private static Table version(int version) {
-        int schemaId = version - version % VERSIONS_PER_SCHEMA;
-        List<Column> columns = IntStream.range(0, 1200 + schemaId / VERSIONS_PER_SCHEMA)
+    private static List<Column> longs(int count) {
+        return IntStream.range(0, count)
                 .mapToObj(id -> new Column(id, "c" + id, ColumnType.of(ColumnType.Kind.LONG), false))
                 .toList();
+    }
+
+    private static Table withColumns(Table table, long version, List<Column> columns) {
+        return new Table(table.name(), table.id(), version, new Schema(version, columns), table.sources());
+    }
+
+    private static Table version(int version) {
+        int schemaId = version - version % VERSIONS_PER_SCHEMA;
+        List<Column> columns = longs(1200 + schemaId / VERSIONS_PER_SCHEMA);
         long[] ends = new long[256];
         Arrays.fill(ends, version);
         LaneBounds lanes = new LaneBounds(LaneVector.zeros(ends.length), LaneVector.of(ends), LaneVector.EMPTY);

@@ -45,6 +45,29 @@ class PackedListTest {
                         LaneVector.of(random.longs(random.nextInt(3)).toArray())));
     }
 
+    @Property(tries = 10)
+    void itemsMayBeLargerThanAChunk(@ForAll long seed) {
+        Random random = new Random(seed);
+        List<Field> plain = new ArrayList<>();
+        for (int id = 0; id < 30; id++) {
+            long[] from = random.longs(random.nextBoolean() ? 0 : random.nextInt(20_000))
+                    .toArray();
+            plain.add(new Field(id, "f", 1, false, LaneVector.of(from)));
+        }
+        PackedList<Field> before = PackedList.of(Packing.FIELD, plain);
+        int index = random.nextInt(plain.size());
+        LaneVector from = plain.get(index).from();
+        int last = Math.max(0, from.size() - 1);
+        plain.set(
+                index,
+                new Field(index, "f", 1, false, from.edit(last + 1).set(last, 7).build()));
+        PackedList<Field> after = PackedList.of(Packing.FIELD, plain);
+
+        assertThat(before.sameFrom(0, after, 0)).isEqualTo(index);
+        assertThat(before.sameFrom(index + 1, after, index + 1)).isEqualTo(plain.size() - index - 1);
+        assertThat(after.checksum()).isEqualTo(checksum(Packing.FIELD, plain));
+    }
+
     @Property(tries = 30)
     void andManifests(@ForAll long seed) {
         Random random = new Random(seed);
@@ -77,15 +100,17 @@ class PackedListTest {
 
             assertThat(List.copyOf(received)).isEqualTo(plain);
             assertThat(received).isEqualTo(sent);
-            assertThat(checksum(packing, received)).isEqualTo(checksum(packing, plain));
+            assertThat(PackedList.of(packing, received).checksum()).isEqualTo(checksum(packing, plain));
             assertThat(delta.size()).as("the size of the delta").isLessThan(250);
         }
     }
 
-    private static <T> long checksum(Packing<T> packing, List<T> items) {
+    private static <T> int checksum(Packing<T> packing, List<T> items) {
+        ByteWriter bytes = new ByteWriter();
+        items.forEach(item -> packing.write(bytes, item));
         CRC32C checksum = new CRC32C();
-        PackedList.of(packing, items).addTo(checksum);
-        return checksum.getValue();
+        checksum.update(bytes.toArray());
+        return (int) checksum.getValue();
     }
 
     private static String text(Random random) {

@@ -11,8 +11,6 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.zip.CRC32C;
-import java.util.zip.Checksum;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +52,10 @@ public final class Fingerprint {
         if (other == table) {
             return this;
         }
-        return sharesLayout(other) ? new Fingerprint(other, layout, lanes + laneChange(table, other)) : of(other);
+        return sharesSources(other)
+                ? new Fingerprint(
+                        other, sharesLists(other) ? layout : layoutOf(other), lanes + laneChange(table, other))
+                : of(other);
     }
 
     public Table table() {
@@ -65,15 +66,21 @@ public final class Fingerprint {
         return value;
     }
 
-    private boolean sharesLayout(Table other) {
-        boolean same = other.schema().columns() == table.schema().columns()
-                && other.name().equals(table.name())
+    private boolean sharesLists(Table other) {
+        boolean same = other.schema().columns() == table.schema().columns();
+        for (int i = 0; same && i < other.sources().size(); i++) {
+            same = other.sources().get(i).mapping() == table.sources().get(i).mapping();
+        }
+        return same;
+    }
+
+    private boolean sharesSources(Table other) {
+        boolean same = other.name().equals(table.name())
                 && other.sources().size() == table.sources().size();
         for (int i = 0; same && i < other.sources().size(); i++) {
             Source was = table.sources().get(i);
             Source is = other.sources().get(i);
-            same = is.mapping() == was.mapping()
-                    && is.name().equals(was.name())
+            same = is.name().equals(was.name())
                     && is.kind() == was.kind()
                     && is.location().equals(was.location())
                     && is.fieldOffset() == was.fieldOffset();
@@ -148,9 +155,7 @@ public final class Fingerprint {
 
     /** A packed list is its bytes, so its items need not be built to be checked. */
     private static <T> long join(long hash, Packing<T> packing, List<T> items) {
-        Checksum bytes = new CRC32C();
-        PackedList.of(packing, items).addTo(bytes);
-        return join(join(hash, items.size()), bytes.getValue());
+        return join(join(hash, items.size()), PackedList.of(packing, items).checksum());
     }
 
     private static long join(long hash, String text) {
