@@ -18,7 +18,7 @@ new column, the hand-off turns it into a null, and a query gives different answe
 
 Each field of a mapping records the schema that last set it. For work under an older schema, only fields set since matter.
 
-- An **added** column is null in the rows that existed. The field notes each lane's `end` in a log, and its revision in a
+- An **added** column is null in the rows that existed. Its **mark** notes each lane's `end` in a log, and its revision in a
   row store. Work that read no further than that is right to have left the column null.
 - A **remap** exposes values that no earlier copy has, so work on that source is refused. So is work from before the source
   was attached.
@@ -41,5 +41,5 @@ lanes, not their product.
 
 ## The price
 
-An added column puts a number for each lane into the cut. In a log they are pruned by a later alter, once those rows have
-left. In a row store they stay.
+A mark is a number for each lane. In a log it is pruned by a later alter, once those rows have left. In a row store it stays
+until its column is dropped. At first marks were part of every cut; see [added-columns.md](added-columns.md).

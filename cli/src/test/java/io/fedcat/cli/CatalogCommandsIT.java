@@ -118,6 +118,9 @@ class CatalogCommandsIT extends OnOneNode {
                 2   grams   long          -    weight  2
                 3   price   decimal(9,2)  -    cost    3
                 """);
+
+        fedcat("schema add-column TABLE note string --unique-field").text();
+        assertThat(fedcat("schema show TABLE").out()).containsPattern("note__v\\d+");
     }
 
     @Test

@@ -129,6 +129,7 @@ class OpenApiIT {
         commit(new Fold(TABLE, FILES, folder, 1, -7L, List.of(), 8, FileToken.prefix(folder) + "b.json"));
         commit(events.alter(
                 new SchemaEdit.Add("note", ColumnType.parse("string")),
+                new SchemaEdit.Add("port", ColumnType.parse("string"), true),
                 new SchemaEdit.Rename("note", "remark"),
                 new SchemaEdit.Widen("weight", ColumnType.decimal(12, 2)),
                 new SchemaEdit.Remap("weight", LOG, "kg"),
