@@ -1,5 +1,7 @@
 package io.fedcat.catalog.retention;
 
+import io.fedcat.model.codec.PackedList;
+import io.fedcat.model.codec.Packing;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.schema.Field;
 import io.fedcat.model.table.FileBounds;
@@ -53,7 +55,7 @@ public final class StoreUse {
         private final Set<String> manifests = new LinkedHashSet<>();
         private LaneVector start = LaneVector.EMPTY;
         private LaneVector revision = LaneVector.EMPTY;
-        private List<Field> lastMapping = List.of();
+        private PackedList<Field> lastMapping = PackedList.of(Packing.FIELD, List.of());
         private List<Manifest> lastManifests = List.of();
 
         Use(Place place) {
@@ -63,8 +65,9 @@ public final class StoreUse {
         @SuppressWarnings("ReferenceEquality") // A list that did not change is the same instance, and need not be read.
         void add(Source source) {
             if (source.mapping() != lastMapping) {
-                lastMapping = source.mapping();
-                lastMapping.forEach(field -> fields.add(field.name()));
+                PackedList<Field> mapping = PackedList.of(Packing.FIELD, source.mapping());
+                mapping.itemsBeyond(lastMapping).forEach(field -> fields.add(field.name()));
+                lastMapping = mapping;
             }
             if (source.bounds() instanceof LaneBounds lanes) {
                 start = lowest(start, lanes.start());

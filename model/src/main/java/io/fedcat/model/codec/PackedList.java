@@ -79,6 +79,11 @@ public final class PackedList<T> extends AbstractList<T> implements RandomAccess
                 .flatMap(chunk -> chunk.items(packing).stream());
     }
 
+    /** In order, at least those of its items that {@code other} lacks. They are few if one was made from the other. */
+    public Stream<T> itemsBeyond(PackedList<T> other) {
+        return chunksBeyond(other).flatMap(chunk -> chunk.items(packing).stream());
+    }
+
     /** The memory that its items take, and the bytes that they take to send. */
     public long bytes() {
         long bytes = 0;
@@ -138,14 +143,8 @@ public final class PackedList<T> extends AbstractList<T> implements RandomAccess
     }
 
     /** The bytes of those of its chunks that {@code other} does not share. */
-    @SuppressWarnings("ReferenceEquality")
     long bytesBeyond(PackedList<T> other) {
-        return this == other
-                ? 0
-                : chunks.stream()
-                        .filter(not(new HashSet<>(other.chunks)::contains))
-                        .mapToLong(chunk -> chunk.bytes.length)
-                        .sum();
+        return chunksBeyond(other).mapToLong(chunk -> chunk.bytes.length).sum();
     }
 
     void writeTo(ByteWriter out) {
@@ -155,6 +154,10 @@ public final class PackedList<T> extends AbstractList<T> implements RandomAccess
     /** Summaries of the short lists would add to every table of a large catalog, and save next to nothing. */
     private boolean isLong() {
         return chunks.size() > 1;
+    }
+
+    private Stream<Chunk<T>> chunksBeyond(PackedList<T> other) {
+        return chunks.stream().filter(not(new HashSet<>(other.chunks)::contains));
     }
 
     /** The chunk that has this item, or the number of chunks for the list's end. */
@@ -187,14 +190,18 @@ public final class PackedList<T> extends AbstractList<T> implements RandomAccess
 
         /** Adds the items of {@code list} from one index up to another, sharing all the chunks that it can. */
         public Builder<T> add(PackedList<T> list, int from, int to) {
-            for (int next = from, chunk = list.chunkOf(from); next < to; next = list.ends[chunk++]) {
-                int first = list.firstOf(chunk);
-                // An earlier edit has had its chance to join the chunks that lie well within the stretch.
-                if (chunk > 0 && list.firstOf(chunk - 1) > from && list.ends[chunk] <= to) {
-                    place(list.chunks.get(chunk), list.ends[chunk] - first);
-                } else {
-                    append(list.chunks.get(chunk).slice(packing, next - first, Math.min(to, list.ends[chunk]) - first));
+            int first = list.chunkOf(from);
+            int last = from < to ? list.chunkOf(to - 1) : -1;
+            for (int chunk = first; chunk <= last; chunk++) {
+                // Only the chunks at the two ends can have become small enough to be joined to a neighbour.
+                if (chunk == first + 2 && chunk < last) {
+                    share(list, chunk, last);
+                    chunk = last;
                 }
+                int before = list.firstOf(chunk);
+                append(list.chunks
+                        .get(chunk)
+                        .slice(packing, Math.max(from, before) - before, Math.min(to, list.ends[chunk]) - before));
             }
             return this;
         }
@@ -218,21 +225,31 @@ public final class PackedList<T> extends AbstractList<T> implements RandomAccess
             int last = chunks.size() - 1;
             if (last >= 0 && chunks.get(last).bytes.length + chunk.bytes.length <= Chunk.FULL_BYTES) {
                 chunks.set(last, chunks.get(last).followedBy(chunk));
-                size += chunk.size;
-                ends[last] = size;
             } else {
-                place(chunk, chunk.size);
+                chunks.add(chunk);
             }
+            makeRoom();
+            size += chunk.size;
+            ends[chunks.size() - 1] = size;
             return chunk.size;
         }
 
-        private void place(Chunk<T> chunk, int items) {
-            if (chunks.size() == ends.length) {
-                ends = Arrays.copyOf(ends, 2 * ends.length);
+        /** Takes whole chunks without looking at them, which would cost a miss in the processor's cache for each. */
+        private void share(PackedList<T> list, int fromChunk, int toChunk) {
+            int next = chunks.size();
+            int shift = size - list.firstOf(fromChunk);
+            chunks.addAll(list.chunks.subList(fromChunk, toChunk));
+            makeRoom();
+            for (int chunk = fromChunk; chunk < toChunk; chunk++) {
+                ends[next++] = list.ends[chunk] + shift;
             }
-            size += items;
-            ends[chunks.size()] = size;
-            chunks.add(chunk);
+            size = ends[next - 1];
+        }
+
+        private void makeRoom() {
+            if (ends.length < chunks.size()) {
+                ends = Arrays.copyOf(ends, 2 * chunks.size());
+            }
         }
     }
 }

@@ -76,7 +76,7 @@ class PackedListTest {
 
     private static <T> void followEdits(Random random, Packing<T> packing, Supplier<T> item) {
         List<T> plain = new ArrayList<>(
-                Stream.generate(item).limit(random.nextInt(1000)).toList());
+                Stream.generate(item).limit(random.nextInt(3000)).toList());
         List<T> sent = PackedList.of(packing, plain);
         List<T> received = sent;
         for (int edit = 0; edit < 20; edit++) {
@@ -96,10 +96,13 @@ class PackedListTest {
             ByteWriter delta = new ByteWriter();
             ListDelta.write(delta, sent, next, packing);
             sent = next;
+            PackedList<T> before = PackedList.of(packing, received);
             received = ListDelta.read(new ByteReader(delta.toArray()), received, Limits.COLUMNS_PER_TABLE, packing);
 
             assertThat(List.copyOf(received)).isEqualTo(plain);
             assertThat(received).isEqualTo(sent);
+            assertThat(PackedList.of(packing, received).itemsBeyond(before).toList())
+                    .containsAll(added);
             assertThat(PackedList.of(packing, received).checksum()).isEqualTo(checksum(packing, plain));
             assertThat(delta.size()).as("the size of the delta").isLessThan(250);
         }
