@@ -40,7 +40,7 @@ In one other run, which was slower throughout, that last cell was 2,617: no bett
 
 **A node caches less.** It encodes a small table anew for each cut, and keeps a large one only once it is asked for again.
 It keeps earlier versions by the memory that they take, not by count, and the last of each of 16 schemas, so that an alter
-no longer resends the table to a client that was away. The price is bytes: a warm cut of a small table has all its bounds.
+no longer resends the table to a client that was away. ([Later](added-columns.md) schemas too were kept by their memory.) The price is bytes: a warm cut of a small table has all its bounds.
 
 **An alter edits the packed lists.** On 10,000 columns it takes 5 to 6 ms of the apply thread, against 11 to 13 for packed
 lists that were rebuilt. What is left still follows the table's size: the checks of the result read every field.

@@ -130,6 +130,7 @@ class OpenApiIT {
         commit(events.alter(
                 new SchemaEdit.Add("note", ColumnType.parse("string")),
                 new SchemaEdit.Add("port", ColumnType.parse("string"), true),
+                new SchemaEdit.Drop("port"),
                 new SchemaEdit.Rename("note", "remark"),
                 new SchemaEdit.Widen("weight", ColumnType.decimal(12, 2)),
                 new SchemaEdit.Remap("weight", LOG, "kg"),
