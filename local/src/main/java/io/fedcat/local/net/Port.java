@@ -1,12 +1,19 @@
 package io.fedcat.local.net;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.temporal.ValueRange;
+import java.util.NoSuchElementException;
 import java.util.Optional;
+import java.util.Scanner;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 
 /**
  * A loopback TCP port, set aside for a process that will come and go.
@@ -18,8 +25,8 @@ public final class Port implements AutoCloseable {
     public static final String HOST = "127.0.0.1";
 
     private static final int LOWEST = 12_000;
-    /** From here on the kernel hands ports to outgoing connections, and one could take a dead node's place. */
-    private static final int FIRST_EPHEMERAL = 32_768;
+    private static final int HIGHEST = 65_000;
+    private static final int TRIES = 1000;
 
     private final DatagramSocket marker;
     private final int number;
@@ -30,8 +37,12 @@ public final class Port implements AutoCloseable {
     }
 
     public static Port reserveAny() {
-        return ThreadLocalRandom.current()
-                .ints(1000, LOWEST, FIRST_EPHEMERAL)
+        return reserveOutside(ephemeral());
+    }
+
+    /** It takes one of those ports only if it finds no other. */
+    static Port reserveOutside(ValueRange avoided) {
+        return IntStream.concat(atRandom().filter(number -> !avoided.isValidValue(number)), atRandom())
                 .mapToObj(Port::reserve)
                 .flatMap(Optional::stream)
                 .findFirst()
@@ -75,5 +86,18 @@ public final class Port implements AutoCloseable {
     @Override
     public void close() {
         marker.close();
+    }
+
+    private static IntStream atRandom() {
+        return ThreadLocalRandom.current().ints(TRIES, LOWEST, HIGHEST + 1);
+    }
+
+    /** The kernel hands these to outgoing connections, and one could take a dead node's place. */
+    private static ValueRange ephemeral() {
+        try (Scanner range = new Scanner(Path.of("/proc/sys/net/ipv4/ip_local_port_range"), US_ASCII)) {
+            return ValueRange.of(range.nextInt(), range.nextInt());
+        } catch (IOException | NoSuchElementException notLinux) {
+            return ValueRange.of(32_768, HIGHEST);
+        }
     }
 }

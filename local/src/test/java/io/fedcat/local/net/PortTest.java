@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.net.ServerSocket;
+import java.time.temporal.ValueRange;
 import org.junit.jupiter.api.Test;
 
 class PortTest {
@@ -20,6 +21,14 @@ class PortTest {
         try (ServerSocket stranger = new ServerSocket()) {
             stranger.bind(Port.loopback(0));
             assertThat(Port.reserve(stranger.getLocalPort())).isEmpty();
+        }
+    }
+
+    @Test
+    void portsThatOutgoingConnectionsTakeAreTheLastResort() {
+        try (Port above = Port.reserveOutside(ValueRange.of(1024, 62_000));
+                Port any = Port.reserveOutside(ValueRange.of(1024, 65_535))) {
+            assertThat(above.number()).isGreaterThan(62_000).isNotEqualTo(any.number());
         }
     }
 }
