@@ -12,7 +12,6 @@ import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,20 +21,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class JsonRecords {
     private static final JsonFactory JSON = new JsonFactory();
-    private static final int[] NO_COLUMNS = {};
 
     /** Stands for an object or an array, which fits no column. */
     private static final Object NESTED = List.of("...");
 
     private final Projection projection;
 
-    /** After a remap, several columns may share a key. */
-    private final Map<String, int[]> columnsByKey = new HashMap<>();
+    private final Map<String, Integer> columnByKey = new HashMap<>();
 
     public JsonRecords(Projection projection) {
         this.projection = projection;
         for (int i = 0; i < projection.size(); i++) {
-            columnsByKey.merge(projection.fields().get(i).name(), new int[] {i}, JsonRecords::concat);
+            columnByKey.put(projection.fields().get(i).name(), i);
         }
     }
 
@@ -52,7 +49,8 @@ public final class JsonRecords {
             }
             for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
                 json.nextToken();
-                for (int column : columnsByKey.getOrDefault(key, NO_COLUMNS)) {
+                Integer column = columnByKey.get(key);
+                if (column != null) {
                     values[column] = read(json, projection.columns().get(column).type());
                 }
                 json.skipChildren();
@@ -110,9 +108,5 @@ public final class JsonRecords {
         } else {
             json.writeString(Values.text(value));
         }
-    }
-
-    private static int[] concat(int[] first, int[] second) {
-        return IntStream.concat(IntStream.of(first), IntStream.of(second)).toArray();
     }
 }

@@ -86,15 +86,18 @@ class JsonRecordsTest {
     }
 
     @Test
-    void twoColumnsMayReadOneKeyAndEachStartsWhereItsFieldSays() {
+    void eachColumnStartsWhereItsFieldSays() {
         Projection columns = new Projection(
                 1,
                 "log",
                 SourceKind.LOG,
                 List.of(column("long", false), column("double", false), column("string", false)),
-                List.of(field(LaneVector.of(99, 99)), field(LaneVector.of(0, 0, 9)), field(LaneVector.of(0, 0, 10))));
+                List.of(
+                        field("a", LaneVector.of(99, 99)),
+                        field("b", LaneVector.of(0, 0, 9)),
+                        field("c", LaneVector.of(0, 0, 10))));
 
-        assertThat(decode(columns, "{\"v\":5}").values()).containsExactly(5L, 5.0, null);
+        assertThat(decode(columns, "{\"a\":5,\"b\":5,\"c\":5}").values()).containsExactly(5L, 5.0, null);
     }
 
     private static Row decode(Projection columns, String record) {
@@ -103,14 +106,15 @@ class JsonRecordsTest {
     }
 
     private static Projection oneColumn(String type, boolean key) {
-        return new Projection(1, "log", SourceKind.LOG, List.of(column(type, key)), List.of(field(LaneVector.EMPTY)));
+        return new Projection(
+                1, "log", SourceKind.LOG, List.of(column(type, key)), List.of(field("v", LaneVector.EMPTY)));
     }
 
     private static Column column(String type, boolean key) {
         return new Column(1, "value", ColumnType.parse(type), key);
     }
 
-    private static Field field(LaneVector from) {
-        return new Field(1, "v", 1, false, from);
+    private static Field field(String key, LaneVector from) {
+        return new Field(1, key, 1, false, from);
     }
 }
