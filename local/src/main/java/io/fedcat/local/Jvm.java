@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.joining;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,6 +16,8 @@ import java.util.List;
 /** How to start another JVM on this one's JDK and class path. */
 public final class Jvm {
     public static final Path JAVA = Path.of(System.getProperty("java.home"), "bin", "java");
+
+    private static final Path HUGE_PAGES = Path.of("/sys/kernel/mm/transparent_hugepage");
 
     private Jvm() {}
 
@@ -29,8 +32,13 @@ public final class Jvm {
     /** The options that a node's JVM usually has, as text for a file that {@code java @file} reads. */
     public static String nodeOptions() throws IOException {
         try (InputStream usual = requireNonNull(Jvm.class.getResourceAsStream("node-jvm.options"))) {
-            return new String(usual.readAllBytes(), UTF_8);
+            return new String(usual.readAllBytes(), UTF_8) + String.join("\n", hugePages()) + "\n";
         }
+    }
+
+    /** The option that puts a heap in huge pages, if this system has them. A JVM elsewhere would refuse to start. */
+    public static List<String> hugePages() {
+        return Files.isDirectory(HUGE_PAGES) ? List.of("-XX:+UseTransparentHugePages") : List.of();
     }
 
     /** Surefire starts its JVM on a temporary jar that only points at the class path, and names the real one apart. */

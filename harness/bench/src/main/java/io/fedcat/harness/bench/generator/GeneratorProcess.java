@@ -48,7 +48,6 @@ public final class GeneratorProcess {
                 "-XX:+PerfDisableSharedMem",
                 "--enable-native-access=ALL-UNNAMED",
                 "-Dsun.misc.unsafe.memory.access=allow",
-                "-XX:+UseTransparentHugePages",
                 "-Xms" + heapBytes,
                 "-Xmx" + heapBytes,
                 "-XX:+AlwaysPreTouch",
@@ -61,6 +60,7 @@ public final class GeneratorProcess {
                 "-XX:ActiveProcessorCount=" + (seats.readers().size() + seats.otherThreads()),
                 // It warns that the limit on mappings might be too low for a full heap, which it never is here.
                 "-Xlog:gc=error"));
+        options.addAll(Jvm.hugePages());
         options.addAll(collector());
         options.add("-XX:ConcGCThreads=" + seats.otherThreads());
         options.addAll(ownOptions());
