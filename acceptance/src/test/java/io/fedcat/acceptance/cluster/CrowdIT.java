@@ -22,7 +22,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /** Promise 8.3: clients cannot stop a node, even when there are more of them than it has open files or time for. */
 class CrowdIT {
     private static final int OPEN_FILES = 600;
-    private static final int FLOOD = 3000;
+    private static final int WAVE = 3000;
 
     @RegisterExtension
     final Testbed testbed = new Testbed();
@@ -55,38 +55,44 @@ class CrowdIT {
         testbed.client(node).newRequestId().join();
     }
 
-    /** A frozen node's kernel takes the connections, so that they all arrive in the same instant. */
     @Test
     @EnabledOnOs(OS.LINUX)
     void aFloodOfNewConnectionsIsToldWhenToComeBackAndOldOnesAreServed() throws IOException {
         LocalNode node = testbed.cluster(builder -> builder.nodes(1).jvmFlags("-XX:ActiveProcessorCount=1"))
                 .node(0);
-        FedcatClient early = testbed.client(node);
-        Events events = Events.create(early, 1);
+        Events events = Events.create(testbed.client(node), 1);
         long writer = events.fillLog(1);
 
-        node.freeze();
-        List<Socket> flood = new ArrayList<>();
-        while (flood.size() < FLOOD) {
-            Socket socket =
-                    testbed.closing(new Socket(node.url().getHost(), node.url().getPort()));
-            socket.setSoTimeout((int) Checks.PATIENCE.toMillis());
-            socket.getOutputStream().write("GET /v1/clock HTTP/1.0\r\nHost: node\r\n\r\n".getBytes(UTF_8));
-            flood.add(socket);
-        }
-        node.thaw();
-        events.save(events.publish(writer, 0, 1, 2));
-
         List<String> replies = new ArrayList<>();
-        for (Socket socket : flood) {
-            replies.add(new String(socket.getInputStream().readAllBytes(), UTF_8));
+        for (int end = 1; replies.stream().noneMatch(reply -> reply.contains("overloaded")); end++) {
+            assertThat(end).as("waves until one is turned away").isLessThan(30);
+            List<Socket> wave = wave(node);
+            events.save(events.publish(writer, 0, end, end + 1));
+            for (Socket socket : wave) {
+                try (socket) {
+                    replies.add(new String(socket.getInputStream().readAllBytes(), UTF_8));
+                }
+            }
         }
-        assertThat(replies)
-                .anyMatch(reply -> reply.contains(" 200 OK"))
-                .anyMatch(reply -> reply.contains("overloaded"));
+
         assertThat(replies)
                 .filteredOn(reply -> !reply.contains(" 200 OK"))
                 .allSatisfy(reply -> assertThat(reply).contains(" 503 ", "retry-after: 1"));
         testbed.client(node).cut(events.name()).join();
+    }
+
+    /** A frozen node's kernel takes the connections, so that they all arrive in the same instant. */
+    private List<Socket> wave(LocalNode node) throws IOException {
+        node.freeze();
+        List<Socket> wave = new ArrayList<>();
+        while (wave.size() < WAVE) {
+            Socket socket =
+                    testbed.closing(new Socket(node.url().getHost(), node.url().getPort()));
+            socket.setSoTimeout((int) Checks.PATIENCE.toMillis());
+            socket.getOutputStream().write("GET /v1/clock HTTP/1.0\r\nHost: node\r\n\r\n".getBytes(UTF_8));
+            wave.add(socket);
+        }
+        node.thaw();
+        return wave;
     }
 }

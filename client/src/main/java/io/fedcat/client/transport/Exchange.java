@@ -113,14 +113,14 @@ final class Exchange {
             fail(denial);
             return;
         }
-        lastFailure = node.url() + ": " + (failure == null ? reply.problem().message() : failure.getMessage());
+        Problem problem = failure == null ? reply.problem() : Problem.of(failure);
+        lastFailure = node.url() + ": " + (failure == null ? problem.message() : failure.getMessage());
         failures++;
         if (call.node() != null) {
             giveUp();
-        } else if (isRebuff(failure) && !call.isWrite()) {
-            // Each try costs a flooded node a connection. Writers are few, and their claims would lapse meanwhile.
-            long pauseMs = RETRY_AFTER_MS * ++rebuffs;
-            advanceAfter(ThreadLocalRandom.current().nextLong(pauseMs, 2 * pauseMs));
+        } else if (problem.code() == ErrorCode.OVERLOADED && !call.isWrite()) {
+            // Writers are few, and their claims would lapse meanwhile.
+            backOff();
         } else if (failures < nodes.count()) {
             advance();
         } else {
@@ -129,9 +129,14 @@ final class Exchange {
         }
     }
 
-    /** Whether the node had no room for the connection. */
-    private static boolean isRebuff(@Nullable Throwable failure) {
-        return failure != null && Problem.of(failure).code() == ErrorCode.OVERLOADED;
+    /** Each try adds to the load. But if one node is silent and the next is overloaded, a third may well be neither. */
+    private void backOff() {
+        if (++rebuffs == 1 && !asked.isEmpty() && nodes.count() > 2) {
+            advance();
+        } else {
+            long pauseMs = RETRY_AFTER_MS * rebuffs;
+            advanceAfter(ThreadLocalRandom.current().nextLong(pauseMs, 2 * pauseMs));
+        }
     }
 
     private void advanceAfter(long delayMs) {

@@ -64,7 +64,8 @@ final class ApiLoop extends VerticleBase {
         Writes writes = new Writes(context, shared.config, entrance, shared.intake, services, shared.metrics);
         Router router = router(
                 entrance,
-                new CallStream.Endpoints(loop, reads, cuts, writes, shared.drain, services.roster()::listings));
+                new CallStream.Endpoints(
+                        loop, reads, cuts, writes, shared.drain, shared.metrics, services.roster()::listings));
         HttpServerOptions options = new HttpServerOptions()
                 .setMaxInitialLineLength(LONGEST_REQUEST_LINE)
                 .setAcceptBacklog(BACKLOG)

@@ -48,7 +48,14 @@ final class CallStream extends ChannelInboundHandlerAdapter {
     private int unanswered;
 
     /** What the streams of one event loop are served by. */
-    record Endpoints(Executor loop, Reads reads, Cuts cuts, Writes writes, Drain drain, Supplier<String> nodeUrls) {}
+    record Endpoints(
+            Executor loop,
+            Reads reads,
+            Cuts cuts,
+            Writes writes,
+            Drain drain,
+            Metrics metrics,
+            Supplier<String> nodeUrls) {}
 
     private CallStream(ChannelHandlerContext end, Exchange upgraded, Endpoints endpoints) {
         this.visitor = upgraded.visitor();
@@ -172,6 +179,9 @@ final class CallStream extends ChannelInboundHandlerAdapter {
             // Its credential has expired or was revoked. The client shows a new one on a new stream, or hears why not.
             channel.close();
             return;
+        }
+        if (problem.code() == ErrorCode.OVERLOADED) {
+            endpoints.metrics.callTurnedAway();
         }
         reply(request, problem.code().httpStatus(), 0, "", body -> body.raw(Json.write(problem)));
     }

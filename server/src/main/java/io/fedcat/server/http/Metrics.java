@@ -39,6 +39,7 @@ final class Metrics {
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final Counter cuts = counter("fedcat.cuts", "Cuts served");
     private final Counter cutBytes = counter("fedcat.sent.bytes", "Bytes sent", "to", "readers");
+    private final Counter callsTurnedAway = counter("fedcat.turned.away", "Refused for want of room", "what", "calls");
     private final Timer requestWaits = Timer.builder("fedcat.request.wait")
             .description("From taking a request to knowing its outcome")
             .serviceLevelObjectives(WAIT_BUCKETS)
@@ -53,7 +54,7 @@ final class Metrics {
         ofTheCatalog();
         ofReplication(services);
         ofTheProcess(services.usage());
-        total("fedcat.turned.away", "New connections that there was no time or file for", doorway::turnedAway);
+        total("fedcat.turned.away", "Refused for want of room", doorway::turnedAway, "what", "connections");
         gauge(
                 "fedcat.certificate.left.seconds",
                 "Until this node's certificate expires",
@@ -75,6 +76,10 @@ final class Metrics {
     void cutServed(int bytes) {
         cuts.increment();
         cutBytes.increment(bytes);
+    }
+
+    void callTurnedAway() {
+        callsTurnedAway.increment();
     }
 
     void decided(RequestKind kind, int httpStatus, long takenAtNanos) {

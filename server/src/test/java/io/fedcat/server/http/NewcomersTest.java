@@ -6,20 +6,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class NewcomersTest {
+    private static final int OFFERED = 20_000;
+
     private final Newcomers newcomers = new Newcomers(2, 0);
 
     @Test
-    void theQueueIsKeptShortUntilNobodyHasBeenTurnedAwayForASecond() {
-        assertThat(fillAndEmpty(0)).as("a burst").isEqualTo(1024);
-        assertThat(fillAndEmpty(900)).isEqualTo(64);
-        assertThat(fillAndEmpty(1800)).as("each refusal prolongs the flood").isEqualTo(64);
-        assertThat(fillAndEmpty(2900)).isEqualTo(1024);
+    void aBurstIsLetInWholeAndSoIsOneMuchLater() {
+        assertThat(offerAt(0)).isEqualTo(OFFERED);
+        assertThat(offerAt(900)).isEqualTo(OFFERED);
+        assertThat(offerAt(6000)).isEqualTo(OFFERED);
     }
 
-    /** How many are let in before the first is turned away. */
-    private int fillAndEmpty(long atMs) {
+    @Test
+    void inAFloodTheQueueIsKeptShortUntilNobodyHasBeenTurnedAwayForASecond() {
+        offerAt(0);
+        assertThat(offerAt(1000)).isEqualTo(1024);
+        assertThat(offerAt(1900)).isEqualTo(64);
+        assertThat(offerAt(2800)).as("each refusal prolongs the flood").isEqualTo(64);
+        assertThat(offerAt(3900)).isEqualTo(1024);
+    }
+
+    /** How many are let in, before the event loops get to any. */
+    private int offerAt(long ms) {
         int admitted = 0;
-        while (newcomers.admit(MILLISECONDS.toNanos(atMs))) {
+        while (admitted < OFFERED && newcomers.admit(MILLISECONDS.toNanos(ms))) {
             admitted++;
         }
         for (int i = 0; i < admitted; i++) {

@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
  * What a process has used. All but memory and disk count from its start.
  *
  * @param sentBytes 0 if the system does not say
- * @param turnedAway the connections that it refused; likewise
+ * @param turnedAway the connections and calls that it had no room for; likewise
  */
 public record Usage(double cpuSeconds, long residentBytes, long diskBytes, long sentBytes, long turnedAway) {
     public static final Usage NONE = new Usage(0, 0, 0, 0, 0);

@@ -53,7 +53,7 @@ public final class Summary {
                 ms(all.publishLagP99Ms()),
                 ms(all.handoffLagP99Ms())));
         lines.add(format(
-                "nodes      %.1f cores in all; at most %,d MiB resident; turned %,d connections away",
+                "nodes      %.1f cores in all; at most %,d MiB resident; turned away %,d connections and calls",
                 Figures.cores(all.nodes()),
                 all.nodes().stream()
                                 .mapToLong(Figures.Load::residentBytes)
