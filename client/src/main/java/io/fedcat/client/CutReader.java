@@ -10,6 +10,7 @@ import io.fedcat.model.Limits;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.error.Problem;
 import io.fedcat.model.stream.Wanted;
 import io.fedcat.model.table.Cut;
 import io.fedcat.model.table.Table;
@@ -177,11 +178,12 @@ final class CutReader {
         ask.cut.complete(new PinnedCut(new Cut(version, pinnedForMs, List.of(tables)), ask.askedAtNanos));
     }
 
-    /** The request ran out of its first cut's time. The later ones keep their place in the line. */
+    /** The request ran out of its first cut's time, or was turned away. Cuts with time left keep their place in the line. */
     private void failOverdue(List<Ask> batch, Throwable failure) {
+        boolean turnedAway = Problem.of(failure).code() == ErrorCode.OVERLOADED;
         for (int i = batch.size() - 1; i >= 0; i--) {
             Ask ask = batch.get(i);
-            if (i > 0 && caller.hasTimeLeft(ask.askedAtNanos)) {
+            if ((i > 0 || turnedAway) && caller.hasTimeLeft(ask.askedAtNanos)) {
                 waiting.addFirst(ask);
             } else {
                 ask.cut.completeExceptionally(failure);

@@ -120,7 +120,7 @@ final class Exchange {
             giveUp();
         } else if (problem.code() == ErrorCode.OVERLOADED && !call.isWrite()) {
             // Writers are few, and their claims would lapse meanwhile.
-            backOff();
+            backOff(problem, failure == null && call.isCut());
         } else if (failures < nodes.count()) {
             advance();
         } else {
@@ -129,20 +129,32 @@ final class Exchange {
         }
     }
 
-    /** Each try adds to the load. But if one node is silent and the next is overloaded, a third may well be neither. */
-    private void backOff() {
+    /**
+     * Each try adds to the load. But if one node is silent and the next is overloaded, a third may well be neither.
+     *
+     * @param askAnew whether to leave the next try to the caller, which by then may want other cuts
+     */
+    private void backOff(Problem problem, boolean askAnew) {
         if (++rebuffs == 1 && !asked.isEmpty() && nodes.count() > 2) {
             advance();
         } else {
-            long pauseMs = RETRY_AFTER_MS * rebuffs;
-            advanceAfter(ThreadLocalRandom.current().nextLong(pauseMs, 2 * pauseMs));
+            long pauseMs = ThreadLocalRandom.current().nextLong(RETRY_AFTER_MS, 2 * RETRY_AFTER_MS);
+            if (askAnew) {
+                after(pauseMs, () -> fail(new CatalogException(problem)));
+            } else {
+                advanceAfter(rebuffs * pauseMs);
+            }
         }
     }
 
     private void advanceAfter(long delayMs) {
+        after(delayMs, this::advance);
+    }
+
+    /** At the deadline, if that comes first. */
+    private void after(long delayMs, Runnable step) {
         cancelTimer();
-        timer = loop.after(
-                Math.min(delayMs, NANOSECONDS.toMillis(deadlineNanos - System.nanoTime()) + 1), this::advance);
+        timer = loop.after(Math.min(delayMs, NANOSECONDS.toMillis(deadlineNanos - System.nanoTime()) + 1), step);
     }
 
     private void giveUp() {
