@@ -1,5 +1,6 @@
 package io.fedcat.server.http;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.concurrent.atomic.AtomicInteger;
@@ -8,7 +9,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * The connections that have been let in, and that no event loop has got to yet. A client has one cut under way, so those
  * that are connected can only wait longer. New ones have no such bound, and would bury the others, writers included.
  *
- * <p>A burst may queue for a second, as when a node's clients come over after its failure. If the queue is still long
+ * <p>A burst may queue for a moment, as when a node's clients come over after its failure. If the queue is still long
  * then, it is a flood. The queue is then kept short, since a client that waits 100 ms connects to a second node as well.
  */
 final class Newcomers {
@@ -16,7 +17,7 @@ final class Newcomers {
     private static final int LONG_QUEUE = 512;
 
     private static final int MOST_IN_A_FLOOD = 32;
-    private static final long BURST_NANOS = SECONDS.toNanos(1);
+    private static final long BURST_NANOS = MILLISECONDS.toNanos(300);
     private static final long FLOOD_ENDS_AFTER_NANOS = SECONDS.toNanos(1);
 
     /** A loop takes all that have queued at once, so the queue is often empty even in a flood. */

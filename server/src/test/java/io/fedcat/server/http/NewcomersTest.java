@@ -13,7 +13,7 @@ class NewcomersTest {
     @Test
     void aBurstIsLetInWholeAndSoIsOneMuchLater() {
         assertThat(offerAt(0)).isEqualTo(OFFERED);
-        assertThat(offerAt(900)).isEqualTo(OFFERED);
+        assertThat(offerAt(250)).isEqualTo(OFFERED);
         assertThat(offerAt(6000)).isEqualTo(OFFERED);
     }
 
