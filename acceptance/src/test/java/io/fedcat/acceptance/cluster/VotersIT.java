@@ -21,6 +21,9 @@ import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.table.Cut;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -145,6 +148,21 @@ class VotersIT {
         assertFails(admin.removeVoter(cluster.node(1).name()), ErrorCode.BAD_MEMBERSHIP);
 
         assertVoters(admin.voters().join(), cluster.nodes().subList(0, 3));
+    }
+
+    @Test
+    void aNewcomerThatPausesForSeveralElectionTimeoutsIsStillAdded() {
+        LocalCluster cluster = testbed.cluster(3);
+        ClusterAdmin admin = testbed.client(cluster).cluster();
+        LocalNode newcomer = cluster.addNode();
+        awaitOutsider(newcomer);
+        newcomer.freeze();
+
+        CompletableFuture<Voters> added = admin.addVoter(newcomer.member());
+        assertThatThrownBy(() -> added.get(3, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+        newcomer.thaw();
+
+        assertVoters(added.join(), cluster.nodes());
     }
 
     @Test

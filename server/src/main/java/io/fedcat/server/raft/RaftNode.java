@@ -133,9 +133,19 @@ public final class RaftNode {
         }
     }
 
-    /** Voters change one at a time, so that the old majorities overlap the new. The read barrier relies on that. */
-    public CompletableFuture<Void> addVoter(Member voter) {
-        return whenDone(done -> node.addPeer(PeerIds.of(voter), done));
+    /**
+     * Voters change one at a time, so that the old majorities overlap the new. The read barrier relies on that.
+     *
+     * @return false, with nothing changed, if the node fell silent for an election timeout before it had caught up
+     */
+    public CompletableFuture<Boolean> addVoter(Member voter) {
+        return statusOf(done -> node.addPeer(PeerIds.of(voter), done)).thenApply(status -> {
+            if (status.getRaftError() == RaftError.ECATCHUP) {
+                return false;
+            }
+            requireOk(status);
+            return true;
+        });
     }
 
     public CompletableFuture<Void> removeVoter(Member voter) {
@@ -167,18 +177,18 @@ public final class RaftNode {
     }
 
     private static CompletableFuture<Void> whenDone(Consumer<Closure> operation) {
-        CompletableFuture<Void> result = new CompletableFuture<>();
-        Closure done = status -> {
-            if (status.isOk()) {
-                result.complete(null);
-            } else if (status.getRaftError() == RaftError.ECATCHUP) {
-                result.completeExceptionally(
-                        ErrorCode.BAD_MEMBERSHIP.exception(
-                                "expected the new voter to catch up; found that it does not answer. Start it first, with this cluster's id and peers."));
-            } else {
-                result.completeExceptionally(ErrorCode.UNAVAILABLE.exception("%s", status.getErrorMsg()));
-            }
-        };
+        return statusOf(operation).thenAccept(RaftNode::requireOk);
+    }
+
+    private static void requireOk(Status status) {
+        if (!status.isOk()) {
+            throw ErrorCode.UNAVAILABLE.exception("%s", status.getErrorMsg());
+        }
+    }
+
+    private static CompletableFuture<Status> statusOf(Consumer<Closure> operation) {
+        CompletableFuture<Status> result = new CompletableFuture<>();
+        Closure done = result::complete;
         try {
             operation.accept(done);
         } catch (IllegalArgumentException e) {

@@ -1,6 +1,8 @@
 package io.fedcat.server.write;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.error.ErrorCode;
@@ -17,6 +19,11 @@ import java.util.stream.Stream;
 
 /** Changes the voters, on the leader, one at a time. */
 public final class Membership {
+    /** The library gives a new node up after one election timeout of silence, which a JVM that is starting often needs. */
+    private static final long NEWCOMER_PATIENCE_S = 10;
+
+    private static final long RETRY_PAUSE_MS = 200;
+
     private final Path configFile;
     private final RaftNode raft;
     private final Proposer proposer;
@@ -42,6 +49,33 @@ public final class Membership {
     }
 
     CompletableFuture<List<Member>> change(VoterChange change) {
+        return change(change, System.nanoTime() + SECONDS.toNanos(NEWCOMER_PATIENCE_S));
+    }
+
+    private CompletableFuture<List<Member>> change(VoterChange change, long deadlineNanos) {
+        return attempt(change).thenCompose(voters -> {
+            Member newcomer = change.add();
+            if (newcomer == null) {
+                return CompletableFuture.completedFuture(voters);
+            }
+            if (voters.contains(newcomer)) {
+                // To the library, a node that is a thousand entries behind has caught up. But it casts no vote until it
+                // is cleared, so an operator who went on to remove another voter could be left without a majority.
+                return recovery.awaitClearedVoter(newcomer).thenApply(unused -> voters);
+            }
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw ErrorCode.BAD_MEMBERSHIP.exception(
+                        "expected the new voter to catch up; found that it does not answer. Start it first, with this cluster's id and peers.");
+            }
+            return CompletableFuture.completedFuture(change)
+                    .thenComposeAsync(
+                            same -> change(same, deadlineNanos),
+                            CompletableFuture.delayedExecutor(RETRY_PAUSE_MS, MILLISECONDS));
+        });
+    }
+
+    /** Gives the voters afterwards, which lack a newcomer that did not answer. */
+    private CompletableFuture<List<Member>> attempt(VoterChange change) {
         Leadership leadership = raft.machine().leadership();
         if (leadership == null) {
             return CompletableFuture.failedFuture(Leadership.lost());
@@ -60,18 +94,7 @@ public final class Membership {
                                     ? CompletableFuture.completedFuture(before)
                                     : replace(before, after);
                         },
-                        raft.onceTheDeadAreKnownTo(leadership))
-                .thenCompose(voters -> awaitNewcomer(change).thenApply(unused -> voters));
-    }
-
-    /**
-     * To the library, a node that is a thousand entries behind has caught up. But it casts no vote until it is cleared,
-     * so an operator who went on to remove another voter could be left without a majority.
-     */
-    private CompletableFuture<Void> awaitNewcomer(VoterChange change) {
-        return change.add() == null
-                ? CompletableFuture.completedFuture(null)
-                : recovery.awaitClearedVoter(change.add());
+                        raft.onceTheDeadAreKnownTo(leadership));
     }
 
     /** Only its configuration can tell a node that was restored to the days when it was alone that it no longer is. */
@@ -108,10 +131,13 @@ public final class Membership {
         if (changed.equals(raft.machine().leader())) {
             throw ErrorCode.UNAVAILABLE.exception("%s could not hand its leadership over", changed.name());
         }
+        CompletableFuture<List<Member>> done = after.contains(changed)
+                ? raft.addVoter(changed).thenApply(added -> added ? after : before)
+                : raft.removeVoter(changed).thenApply(unused -> after);
         // Readers wait for entries that hold commands, so one must follow the configuration entries promptly.
-        return (after.contains(changed) ? raft.addVoter(changed) : raft.removeVoter(changed)).thenApply(unused -> {
+        return done.thenApply(voters -> {
             proposer.tick();
-            return after;
+            return voters;
         });
     }
 }
