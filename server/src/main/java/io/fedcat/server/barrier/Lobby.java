@@ -62,8 +62,9 @@ public final class Lobby {
 
     private void admit() {
         if (!behind) {
-            behindSinceNanos = System.nanoTime();
             serveSlice();
+            // Only now, so that a pause of this process during that slice is not taken for overload.
+            behindSinceNanos = System.nanoTime();
         }
     }
 

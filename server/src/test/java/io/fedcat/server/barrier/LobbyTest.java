@@ -18,7 +18,6 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** Each read takes a millisecond, and thousands come at once. */
 class LobbyTest {
     private static final int READS = 3000;
 
@@ -34,6 +33,7 @@ class LobbyTest {
         loop.shutdownGracefully(0, 1, MILLISECONDS);
     }
 
+    /** Each read takes a millisecond, and thousands come at once. */
     @Test
     void otherWorkPassesALongQueueOfReadsAndNewReadsAreRefusedUntilItIsGone() throws Exception {
         CompletableFuture<Integer> servedBeforeOtherWork = new CompletableFuture<>();
@@ -51,6 +51,20 @@ class LobbyTest {
         await().until(() -> loop.submit(this::isRefusedAtOnce).get());
         await().until(() -> served.get() + refused.get() >= READS);
         await().until(() -> !loop.submit(this::isRefusedAtOnce).get());
+    }
+
+    @Test
+    void aPauseInTheMiddleOfASliceIsNotOverload() throws Exception {
+        CompletableFuture<Boolean> refusedAfterPause = new CompletableFuture<>();
+        loop.execute(() -> {
+            enter(catalog -> {
+                await().pollDelay(600, MILLISECONDS).until(() -> true);
+                loop.execute(() -> refusedAfterPause.complete(isRefusedAtOnce()));
+            });
+            enter(catalog -> {});
+        });
+
+        assertThat(refusedAfterPause.get()).isFalse();
     }
 
     private void enter(Consumer<Catalog> read) {
