@@ -25,6 +25,9 @@ final class Exchange {
     /** What an overloaded node asks for, in {@code Retry-After}. */
     private static final long RETRY_AFTER_MS = 1000;
 
+    /** Turning a connection away costs a node too. With three tries in 5 s, that alone kept a flood going. */
+    private static final int TIMES_AFTER_FIRST_PAUSE = 4;
+
     private final Loop loop;
     private final Nodes nodes;
     private final Patience patience;
@@ -40,6 +43,7 @@ final class Exchange {
     private @Nullable ScheduledFuture<?> timer;
     private int failures;
     private int rebuffs;
+    private boolean hasPaused;
     private String lastFailure = "no node answered";
 
     Exchange(
@@ -142,7 +146,8 @@ final class Exchange {
             if (askAnew) {
                 after(pauseMs, () -> fail(new CatalogException(problem)));
             } else {
-                advanceAfter(rebuffs * pauseMs);
+                advanceAfter(hasPaused ? TIMES_AFTER_FIRST_PAUSE * pauseMs : pauseMs);
+                hasPaused = true;
             }
         }
     }
