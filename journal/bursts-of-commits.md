@@ -91,6 +91,20 @@ arises in the generator, where a thread runs 16,384 movers and some of the quiet
 had a lag of 15 ms, and from sending to answer the p99 of all publishes was at most 26 ms in every second. `BurstIT` checks that
 a publish passes a burst.
 
+Later we proved that, by giving each group of tables its own writers' threads, as it would have its own processes.
+
+| The quiet tables; one run each on a shared machine | Publish lag p99, ms | Cut p99, ms |
+|---|---|---|
+| One thread for all writers, nodes of 3 cores | 406 | 18 |
+| A thread for each group | 39 | 20 |
+| The same on nodes of 4 cores, with the fix below | 23 | 15 |
+
+What is left is the nodes' collector, which all tables share. It paused each node for 6 to 17 ms three times a second, and kept about 8 MB each time.
+
+Those runs showed a bug in the client too: 4,448 hand-offs were refused because their claims had lapsed. A write's time ran while it waited in the
+movers' window. In a line of 16,384, each was sent with none left, granted, and given up. By the time its mover asked again, the claim was
+nearly over. Now a write that is sent gets 2 s to hear its answer, and no claim lapsed.
+
 ## What an alter costs
 
 An alter read every column and field several times, walked every claim on its table, and hashed all the items between two
