@@ -83,7 +83,7 @@ final class CutCheck {
         Table seen = evidence.recording().table(number);
         Table expected = evidence.replay()
                 .at(seen.name(), cut.version())
-                .map(TableState::table)
+                .map(TableState::shown)
                 .orElse(null);
         if (expected == null) {
             findings.violated(Promise.ONE_VERSION, "no saved commit had created " + seen.name() + " by " + cut);

@@ -68,7 +68,7 @@ record RestoreCheck(Evidence evidence, Findings findings) {
 
     private void compare(Restored restored, Table found) {
         Optional<Table> expected =
-                evidence.replay().at(found.name(), restored.backupVersion()).map(TableState::table);
+                evidence.replay().at(found.name(), restored.backupVersion()).map(TableState::shown);
         findings.expect(
                 Promise.BACKUP_IS_ONE_VERSION,
                 expected.map(RestoreCheck::content).equals(Optional.of(content(found))),

@@ -132,7 +132,7 @@ final class SchemaStorm {
         for (int added = 0; added < StormCheck.COLUMNS || stage.recorder().now() < until; added++) {
             Table before =
                     stage.awaitTable("every mover to have copied", any -> copied.tryAcquire(StormCheck.HAND_OFFS));
-            SchemaEdit add = new SchemaEdit.Add("added" + added, ColumnType.of(ColumnType.Kind.LONG));
+            SchemaEdit add = new SchemaEdit.Add("added" + added, ColumnType.of(ColumnType.Kind.LONG), added % 2 == 1);
             long version = stage.save(
                     Commit.of("schema editor", new Alter(table, before.schema().id(), List.of(add))));
             log.printf(

@@ -6,6 +6,7 @@ import io.fedcat.model.schema.Field;
 import io.fedcat.model.schema.Schema;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,12 +36,32 @@ final class SchemaRules {
         return new TableState(table, draft.lastColumn, draft.remappedAt, state.corrected(), state.seals());
     }
 
+    /** The source as a cut must show it, where a unique field has no {@code from}. */
+    static Source shown(Source source) {
+        return withMapping(
+                source,
+                source.mapping().stream()
+                        .map(field -> field.name().endsWith(uniqueSuffix(field.since()))
+                                ? new Field(field.column(), field.name(), field.since(), false, LaneVector.EMPTY)
+                                : field)
+                        .toList());
+    }
+
+    private static String uniqueSuffix(long schemaId) {
+        return "__v" + schemaId;
+    }
+
+    private static Source withMapping(Source source, List<Field> mapping) {
+        return new Source(
+                source.name(), source.kind(), source.location(), source.fieldOffset(), mapping, source.bounds());
+    }
+
     private void edit(SchemaEdit edit) {
         if (edit instanceof SchemaEdit.Add add) {
             lastColumn++;
             Column column = new Column(lastColumn, add.column(), add.type(), false);
             columns.add(column);
-            editMappings((source, mapping) -> mapping.add(addedField(source, column)));
+            editMappings((source, mapping) -> mapping.add(addedField(source, column, add.uniqueField())));
             return;
         }
         int index = columns.stream().map(Column::name).toList().indexOf(edit.column());
@@ -62,7 +83,16 @@ final class SchemaRules {
         }
     }
 
-    private Field addedField(Source source, Column column) {
+    private Field addedField(Source source, Column column, boolean unique) {
+        if (unique && source.kind() == SourceKind.LOG) {
+            // No cut shows where it begins, but work under an older schema must still stop there.
+            return new Field(
+                    column.id(),
+                    column.name() + uniqueSuffix(version),
+                    version,
+                    false,
+                    source.lanes().end());
+        }
         String fresh = Source.freshField(source.kind(), source.fieldOffset(), column);
         boolean taken = source.mapping().stream().anyMatch(field -> field.name().equals(fresh));
         LaneVector from = switch (source.kind()) {
@@ -77,8 +107,7 @@ final class SchemaRules {
         sources.replaceAll(source -> {
             List<Field> mapping = new ArrayList<>(source.mapping());
             edit.accept(source, mapping);
-            return new Source(
-                    source.name(), source.kind(), source.location(), source.fieldOffset(), mapping, source.bounds());
+            return withMapping(source, mapping);
         });
     }
 }

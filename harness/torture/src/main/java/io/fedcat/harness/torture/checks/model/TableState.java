@@ -41,6 +41,12 @@ public record TableState(Table table, int lastColumn, long remappedAt, List<Corr
         return new TableState(table, columns.size(), 0, List.of(), List.of());
     }
 
+    /** The table as a cut must show it. */
+    public Table shown() {
+        List<Source> sources = table.sources().stream().map(SchemaRules::shown).toList();
+        return new Table(table.name(), table.id(), table.changedAt(), table.schema(), sources);
+    }
+
     public long createdAt() {
         return table.id();
     }

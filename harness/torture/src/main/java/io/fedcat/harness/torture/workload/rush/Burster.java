@@ -131,7 +131,9 @@ record Burster(Wire wire, JavaClient client, TableName table, LongConsumer onSav
         String fresh = "c" + Long.toHexString(random.nextLong());
         List<SchemaEdit> edits = random.nextBoolean()
                 ? List.of(new SchemaEdit.Rename(old, fresh))
-                : List.of(new SchemaEdit.Drop(old), new SchemaEdit.Add(fresh, ColumnType.of(ColumnType.Kind.INT)));
+                : List.of(
+                        new SchemaEdit.Drop(old),
+                        new SchemaEdit.Add(fresh, ColumnType.of(ColumnType.Kind.INT), random.nextBoolean()));
         return new Alter(table, seen.schema().id(), edits);
     }
 
