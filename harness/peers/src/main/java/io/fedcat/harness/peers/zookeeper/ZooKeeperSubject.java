@@ -99,6 +99,8 @@ public final class ZooKeeperSubject implements Subject, Recipe {
         return layout.java(
                 node,
                 List.of(
+                        // Shorter pauses cost throughput, which is what ZooKeeper is compared by.
+                        "-XX:MaxGCPauseMillis=10",
                         "-Djdk.net.hosts.file=" + hostsFile,
                         "-Djute.maxbuffer=" + LARGEST_VALUE,
                         "-Dlogback.configurationFile=io/fedcat/harness/peers/zookeeper/logback.xml"),
