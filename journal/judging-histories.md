@@ -63,3 +63,49 @@ file, so a leader's clock can jump without the restart that would cost it its pl
   relays frames and reads the writes among them.
 - Dropping a table under a mover that had already staged its rows seemed the dangerous case, and it was harmless. The
   bug was one step earlier, and a mover that nobody had frozen found it by chance. The fault now holds a mover at both.
+
+## Zones, restores and old guests
+
+For the release, a reader who had not seen the implementation listed the promises afresh from the brief and the documents.
+No run had lost a zone, failed a node during a restore, or used TLS between machines. Nothing under faults checked 11.3, 11.4,
+the tokens and ids of 11.2, or that a revocation outlives a restart.
+
+A restore is weakest while one voter holds the backup and an empty majority could outvote it. The first version struck at
+any time in the 1.5 s after the nodes were up, and three of its four timed blows came after the cluster already served. It now
+strikes within 250 ms of the start or of the election, and about half come before.
+
+Planting a bug takes reading the code, so each new check was made to fail from outside, once, in a scratch copy:
+
+| What was done | Reported under |
+|---|---|
+| The cluster was founded without its backup. | 11.1 |
+| A version that was not lost was asked for as if it were. | 11.3 |
+| The quarantine was lifted early. | 11.4 |
+| The zone's client knew only one node, in its own zone. | zones |
+| A revoked key was added again a second later. | security |
+| A saved history was edited to say that no field was unique. | 1.3, 2.1, 2.4, 5.6, 11.1 |
+| On VMs with TLS, a preloaded library made syncs do nothing, and all nodes lost power. | 6.4, 8.1, security, progress |
+
+`RestoreTest` has the histories that reuse a token or a table id.
+
+## Starved nodes
+
+One run (`rush`, seed 209) did not recover from `reboot-all` in 90 seconds. It had shared its cores with a build of far higher
+priority. We did not know whether the nodes were only slow, or stuck.
+
+We repeated it on VMs of 8 cores, on the code of f1e28c2. Eight busy loops at nice 0 began when the load did, beside
+`nice -n N fedcat torture --scenario rush --seconds 80 --seed 209 --replicas 2 --faults reboot-all`. One run each:
+
+| `N` | The voters served again after | Share of that time in which a voter was down, or late with `/healthz` |
+|---|---|---|
+| 5 | 28, 27 and 23 s | 20 to 43% |
+| 10 | 51 and 57 s | 28 to 56% |
+| 14 | **not in 90 s** | 73 to 92% |
+| 19 | **not in 90 s** | 98 to 99% |
+
+At 19 the JVMs had not begun to listen when the time was up. At 14 they took about a minute to. Then two voters waited 50 s more for an
+answer from the third, which had opened, and after that leaders lasted about a second each. We did not find out why that answer
+took so long. The harness's relays between the nodes were starved too. No run gave a wrong answer.
+
+So recovery slows with the share of the processor, and we left that as a limit. What must not happen is that the backlog keeps
+the nodes down once the famine ends. `reboot-all-starved` checks that.
