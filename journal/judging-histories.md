@@ -66,7 +66,7 @@ file, so a leader's clock can jump without the restart that would cost it its pl
 
 ## Zones, restores and old guests
 
-For the release, a reader who had not seen the implementation listed the promises afresh from the brief and the documents.
+For the release, an independent review listed the promises afresh from the requirements and the documents.
 No run had lost a zone, failed a node during a restore, or used TLS between machines. Nothing under faults checked 11.3, 11.4,
 the tokens and ids of 11.2, or that a revocation outlives a restart.
 

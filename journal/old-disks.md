@@ -46,7 +46,7 @@ The code in the server's `gate` and `recovery` packages cites these clauses.
 The model has one log write that is durable at once, fixed voters and no library. Each of these came from reading the
 library's source beside the rule, not from a failed run.
 
-- **A leader sends entries while it writes them.** The design raised the witness before sending. Kill all three under
+- **A leader sends entries while it writes them.** Our first design raised the witness before sending. Kill all three under
   load, and the leader's witness then names an entry that no disk holds, so it would refuse every candidate until the
   third node returned. The witness now follows the durable log only. That is safe, because the leader counts its own
   copy only once it is durable.

@@ -46,7 +46,7 @@ for the server, so no check was changed, and queries gain too.
 ## How fast
 
 One mover's thread drained the demo's table (256 partitions, 16 row lanes, six columns), once. The servers ran on the same machine, which had twice as
-much work as cores, so these only show that nothing is badly slow. The brief's 400,000 events a second have not been run on these stores.
+much work as cores, so these only show that nothing is badly slow. Tidewater's 400,000 events a second have not been run on these stores.
 
 | From, to | Rows | Rows a second |
 |---|--:|--:|
