@@ -17,6 +17,21 @@ So the client now upgrades one connection and sends frames, which one turn of an
 The log changed in the same step, so we cannot split the gain. The price is a round trip for each new connection, and that
 a proxy must pass upgrades on. The binary cut stays available over HTTP for other clients.
 
+For the release we did split it, by running the commit that brought the stream in turn with its parent, on a quiet machine of 32 cores. Tidewater was timed
+for 10 s after 12, and `--mode commits --node-cores 2` for 6 s after 15.
+
+| | HTTP/1.1 (`c7028c7`) | Call stream (`22f3039`) |
+|---|---|---|
+| Tidewater: cut p99, ms | 3.4 / 3.0 / 2.2 | 2.6 / 2.1 / 2.2 |
+| Cores of the nodes | 5.5 / 5.7 / 5.8 | 5.4 / 5.3 / 5.5 |
+| Cores of the clients | 4.8 / 4.9 / 4.8 | 4.7 / 4.3 / 4.6 |
+| Hand-offs a second | 10,781 / 8,564 / 9,423 | 12,377 / 10,703 / 13,382 |
+| Cores of their nodes; of their clients | 5.8 to 5.9; 1.7 to 2.0 | 4.4 to 4.8; 1.1 to 1.2 |
+
+So the stream by itself saved cuts about 6% at each end, and gave hand-offs a third more on fewer cores. Its larger gain came later, from
+[going past Vert.x](second-tuning.md). Both sent 640 bytes for each cut, by a count that leaves out HTTP's headers. All six runs of hand-offs had
+stale cuts, from the bug that `c7028c7` brought and `c727ee7` fixed.
+
 ## What the profiles said
 
 **Commits.** Half a minute into a run, the optimising compiler took 37% of a two-core leader. We had expected the log.

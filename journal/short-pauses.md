@@ -39,6 +39,22 @@ short target with that floor. A node with few commits meets the target at 192 Mi
 We took the last column. It costs 100 MiB, and perhaps a tenth of the highest rate of hand-offs, which already misses its target. Cuts are the
 main job. The gain of huge pages alone is within the noise; we kept them because the short target was never measured without them.
 
+## What it cost a large catalog
+
+Neither sweep had a large catalog under more commits than it can take. The release's runs did: at the Fleet's peak the leader
+[stood still for 17% of the time](../docs/scaling.md#what-limits-it), where it had been 5%. So we compared the two settings at `7756620`, in the order A B B A.
+The load was `fleet-peak.json` with 2,000 clients and 30,000 cuts a second, for 15 s after 20, which overloads three nodes of 4 cores.
+
+| | The default | `-XX:MaxGCPauseMillis=10 -XX:NewSize=192m` |
+|---|---|---|
+| Commits a second, of 50,000 | 9,594 / 4,744 | 16,147 / 26,471 |
+| Cut p99, ms | 203 / 131 | 131 / 92 |
+| Time in pauses, for the worst node | 22% / 25% | 13% / 14% |
+| Largest node, MiB | 4,684 / 4,254 | 3,074 / 3,097 |
+
+So short pauses are the wrong choice there. We take it that the backlog outlives a small young generation, and is promoted. The default stays, since all of
+the release's checks ran with it and it wins on the smaller catalogs. A node that chose by its own load might have both.
+
 ## Why hand-offs stay below 1.5 times ZooKeeper
 
 The leader's two cores are the limit. Its threads wait for a core for about as long as they run, while the generator's are 80% idle. The profile is flat:
