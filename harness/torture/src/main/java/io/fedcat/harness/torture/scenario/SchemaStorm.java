@@ -41,6 +41,9 @@ import java.util.stream.IntStream;
  * added once all the movers have copied under the old schema, and before any of them has committed.
  */
 final class SchemaStorm {
+    /** These come on top of the ordinary adds, whose positions in the cuts are the harder thing to get right. */
+    private static final int UNIQUE_ADDS = 5;
+
     private static final int CLIENTS = 2300;
 
     /** A little more than must be served, since cuts that are under way at either end do not count. */
@@ -129,10 +132,13 @@ final class SchemaStorm {
 
     private void addColumns(PrintWriter log) {
         long until = stage.recorder().now() + stage.plan().length().toNanos() / 1000;
-        for (int added = 0; added < StormCheck.COLUMNS || stage.recorder().now() < until; added++) {
+        for (int added = 0;
+                added < StormCheck.COLUMNS + UNIQUE_ADDS || stage.recorder().now() < until;
+                added++) {
             Table before =
                     stage.awaitTable("every mover to have copied", any -> copied.tryAcquire(StormCheck.HAND_OFFS));
-            SchemaEdit add = new SchemaEdit.Add("added" + added, ColumnType.of(ColumnType.Kind.LONG), added % 2 == 1);
+            boolean unique = added >= StormCheck.COLUMNS && added < StormCheck.COLUMNS + UNIQUE_ADDS;
+            SchemaEdit add = new SchemaEdit.Add("added" + added, ColumnType.of(ColumnType.Kind.LONG), unique);
             long version = stage.save(
                     Commit.of("schema editor", new Alter(table, before.schema().id(), List.of(add))));
             log.printf(

@@ -31,7 +31,7 @@ public final class SchemaEditor {
 
     private static List<SchemaEdit> edits(Schema schema, boolean remaps, Random random) {
         String name = Dice.any(NAMES, random);
-        SchemaEdit add = new SchemaEdit.Add(name, ColumnType.of(ColumnType.Kind.INT), random.nextBoolean());
+        SchemaEdit add = new SchemaEdit.Add(name, ColumnType.of(ColumnType.Kind.INT));
         Optional<Column> column = schema.find(name);
         if (column.isEmpty()) {
             return List.of(add);

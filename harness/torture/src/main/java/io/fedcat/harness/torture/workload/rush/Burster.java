@@ -131,9 +131,7 @@ record Burster(Wire wire, JavaClient client, TableName table, LongConsumer onSav
         String fresh = "c" + Long.toHexString(random.nextLong());
         List<SchemaEdit> edits = random.nextBoolean()
                 ? List.of(new SchemaEdit.Rename(old, fresh))
-                : List.of(
-                        new SchemaEdit.Drop(old),
-                        new SchemaEdit.Add(fresh, ColumnType.of(ColumnType.Kind.INT), random.nextBoolean()));
+                : List.of(new SchemaEdit.Drop(old), new SchemaEdit.Add(fresh, ColumnType.of(ColumnType.Kind.INT)));
         return new Alter(table, seen.schema().id(), edits);
     }
 
