@@ -79,9 +79,8 @@ class ArchitectureTest {
         classes().should(be(inModules(modules().stream()))).check(CLASSES);
     }
 
-    /** The model is left out: its values keep their lists in the packed form that its codecs read and write. */
     @ParameterizedTest
-    @ValueSource(strings = {"catalog", "server", "client"})
+    @ValueSource(strings = {"model", "catalog", "server", "client"})
     void noPackageUsesOneThatUsesIt(String module) {
         slices().matching("io.fedcat.(**)").should().beFreeOfCycles().check(CLASSES.that(inModules(Stream.of(module))));
     }

@@ -23,7 +23,7 @@ import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.request.Commit;
-import io.fedcat.model.schema.Field;
+import io.fedcat.model.table.Field;
 import io.fedcat.model.table.LaneVector;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;

@@ -3,8 +3,8 @@ package io.fedcat.client;
 import static java.util.Objects.requireNonNull;
 
 import io.fedcat.model.codec.ByteReader;
-import io.fedcat.model.codec.CutPart;
-import io.fedcat.model.codec.TableDelta;
+import io.fedcat.model.delta.CutPart;
+import io.fedcat.model.delta.TableDelta;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import java.util.LinkedHashMap;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
-import io.fedcat.model.codec.CutPart;
-import io.fedcat.model.codec.TableDelta;
+import io.fedcat.model.delta.CutPart;
+import io.fedcat.model.delta.TableDelta;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.Schema;

@@ -18,7 +18,7 @@ import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.Publish;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.change.SourceSpec;
-import io.fedcat.model.codec.CutPart;
+import io.fedcat.model.delta.CutPart;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.schema.ColumnType;

@@ -38,7 +38,7 @@ import io.fedcat.model.change.Seal;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.claim.FileToken;
 import io.fedcat.model.cluster.NodeStatus;
-import io.fedcat.model.codec.CutPart;
+import io.fedcat.model.delta.CutPart;
 import io.fedcat.model.report.AccessList;
 import io.fedcat.model.report.Clock;
 import io.fedcat.model.request.AcquireClaim;

@@ -16,7 +16,7 @@ import io.fedcat.client.FedcatClient;
 import io.fedcat.client.PinnedCut;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.local.LocalNode;
-import io.fedcat.model.codec.CutPart;
+import io.fedcat.model.delta.CutPart;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.TakePin;

@@ -1,9 +1,8 @@
 package io.fedcat.catalog.retention;
 
 import io.fedcat.model.codec.PackedList;
-import io.fedcat.model.codec.Packing;
 import io.fedcat.model.retention.Retention;
-import io.fedcat.model.schema.Field;
+import io.fedcat.model.table.Field;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
@@ -55,7 +54,7 @@ public final class StoreUse {
         private final Set<String> manifests = new LinkedHashSet<>();
         private LaneVector start = LaneVector.EMPTY;
         private LaneVector revision = LaneVector.EMPTY;
-        private PackedList<Field> lastMapping = PackedList.of(Packing.FIELD, List.of());
+        private PackedList<Field> lastMapping = PackedList.of(Field.PACKING, List.of());
         private List<Manifest> lastManifests = List.of();
 
         Use(Place place) {
@@ -65,7 +64,7 @@ public final class StoreUse {
         @SuppressWarnings("ReferenceEquality") // A list that did not change is the same instance, and need not be read.
         void add(Source source) {
             if (source.mapping() != lastMapping) {
-                PackedList<Field> mapping = PackedList.of(Packing.FIELD, source.mapping());
+                PackedList<Field> mapping = PackedList.of(Field.PACKING, source.mapping());
                 mapping.itemsBeyond(lastMapping).forEach(field -> fields.add(field.name()));
                 lastMapping = mapping;
             }

@@ -2,7 +2,6 @@ package io.fedcat.catalog.rules;
 
 import io.fedcat.catalog.tables.Columns;
 import io.fedcat.model.Limits;
-import io.fedcat.model.codec.Packing;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
@@ -21,7 +20,7 @@ final class ColumnEditor {
 
     ColumnEditor(List<Column> columns, int lastId) {
         this.lastId = lastId;
-        this.byId = new ListEditor<>(Packing.COLUMN, columns, Column::id, column -> key(column.name()));
+        this.byId = new ListEditor<>(Column.PACKING, columns, Column::id, column -> key(column.name()));
         this.before = columns;
     }
 

@@ -2,10 +2,9 @@ package io.fedcat.catalog.rules;
 
 import io.fedcat.catalog.tables.Fields;
 import io.fedcat.catalog.tables.Marks;
-import io.fedcat.model.codec.Packing;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Column;
-import io.fedcat.model.schema.Field;
+import io.fedcat.model.table.Field;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
@@ -29,7 +28,7 @@ final class MappingEditor {
         this.marks = marks;
         this.source = source;
         this.version = version;
-        this.byColumn = new ListEditor<>(Packing.FIELD, source.mapping(), Field::column, field -> key(field.name()));
+        this.byColumn = new ListEditor<>(Field.PACKING, source.mapping(), Field::column, field -> key(field.name()));
         if (source.kind() == SourceKind.LOG) {
             prune(source.lanes().start());
         }

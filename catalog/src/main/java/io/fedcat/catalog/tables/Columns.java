@@ -1,7 +1,6 @@
 package io.fedcat.catalog.tables;
 
 import io.fedcat.model.codec.PackedList;
-import io.fedcat.model.codec.Packing;
 import io.fedcat.model.schema.Column;
 import java.util.List;
 import java.util.function.Function;
@@ -16,7 +15,7 @@ public final class Columns {
     /** The column of this name in any case, if there is one, among a few others. */
     public static Stream<Column> perhapsNamed(List<Column> columns, String name) {
         int hash = NameHashes.of(name);
-        return PackedList.of(Packing.COLUMN, columns).itemsWhere(NAMES, names -> names.has(hash));
+        return PackedList.of(Column.PACKING, columns).itemsWhere(NAMES, names -> names.has(hash));
     }
 
     private static NameHashes namesOf(List<Column> columns) {

@@ -1,8 +1,7 @@
 package io.fedcat.catalog.tables;
 
 import io.fedcat.model.codec.PackedList;
-import io.fedcat.model.codec.Packing;
-import io.fedcat.model.schema.Field;
+import io.fedcat.model.table.Field;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -59,13 +58,13 @@ public final class Fields {
     /** Roughly the memory that they take, when they share nothing. */
     static long estimatedBytes(List<Field> mapping) {
         return FIELD_BYTES * mapping.size()
-                + PackedList.of(Packing.FIELD, mapping)
+                + PackedList.of(Field.PACKING, mapping)
                         .summaries(SUMMARY)
                         .mapToLong(summary -> summary.nameLength + Long.BYTES * summary.positions)
                         .sum();
     }
 
     private static Stream<Field> where(List<Field> mapping, Predicate<Summary> mayMatter) {
-        return PackedList.of(Packing.FIELD, mapping).itemsWhere(SUMMARY, mayMatter);
+        return PackedList.of(Field.PACKING, mapping).itemsWhere(SUMMARY, mayMatter);
     }
 }

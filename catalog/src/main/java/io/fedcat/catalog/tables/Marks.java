@@ -2,8 +2,8 @@ package io.fedcat.catalog.tables;
 
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
-import io.fedcat.model.codec.VectorDelta;
 import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.VectorDelta;
 import java.util.Map;
 import org.pcollections.TreePMap;
 

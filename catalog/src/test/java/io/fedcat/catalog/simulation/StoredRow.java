@@ -1,8 +1,8 @@
 package io.fedcat.catalog.simulation;
 
 import io.fedcat.model.schema.Column;
-import io.fedcat.model.schema.Field;
 import io.fedcat.model.schema.Schema;
+import io.fedcat.model.table.Field;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import java.util.HashMap;

@@ -3,7 +3,7 @@ package io.fedcat.catalog.simulation;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.claim.FileToken;
 import io.fedcat.model.retention.Retention;
-import io.fedcat.model.schema.Field;
+import io.fedcat.model.table.Field;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;

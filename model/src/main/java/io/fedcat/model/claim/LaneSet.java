@@ -3,6 +3,7 @@ package io.fedcat.model.claim;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import io.fedcat.model.Limits;
+import io.fedcat.model.codec.Omittable;
 import io.fedcat.model.error.ErrorCode;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,6 +16,7 @@ import java.util.stream.IntStream;
 
 /** Some lanes of a source, written as in {@code 0-63,70}. */
 public record LaneSet(List<Run> runs) {
+    @Omittable.Empty
     public static final LaneSet NONE = new LaneSet(List.of());
 
     private static final Pattern RUN = Pattern.compile("(\\d{1,9})(?:-(\\d{1,9}))?");

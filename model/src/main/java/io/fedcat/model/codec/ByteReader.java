@@ -65,16 +65,16 @@ public final class ByteReader {
         return new String(bytes, position - length, length, UTF_8);
     }
 
-    void skipText() {
+    public void skipText() {
         skip(number());
     }
 
-    void skip(long count) {
+    public void skip(long count) {
         position += (int) Limits.between("an encoded length", count, 0, remaining());
     }
 
     /** Reads numbers of {@code width} bytes, and raises each of {@code values} in a range by one of them and {@code least}. */
-    void raise(long[] values, int from, int to, long least, int width) {
+    public void raise(long[] values, int from, int to, long least, int width) {
         int at = position;
         skip((long) (to - from) * width);
         // Each number is read as eight bytes, of which the last may lie beyond the input.

@@ -46,7 +46,7 @@ public final class ByteWriter {
     }
 
     /** How much each of the first numbers exceeds {@code least}, in {@code width} bytes, lowest first. */
-    void fixed(long[] numbers, int count, long least, int width) {
+    public void fixed(long[] numbers, int count, long least, int width) {
         reserve(count * width + Long.BYTES);
         for (int i = 0; i < count; i++) {
             EIGHT_BYTES.set(bytes, size + i * width, numbers[i] - least);

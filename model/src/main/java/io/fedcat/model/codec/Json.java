@@ -82,7 +82,7 @@ public final class Json {
         @Override
         public JsonDeserializer<?> modifyDeserializer(
                 DeserializationConfig config, BeanDescription type, JsonDeserializer<?> deserializer) {
-            Object empty = OmittableRules.EMPTY.get(type.getBeanClass());
+            Object empty = OmittableRules.emptyOf(type.getBeanClass());
             return empty == null ? deserializer : new WithEmpty(deserializer, empty);
         }
     }

@@ -1,13 +1,12 @@
 package io.fedcat.model.codec;
 
-import io.fedcat.model.table.ManifestList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A list as runs copied from a base list and items spelt out. Its size follows what changed. */
-final class ListDelta<T> {
+public final class ListDelta<T> {
     private static final int END = 0;
     private static final int ITEMS = 1;
     private static final int RUN = 2;
@@ -30,7 +29,7 @@ final class ListDelta<T> {
     }
 
     @SuppressWarnings("ReferenceEquality") // Successive versions share their unchanged lists.
-    static <T> void write(ByteWriter out, List<T> base, List<T> target, Packing<T> packing) {
+    public static <T> void write(ByteWriter out, List<T> base, List<T> target, Packing<T> packing) {
         boolean same = base == target || (base.size() == target.size() && base.equals(target));
         out.flag(same);
         if (!same) {
@@ -39,7 +38,7 @@ final class ListDelta<T> {
         }
     }
 
-    static <T> List<T> read(ByteReader in, List<T> base, int most, Packing<T> packing) {
+    public static <T> List<T> read(ByteReader in, List<T> base, int most, Packing<T> packing) {
         if (in.flag()) {
             return base;
         }
@@ -102,7 +101,7 @@ final class ListDelta<T> {
         if (base instanceof PackedList<T> was && target instanceof PackedList<T> is) {
             return was.sameFrom(match.inBase, is, match.inTarget);
         }
-        if (base instanceof ManifestList was && target instanceof ManifestList is && match.equals(Match.AT_START)) {
+        if (base instanceof GrowingList<T> was && target instanceof GrowingList<T> is && match.equals(Match.AT_START)) {
             return was.sameAtStart(is);
         }
         int most = Math.min(base.size() - match.inBase, target.size() - match.inTarget);

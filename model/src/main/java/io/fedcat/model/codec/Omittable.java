@@ -11,4 +11,9 @@ import java.lang.annotation.Target;
  */
 @Retention(RetentionPolicy.RUNTIME)
 @Target({ElementType.PARAMETER, ElementType.METHOD, ElementType.FIELD})
-public @interface Omittable {}
+public @interface Omittable {
+    /** Marks the public constant that one of the model's own collections is read as when it is left out. */
+    @Retention(RetentionPolicy.RUNTIME)
+    @Target(ElementType.FIELD)
+    @interface Empty {}
+}

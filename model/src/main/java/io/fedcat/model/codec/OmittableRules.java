@@ -7,15 +7,27 @@ import com.fasterxml.jackson.databind.introspect.Annotated;
 import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
-import io.fedcat.model.claim.LaneSet;
-import io.fedcat.model.table.LaneVector;
-import java.util.Map;
+import java.lang.reflect.Field;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Teaches Jackson what {@link Omittable} means. */
 final class OmittableRules extends JacksonAnnotationIntrospector {
-    /** What an omitted lane vector or lane set is read as. Jackson knows the empty lists and maps itself. */
-    static final Map<Class<?>, Object> EMPTY = Map.of(LaneVector.class, LaneVector.EMPTY, LaneSet.class, LaneSet.NONE);
+    private static final ClassValue<Optional<Object>> EMPTY = new ClassValue<>() {
+        @Override
+        protected Optional<Object> computeValue(Class<?> type) {
+            return Stream.of(type.getFields())
+                    .filter(field -> field.isAnnotationPresent(Omittable.Empty.class))
+                    .findAny()
+                    .map(OmittableRules::constant);
+        }
+    };
+
+    /** The type's {@link Omittable.Empty}, if it has one. Jackson knows the empty lists and maps itself. */
+    static @Nullable Object emptyOf(Class<?> type) {
+        return EMPTY.get(type).orElse(null);
+    }
 
     @Override
     public Boolean hasRequiredMarker(AnnotatedMember member) {
@@ -27,7 +39,7 @@ final class OmittableRules extends JacksonAnnotationIntrospector {
         if (!member.hasAnnotation(Omittable.class)) {
             return JsonSetter.Value.construct(Nulls.FAIL, Nulls.FAIL);
         }
-        boolean hasEmpty = member.getType().isContainerType() || EMPTY.containsKey(member.getRawType());
+        boolean hasEmpty = member.getType().isContainerType() || emptyOf(member.getRawType()) != null;
         return JsonSetter.Value.construct(hasEmpty ? Nulls.AS_EMPTY : Nulls.SET, Nulls.FAIL);
     }
 
@@ -36,7 +48,7 @@ final class OmittableRules extends JacksonAnnotationIntrospector {
         if (member instanceof AnnotatedClass || !member.hasAnnotation(Omittable.class)) {
             return super.findPropertyInclusion(member);
         }
-        if (EMPTY.containsKey(member.getRawType())) {
+        if (emptyOf(member.getRawType()) != null) {
             return JsonInclude.Value.empty().withValueFilter(IsEmpty.class);
         }
         return JsonInclude.Value.empty()
@@ -48,11 +60,19 @@ final class OmittableRules extends JacksonAnnotationIntrospector {
                                         : JsonInclude.Include.NON_NULL);
     }
 
+    private static Object constant(Field field) {
+        try {
+            return field.get(null);
+        } catch (IllegalAccessException e) {
+            throw new IllegalStateException("Expected " + field + " to be in a public class", e);
+        }
+    }
+
     /** Jackson leaves out the values that its filter "equals". */
     static final class IsEmpty {
         @Override
         public boolean equals(@Nullable Object value) {
-            return value == null || EMPTY.containsValue(value);
+            return value == null || value.equals(emptyOf(value.getClass()));
         }
 
         @Override

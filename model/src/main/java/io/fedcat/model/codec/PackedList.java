@@ -46,6 +46,7 @@ public final class PackedList<T> extends AbstractList<T> implements RandomAccess
         return firstOf(ends.length);
     }
 
+    /** Builds the item's whole chunk and keeps it for a while, since most who ask for one item go on to the next. */
     @Override
     public T get(int index) {
         int chunk = chunkOf(Objects.checkIndex(index, size()));
@@ -93,7 +94,12 @@ public final class PackedList<T> extends AbstractList<T> implements RandomAccess
         return bytes;
     }
 
-    /** The CRC-32C of all its bytes. Equal lists have equal bytes, however they were built. */
+    /**
+     * The CRC-32C of all its bytes. Equal lists have equal bytes, however they were built.
+     *
+     * <p>Only the benchmark's checker asks, but for every cut. It is here because each chunk keeps its own sum: from
+     * outside, every edit of a wide table would cost a pass over all of its bytes.
+     */
     public int checksum() {
         int checksum = 0;
         for (int i = 0; i < chunks.size(); i++) {
@@ -117,7 +123,7 @@ public final class PackedList<T> extends AbstractList<T> implements RandomAccess
         return super.hashCode();
     }
 
-    /** As {@link #get}, for one who wants a few items that lie far apart. */
+    /** Builds this item alone. A delta reads a few that lie far apart, and {@link #get} would build hundreds for each. */
     T pick(int index) {
         int chunk = chunkOf(index);
         return chunks.get(chunk).item(packing, index - firstOf(chunk));
@@ -143,7 +149,7 @@ public final class PackedList<T> extends AbstractList<T> implements RandomAccess
     }
 
     /** The bytes of those of its chunks that {@code other} does not share. */
-    long bytesBeyond(PackedList<T> other) {
+    public long bytesBeyond(PackedList<T> other) {
         return chunksBeyond(other).mapToLong(chunk -> chunk.bytes.length).sum();
     }
 

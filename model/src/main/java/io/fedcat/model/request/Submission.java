@@ -3,7 +3,6 @@ package io.fedcat.model.request;
 import io.fedcat.model.Limits;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
-import io.fedcat.model.codec.CommitCodec;
 import io.fedcat.model.codec.Json;
 import java.util.List;
 import java.util.zip.CRC32C;

@@ -1,7 +1,6 @@
 package io.fedcat.model.schema;
 
 import io.fedcat.model.codec.PackedList;
-import io.fedcat.model.codec.Packing;
 import io.fedcat.model.error.ErrorCode;
 import java.util.List;
 import java.util.Optional;
@@ -14,7 +13,7 @@ import java.util.Optional;
  */
 public record Schema(long id, List<Column> columns) {
     public Schema {
-        columns = PackedList.of(Packing.COLUMN, columns);
+        columns = PackedList.of(Column.PACKING, columns);
     }
 
     public Optional<Column> find(String name) {

@@ -2,6 +2,7 @@ package io.fedcat.model.table;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import io.fedcat.model.codec.Omittable;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * finding what changed, costs little however many lanes there are.
  */
 public final class LaneVector {
+    @Omittable.Empty
     public static final LaneVector EMPTY = new LaneVector(new long[0][], 0);
 
     public static final int CHUNK = 64;

@@ -1,5 +1,7 @@
 package io.fedcat.model.table;
 
+import io.fedcat.model.codec.Packing;
+
 /**
  * The files of one hand-off.
  *
@@ -7,4 +9,6 @@ package io.fedcat.model.table;
  * @param rows how many rows the mover says that it holds
  * @param schemaId the schema that its files were written under
  */
-public record Manifest(String path, long rows, long schemaId) {}
+public record Manifest(String path, long rows, long schemaId) {
+    public static final Packing<Manifest> PACKING = new ManifestPacking();
+}

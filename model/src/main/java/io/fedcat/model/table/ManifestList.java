@@ -1,5 +1,6 @@
 package io.fedcat.model.table;
 
+import io.fedcat.model.codec.GrowingList;
 import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.List;
@@ -10,7 +11,7 @@ import java.util.RandomAccess;
  * An immutable list of manifests that is cheap to add to, as each hand-off does. It is stored in chunks that successive
  * values share, each with the hashes of its paths, so that looking for a path seldom has to read one.
  */
-public final class ManifestList extends AbstractList<Manifest> implements RandomAccess {
+public final class ManifestList extends AbstractList<Manifest> implements GrowingList<Manifest>, RandomAccess {
     private static final ManifestList EMPTY = new ManifestList(new Chunk[0], 0);
     private static final int CHUNK = 64;
 
@@ -66,9 +67,10 @@ public final class ManifestList extends AbstractList<Manifest> implements Random
         return false;
     }
 
-    /** How many of the first manifests are the same in {@code other}. */
+    @Override
     @SuppressWarnings("ReferenceEquality") // A chunk that is shared need not be read.
-    public int sameAtStart(ManifestList other) {
+    public int sameAtStart(GrowingList<Manifest> list) {
+        ManifestList other = of(list);
         int both = Math.min(size, other.size);
         int same = 0;
         while (same + CHUNK <= both && chunks[same / CHUNK] == other.chunks[same / CHUNK]) {

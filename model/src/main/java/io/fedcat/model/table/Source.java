@@ -1,10 +1,8 @@
 package io.fedcat.model.table;
 
 import io.fedcat.model.codec.PackedList;
-import io.fedcat.model.codec.Packing;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Column;
-import io.fedcat.model.schema.Field;
 import java.util.List;
 
 /**
@@ -17,7 +15,7 @@ import java.util.List;
 public record Source(
         String name, SourceKind kind, String location, int fieldOffset, List<Field> mapping, Bounds bounds) {
     public Source {
-        mapping = PackedList.of(Packing.FIELD, mapping);
+        mapping = PackedList.of(Field.PACKING, mapping);
     }
 
     /**

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fedcat.model.Limits;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
-import io.fedcat.model.schema.Field;
+import io.fedcat.model.table.Field;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Manifest;
 import java.util.ArrayList;
@@ -23,7 +23,7 @@ class PackedListTest {
     void columnsSurviveEditsThatAreSentAsDeltas(@ForAll long seed) {
         Random random = new Random(seed);
         List<ColumnType.Kind> kinds = List.of(ColumnType.Kind.values());
-        followEdits(random, Packing.COLUMN, () -> {
+        followEdits(random, Column.PACKING, () -> {
             ColumnType.Kind kind = kinds.get(random.nextInt(kinds.size()));
             ColumnType type =
                     kind == ColumnType.Kind.DECIMAL ? ColumnType.decimal(38, random.nextInt(39)) : ColumnType.of(kind);
@@ -36,7 +36,7 @@ class PackedListTest {
         Random random = new Random(seed);
         followEdits(
                 random,
-                Packing.FIELD,
+                Field.PACKING,
                 () -> new Field(
                         random.nextInt(Integer.MAX_VALUE),
                         text(random),
@@ -54,24 +54,24 @@ class PackedListTest {
                     .toArray();
             plain.add(new Field(id, "f", 1, false, LaneVector.of(from)));
         }
-        PackedList<Field> before = PackedList.of(Packing.FIELD, plain);
+        PackedList<Field> before = PackedList.of(Field.PACKING, plain);
         int index = random.nextInt(plain.size());
         LaneVector from = plain.get(index).from();
         int last = Math.max(0, from.size() - 1);
         plain.set(
                 index,
                 new Field(index, "f", 1, false, from.edit(last + 1).set(last, 7).build()));
-        PackedList<Field> after = PackedList.of(Packing.FIELD, plain);
+        PackedList<Field> after = PackedList.of(Field.PACKING, plain);
 
         assertThat(before.sameFrom(0, after, 0)).isEqualTo(index);
         assertThat(before.sameFrom(index + 1, after, index + 1)).isEqualTo(plain.size() - index - 1);
-        assertThat(after.checksum()).isEqualTo(checksum(Packing.FIELD, plain));
+        assertThat(after.checksum()).isEqualTo(checksum(Field.PACKING, plain));
     }
 
     @Property(tries = 30)
     void andManifests(@ForAll long seed) {
         Random random = new Random(seed);
-        followEdits(random, Packing.MANIFEST, () -> new Manifest(text(random), random.nextLong(), random.nextLong()));
+        followEdits(random, Manifest.PACKING, () -> new Manifest(text(random), random.nextLong(), random.nextLong()));
     }
 
     private static <T> void followEdits(Random random, Packing<T> packing, Supplier<T> item) {

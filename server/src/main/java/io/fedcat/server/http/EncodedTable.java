@@ -2,7 +2,7 @@ package io.fedcat.server.http;
 
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.codec.Json;
-import io.fedcat.model.codec.Lineage;
+import io.fedcat.model.delta.Lineage;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongConsumer;

@@ -1,10 +1,10 @@
 package io.fedcat.server.http;
 
 import io.fedcat.model.codec.ByteWriter;
-import io.fedcat.model.codec.CutPart;
 import io.fedcat.model.codec.Json;
-import io.fedcat.model.codec.Lineage;
-import io.fedcat.model.codec.TableDelta;
+import io.fedcat.model.delta.CutPart;
+import io.fedcat.model.delta.Lineage;
+import io.fedcat.model.delta.TableDelta;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import java.util.Iterator;

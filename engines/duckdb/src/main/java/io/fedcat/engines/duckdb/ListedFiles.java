@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.joining;
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.schema.Column;
-import io.fedcat.model.schema.Field;
+import io.fedcat.model.table.Field;
 import io.fedcat.model.table.Source;
 import io.fedcat.stores.Location;
 import io.fedcat.stores.Stores;

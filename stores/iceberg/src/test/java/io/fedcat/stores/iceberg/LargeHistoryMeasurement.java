@@ -3,8 +3,8 @@ package io.fedcat.stores.iceberg;
 import static io.fedcat.stores.contract.FileStoreContract.bounds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fedcat.model.codec.CutPart;
 import io.fedcat.model.codec.Json;
+import io.fedcat.model.delta.CutPart;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;

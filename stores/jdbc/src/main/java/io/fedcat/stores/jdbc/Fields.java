@@ -1,6 +1,6 @@
 package io.fedcat.stores.jdbc;
 
-import io.fedcat.model.schema.Field;
+import io.fedcat.model.table.Field;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.row.Projection;
 import java.sql.SQLException;

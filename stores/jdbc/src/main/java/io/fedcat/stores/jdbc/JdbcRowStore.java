@@ -3,7 +3,7 @@ package io.fedcat.stores.jdbc;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.schema.Column;
-import io.fedcat.model.schema.Field;
+import io.fedcat.model.table.Field;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.stores.Revision;
 import io.fedcat.stores.RowStore;

@@ -1,7 +1,7 @@
 package io.fedcat.stores.jdbc;
 
 import io.fedcat.model.change.LaneRange;
-import io.fedcat.model.schema.Field;
+import io.fedcat.model.table.Field;
 import io.fedcat.stores.Revision;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;

@@ -3,9 +3,12 @@ package io.fedcat.harness.bench.check;
 import io.fedcat.model.Limits;
 import io.fedcat.model.codec.PackedList;
 import io.fedcat.model.codec.Packing;
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.table.Field;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
@@ -98,12 +101,12 @@ public final class Fingerprint {
 
     private static long layoutOf(Table table) {
         long hash = join(join(0, table.name().namespace()), table.name().name());
-        hash = join(hash, Packing.COLUMN, table.schema().columns());
+        hash = join(hash, Column.PACKING, table.schema().columns());
         for (Source source : table.sources()) {
             hash = join(
                     join(join(join(hash, source.name()), source.kind().name()), source.location()),
                     source.fieldOffset());
-            hash = join(hash, Packing.FIELD, source.mapping());
+            hash = join(hash, Field.PACKING, source.mapping());
         }
         return hash;
     }
@@ -150,7 +153,7 @@ public final class Fingerprint {
         long hash = snapshot == null
                 ? start
                 : join(join(join(start, snapshot.id()), snapshot.metadata()), snapshot.schemaId());
-        return join(hash, Packing.MANIFEST, files.manifests());
+        return join(hash, Manifest.PACKING, files.manifests());
     }
 
     /** A packed list is its bytes, so its items need not be built to be checked. */

@@ -1,7 +1,7 @@
 package io.fedcat.harness.bench.check;
 
 import io.fedcat.harness.bench.subject.Session;
-import io.fedcat.model.codec.Lineage;
+import io.fedcat.model.delta.Lineage;
 import io.fedcat.model.table.Table;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;

@@ -6,7 +6,7 @@ import io.fedcat.harness.bench.schedule.TablePlan;
 import io.fedcat.harness.bench.write.Writers;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
-import io.fedcat.model.codec.TableDelta;
+import io.fedcat.model.delta.TableDelta;
 import io.fedcat.model.table.Table;
 import java.util.HashMap;
 import java.util.List;

@@ -12,7 +12,7 @@ import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.Publish;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.codec.ByteReader;
-import io.fedcat.model.codec.CutPart;
+import io.fedcat.model.delta.CutPart;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Table;

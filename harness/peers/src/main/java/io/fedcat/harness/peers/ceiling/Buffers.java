@@ -1,7 +1,7 @@
 package io.fedcat.harness.peers.ceiling;
 
 import io.fedcat.model.codec.ByteWriter;
-import io.fedcat.model.codec.Lineage;
+import io.fedcat.model.delta.Lineage;
 import io.fedcat.model.table.Table;
 import java.time.Duration;
 import java.util.Map;

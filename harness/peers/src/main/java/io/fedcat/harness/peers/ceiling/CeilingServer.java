@@ -4,7 +4,7 @@ import io.fedcat.harness.peers.keyed.Loop;
 import io.fedcat.harness.peers.keyed.Value;
 import io.fedcat.local.net.Port;
 import io.fedcat.model.codec.ByteWriter;
-import io.fedcat.model.codec.TableDelta;
+import io.fedcat.model.delta.TableDelta;
 import io.fedcat.model.stream.Frames;
 import io.fedcat.model.stream.Outbox;
 import io.fedcat.model.stream.StreamReply;

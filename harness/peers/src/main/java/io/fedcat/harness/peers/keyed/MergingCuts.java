@@ -3,7 +3,7 @@ package io.fedcat.harness.peers.keyed;
 import static java.util.Objects.requireNonNull;
 
 import io.fedcat.harness.bench.subject.Session;
-import io.fedcat.model.codec.TableDelta;
+import io.fedcat.model.delta.TableDelta;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;

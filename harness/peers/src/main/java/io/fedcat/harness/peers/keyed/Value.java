@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
-import io.fedcat.model.codec.CutPart;
-import io.fedcat.model.codec.TableDelta;
+import io.fedcat.model.delta.CutPart;
+import io.fedcat.model.delta.TableDelta;
 import io.fedcat.model.table.Table;
 
 /** A table as a stored value. The schema comes apart from the bounds, so that a reader who has it need not decode it. */

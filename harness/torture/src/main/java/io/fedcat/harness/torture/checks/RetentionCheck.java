@@ -3,7 +3,7 @@ package io.fedcat.harness.torture.checks;
 import io.fedcat.harness.torture.history.Event.RetentionRead;
 import io.fedcat.harness.torture.history.Promise;
 import io.fedcat.model.retention.Retention;
-import io.fedcat.model.schema.Field;
+import io.fedcat.model.table.Field;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;

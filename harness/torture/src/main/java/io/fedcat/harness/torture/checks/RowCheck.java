@@ -9,7 +9,7 @@ import io.fedcat.harness.torture.history.Event.Scan;
 import io.fedcat.harness.torture.history.Promise;
 import io.fedcat.harness.torture.history.Tally;
 import io.fedcat.model.schema.Column;
-import io.fedcat.model.schema.Field;
+import io.fedcat.model.table.Field;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import java.util.ArrayList;

@@ -23,7 +23,7 @@ import io.fedcat.model.request.Receipt;
 import io.fedcat.model.request.TakePin;
 import io.fedcat.model.retention.Pin;
 import io.fedcat.model.retention.Retention;
-import io.fedcat.model.schema.Field;
+import io.fedcat.model.table.Field;
 import io.fedcat.model.table.LaneBounds;
 import java.util.Arrays;
 import java.util.List;

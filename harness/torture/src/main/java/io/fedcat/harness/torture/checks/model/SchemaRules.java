@@ -2,8 +2,8 @@ package io.fedcat.harness.torture.checks.model;
 
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.schema.Column;
-import io.fedcat.model.schema.Field;
 import io.fedcat.model.schema.Schema;
+import io.fedcat.model.table.Field;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;

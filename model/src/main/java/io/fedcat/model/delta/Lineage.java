@@ -1,7 +1,9 @@
-package io.fedcat.model.codec;
+package io.fedcat.model.delta;
 
+import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.codec.PackedList;
 import io.fedcat.model.schema.Column;
-import io.fedcat.model.schema.Field;
+import io.fedcat.model.table.Field;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.Source;
@@ -168,11 +170,11 @@ public final class Lineage {
     }
 
     private static PackedList<Column> columnsOf(Table table) {
-        return PackedList.of(Packing.COLUMN, table.schema().columns());
+        return PackedList.of(Column.PACKING, table.schema().columns());
     }
 
     private static PackedList<Field> mappingOf(Table table, int source) {
-        return PackedList.of(Packing.FIELD, table.sources().get(source).mapping());
+        return PackedList.of(Field.PACKING, table.sources().get(source).mapping());
     }
 
     /** A schema's id is the version that made it, so every copy from then up to this version has these mappings too. */

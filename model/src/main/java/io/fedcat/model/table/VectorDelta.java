@@ -1,7 +1,8 @@
-package io.fedcat.model.codec;
+package io.fedcat.model.table;
 
 import io.fedcat.model.Limits;
-import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.codec.ByteReader;
+import io.fedcat.model.codec.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
 /**

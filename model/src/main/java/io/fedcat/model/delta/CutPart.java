@@ -1,5 +1,7 @@
-package io.fedcat.model.codec;
+package io.fedcat.model.delta;
 
+import io.fedcat.model.codec.ByteReader;
+import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.table.Table;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
-package io.fedcat.model.schema;
+package io.fedcat.model.table;
 
 import io.fedcat.model.codec.Omittable;
-import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.codec.Packing;
 
 /**
  * Where one source keeps one column. A source's fields, one for each column in the schema's order, are its mapping.
@@ -22,6 +22,8 @@ public record Field(
         long since,
         boolean exposed,
         @Omittable LaneVector from) {
+    public static final Packing<Field> PACKING = new FieldPacking();
+
     /** The first position of a log lane at which this field has values. */
     public long firstPosition(int lane) {
         return lane < from.size() ? from.get(lane) : 0;

@@ -1,7 +1,10 @@
-package io.fedcat.model.codec;
+package io.fedcat.model.delta;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fedcat.model.codec.ByteReader;
+import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.codec.PackedList;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.Schema;
@@ -58,12 +61,12 @@ class LineageTest {
         Lineage lineage = Lineage.of(first);
         for (int version = 2; version < 200; version++) {
             PackedList<Column> was =
-                    PackedList.of(Packing.COLUMN, altered.schema().columns());
+                    PackedList.of(Column.PACKING, altered.schema().columns());
             int dropped = 40 * version;
             altered = withColumns(
                     altered,
                     version,
-                    new PackedList.Builder<>(Packing.COLUMN)
+                    new PackedList.Builder<>(Column.PACKING)
                             .add(was, 0, dropped)
                             .add(was, dropped + 1, was.size())
                             .build());

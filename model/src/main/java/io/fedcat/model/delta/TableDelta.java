@@ -1,17 +1,23 @@
-package io.fedcat.model.codec;
+package io.fedcat.model.delta;
 
 import io.fedcat.model.Limits;
-import io.fedcat.model.schema.Field;
+import io.fedcat.model.codec.ByteReader;
+import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.codec.ListDelta;
+import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.Schema;
 import io.fedcat.model.table.Bounds;
+import io.fedcat.model.table.Field;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
+import io.fedcat.model.table.VectorDelta;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -49,7 +55,7 @@ public final class TableDelta {
         out.number(target.id())
                 .number(target.changedAt())
                 .number(target.schema().id());
-        ListDelta.write(out, base.schema().columns(), target.schema().columns(), Packing.COLUMN);
+        ListDelta.write(out, base.schema().columns(), target.schema().columns(), Column.PACKING);
         out.number(target.sources().size());
         for (int i = 0; i < target.sources().size(); i++) {
             Source source = target.sources().get(i);
@@ -62,7 +68,7 @@ public final class TableDelta {
                         .text(source.location())
                         .number(source.fieldOffset());
             }
-            ListDelta.write(out, known ? base.sources().get(i).mapping() : List.of(), source.mapping(), Packing.FIELD);
+            ListDelta.write(out, known ? base.sources().get(i).mapping() : List.of(), source.mapping(), Field.PACKING);
             writeBounds(out, known ? base.sources().get(i).bounds() : noBounds(source.kind()), source.bounds());
         }
     }
@@ -71,12 +77,12 @@ public final class TableDelta {
         long id = in.number();
         long changedAt = in.number();
         Schema schema = new Schema(
-                in.number(), ListDelta.read(in, base.schema().columns(), Limits.COLUMNS_PER_TABLE, Packing.COLUMN));
+                in.number(), ListDelta.read(in, base.schema().columns(), Limits.COLUMNS_PER_TABLE, Column.PACKING));
         Source[] sources = new Source[in.upTo(Limits.SOURCES_PER_TABLE)];
         for (int i = 0; i < sources.length; i++) {
             boolean known = in.upTo(i < base.sources().size() ? 1 : 0) == 1;
             Source old = known ? base.sources().get(i) : readStore(in);
-            List<Field> mapping = ListDelta.read(in, old.mapping(), Limits.COLUMNS_PER_TABLE, Packing.FIELD);
+            List<Field> mapping = ListDelta.read(in, old.mapping(), Limits.COLUMNS_PER_TABLE, Field.PACKING);
             sources[i] = new Source(
                     old.name(), old.kind(), old.location(), old.fieldOffset(), mapping, readBounds(in, old.bounds()));
         }
@@ -111,7 +117,7 @@ public final class TableDelta {
             FileBounds old = (FileBounds) base;
             FileBounds files = (FileBounds) target;
             writeSnapshot(out, old.snapshot(), files.snapshot());
-            ListDelta.write(out, old.manifests(), files.manifests(), Packing.MANIFEST);
+            ListDelta.write(out, old.manifests(), files.manifests(), Manifest.PACKING);
         }
     }
 
@@ -124,7 +130,7 @@ public final class TableDelta {
         FileBounds old = (FileBounds) base;
         return new FileBounds(
                 readSnapshot(in, old.snapshot()),
-                ListDelta.read(in, old.manifests(), Limits.MANIFESTS_PER_SOURCE, Packing.MANIFEST));
+                ListDelta.read(in, old.manifests(), Limits.MANIFESTS_PER_SOURCE, Manifest.PACKING));
     }
 
     private static void writeSnapshot(ByteWriter out, @Nullable Snapshot base, @Nullable Snapshot snapshot) {

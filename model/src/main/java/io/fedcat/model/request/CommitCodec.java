@@ -1,4 +1,4 @@
-package io.fedcat.model.codec;
+package io.fedcat.model.request;
 
 import io.fedcat.model.change.Change;
 import io.fedcat.model.change.Destination;
@@ -6,7 +6,9 @@ import io.fedcat.model.change.Fold;
 import io.fedcat.model.change.HandOff;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.Publish;
-import io.fedcat.model.request.Commit;
+import io.fedcat.model.codec.ByteReader;
+import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.codec.Json;
 import io.fedcat.model.table.TableName;
 import java.util.List;
 
