@@ -4,16 +4,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.acceptance.support.Checks;
+import io.fedcat.acceptance.support.EventLoops;
 import io.fedcat.acceptance.support.Events;
 import io.fedcat.acceptance.support.Testbed;
 import io.fedcat.client.FedcatClient;
 import io.fedcat.local.LocalNode;
+import io.fedcat.model.request.Outcome;
+import io.fedcat.model.request.Receipt;
 import io.fedcat.model.table.TableName;
 import java.io.IOException;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -22,7 +26,10 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /** Promise 8.3: clients cannot stop a node, even when there are more of them than it has open files or time for. */
 class CrowdIT {
     private static final int OPEN_FILES = 600;
-    private static final int WAVE = 3000;
+    private static final int FLOOD = 3000;
+
+    /** So many may wait for the event loops without being taken for a flood. */
+    private static final int BURST = 1000;
 
     @RegisterExtension
     final Testbed testbed = new Testbed();
@@ -58,41 +65,42 @@ class CrowdIT {
     @Test
     @EnabledOnOs(OS.LINUX)
     void aFloodOfNewConnectionsIsToldWhenToComeBackAndOldOnesAreServed() throws IOException {
-        LocalNode node = testbed.cluster(builder -> builder.nodes(1).jvmFlags("-XX:ActiveProcessorCount=1"))
+        LocalNode node = testbed.cluster(builder -> builder.nodes(1).jvmFlags(EventLoops.JVM_FLAG))
                 .node(0);
         Events events = Events.create(testbed.client(node), 1);
         long writer = events.fillLog(1);
 
-        List<String> replies = new ArrayList<>();
-        for (int end = 1; replies.stream().noneMatch(reply -> reply.contains("overloaded")); end++) {
-            assertThat(end).as("waves until one is turned away").isLessThan(30);
-            List<Socket> wave = wave(node);
-            events.save(events.publish(writer, 0, end, end + 1));
-            for (Socket socket : wave) {
-                try (socket) {
-                    replies.add(new String(socket.getInputStream().readAllBytes(), UTF_8));
-                }
+        List<Socket> flood = new ArrayList<>();
+        CompletableFuture<Outcome<Receipt.Committed>> commit;
+        try (EventLoops unused = EventLoops.hold(node)) {
+            while (flood.size() < FLOOD) {
+                flood.add(newcomer(node));
             }
+            Checks.eventually("one is turned away").until(() -> {
+                flood.add(newcomer(node));
+                return flood.get(flood.size() - 2).getInputStream().available() > 0;
+            });
+            commit = events.send(events.publish(writer, 0, 1, 2));
         }
+        commit.join().orThrow();
 
+        List<String> replies = new ArrayList<>();
+        for (Socket socket : flood) {
+            replies.add(new String(socket.getInputStream().readAllBytes(), UTF_8));
+        }
+        assertThat(replies.subList(0, BURST)).allMatch(reply -> reply.contains(" 200 OK"));
         assertThat(replies)
                 .filteredOn(reply -> !reply.contains(" 200 OK"))
-                .allSatisfy(reply -> assertThat(reply).contains(" 503 ", "retry-after: 1"));
+                .isNotEmpty()
+                .allSatisfy(reply -> assertThat(reply).contains(" 503 ", "retry-after: 1", "overloaded"));
         testbed.client(node).cut(events.name()).join();
     }
 
-    /** A frozen node's kernel takes the connections, so that they all arrive in the same instant. */
-    private List<Socket> wave(LocalNode node) throws IOException {
-        node.freeze();
-        List<Socket> wave = new ArrayList<>();
-        while (wave.size() < WAVE) {
-            Socket socket =
-                    testbed.closing(new Socket(node.url().getHost(), node.url().getPort()));
-            socket.setSoTimeout((int) Checks.PATIENCE.toMillis());
-            socket.getOutputStream().write("GET /v1/clock HTTP/1.0\r\nHost: node\r\n\r\n".getBytes(UTF_8));
-            wave.add(socket);
-        }
-        node.thaw();
-        return wave;
+    private Socket newcomer(LocalNode node) throws IOException {
+        Socket socket =
+                testbed.closing(new Socket(node.url().getHost(), node.url().getPort()));
+        socket.setSoTimeout((int) Checks.PATIENCE.toMillis());
+        socket.getOutputStream().write("GET /v1/clock HTTP/1.0\r\nHost: node\r\n\r\n".getBytes(UTF_8));
+        return socket;
     }
 }
