@@ -6,6 +6,7 @@ import io.fedcat.server.cores.Placement;
 import io.fedcat.server.process.ConfigFile;
 import io.fedcat.server.process.Halt;
 import io.fedcat.server.process.OldGarbage;
+import io.fedcat.server.process.OldPages;
 import io.fedcat.server.security.Exposure;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -40,6 +41,7 @@ public final class ServerMain {
         Exposure.check(config);
         Runnable leave = config.replica() ? ReadReplica.start(config)::leave : Server.start(config, configFile)::leave;
         OldGarbage.keepSmall();
+        OldPages.supplyAhead();
         Placement.start();
         Runtime.getRuntime().addShutdownHook(new Thread(leave, "fedcat-shutdown"));
         new CountDownLatch(1).await();
