@@ -77,7 +77,7 @@ public final class OldPages {
     }
 
     /** Empty under another collector. */
-    private static OptionalLong addressOfG1Heap() {
+    static OptionalLong addressOfG1Heap() {
         try {
             Object info = ManagementFactory.getPlatformMBeanServer()
                     .invoke(new ObjectName("com.sun.management:type=DiagnosticCommand"), "gcHeapInfo", null, null);

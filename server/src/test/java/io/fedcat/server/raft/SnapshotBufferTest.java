@@ -1,14 +1,15 @@
 package io.fedcat.server.raft;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.storage.io.LocalDirReader;
 import com.alipay.sofa.jraft.util.ByteBufferCollector;
 import com.sun.management.ThreadMXBean;
+import io.fedcat.server.process.FreshJvm;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -19,19 +20,7 @@ class SnapshotBufferTest {
     /** Left to itself, the library allocates and copies half a gigabyte for each piece, and so sends 6 MB a second. */
     @Test
     void aPieceOfASnapshotIsReadWithoutGrowingABuffer(@TempDir Path directory) throws Exception {
-        Process fresh = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "-XX:TieredStopAtLevel=1",
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        getClass().getName(),
-                        directory.toString())
-                .redirectErrorStream(true)
-                .start();
-
-        String output = new String(fresh.getInputStream().readAllBytes(), UTF_8);
-
-        assertThat(fresh.waitFor()).as(output).isZero();
+        FreshJvm.run(List.of("-XX:TieredStopAtLevel=1"), getClass(), directory.toString());
     }
 
     public static void main(String[] arguments) throws Exception {
