@@ -45,7 +45,7 @@ public final class Confirmer {
         this.machine = machine;
     }
 
-    /** @param question the last entry that the asker has applied */
+    /** @param question the last entry that the asker has applied, and how many reads its round is for */
     public CompletableFuture<byte[]> answer(Member asker, byte[] question) {
         if (!gate.isOpen()) {
             return CompletableFuture.failedFuture(
@@ -53,28 +53,35 @@ public final class Confirmer {
         }
         Leadership leadership = machine.leadership();
         if (leadership != null && leadership.voters().contains(asker)) {
-            leadership.holdBack().asked(asker.name(), new ByteReader(question).number());
+            ByteReader asked = new ByteReader(question);
+            leadership.holdBack().asked(asker.name(), asked.number(), asked.number());
         }
         boolean cleared = gate.isCleared();
         return CompletableFuture.completedFuture(standing(cleared, disk.view()).encode());
     }
 
     /** A round among those who made the majority last time, if there was one with a leader, and otherwise among all. */
-    CompletableFuture<Confirmation> confirmAfter(@Nullable Confirmation last) {
+    CompletableFuture<Confirmation> confirmAfter(@Nullable Confirmation last, long reads) {
         List<Member> voters = disk.voters();
         return confirm(
                 last == null || last.leader() == null
                         ? voters
                         : voters.stream()
                                 .filter(voter -> last.answered().contains(voter.name()))
-                                .toList());
+                                .toList(),
+                reads);
     }
 
     /** A round among these nodes and this one. It fails once all have answered or failed without making a majority. */
     public CompletableFuture<Confirmation> confirm(List<Member> nodes) {
+        return confirm(nodes, 0);
+    }
+
+    private CompletableFuture<Confirmation> confirm(List<Member> nodes, long reads) {
         CompletableFuture<Confirmation> result = new CompletableFuture<>();
         Tally tally = begin(result);
-        byte[] question = new ByteWriter().number(machine.appliedIndex()).toArray();
+        byte[] question =
+                new ByteWriter().number(machine.appliedIndex()).number(reads).toArray();
         List<CompletableFuture<?>> questions = new ArrayList<>(nodes.size());
         for (Member node : nodes) {
             if (!node.equals(self) && owed.getOrDefault(node, 0) < MOST_OWED) {

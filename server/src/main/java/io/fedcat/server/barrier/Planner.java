@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** Starts numbered rounds for as long as any are wanted. Any thread may want one; all else happens on the peer loop. */
@@ -30,6 +31,7 @@ final class Planner {
     private final Listener listener;
     private final Spacing spacing = new Spacing();
     private final AtomicBoolean wanted = new AtomicBoolean();
+    private final LongAdder reads = new LongAdder();
 
     private volatile long started;
     private volatile long lastStartNanos = System.nanoTime();
@@ -48,6 +50,7 @@ final class Planner {
 
     /** The number of a round that has not begun yet, and will. */
     long want() {
+        reads.increment();
         long round = started + 1;
         if (!wanted.get() && wanted.compareAndSet(false, true)) {
             loop.execute(this::plan);
@@ -102,7 +105,7 @@ final class Planner {
         }
         long round = started + 1;
         started = round;
-        rounds.begin(troubled).whenComplete((index, failure) -> {
+        rounds.begin(troubled, reads.sumThenReset()).whenComplete((index, failure) -> {
             if (failure == null) {
                 newestConfirmed = Math.max(newestConfirmed, round);
                 usualNanos += (Math.min(System.nanoTime() - startNanos, STALL_NANOS) - usualNanos) / 16;

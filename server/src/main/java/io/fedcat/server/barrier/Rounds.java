@@ -8,7 +8,8 @@ public interface Rounds {
      * Begins a round, on the peer loop.
      *
      * @param troubled whether the round before this one failed, or is overdue
+     * @param reads about how many have come since the round before
      * @return the index of a revealed entry, beyond which nothing had been acknowledged or served when the round began
      */
-    CompletableFuture<Long> begin(boolean troubled);
+    CompletableFuture<Long> begin(boolean troubled, long reads);
 }

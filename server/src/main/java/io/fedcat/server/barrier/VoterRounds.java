@@ -27,8 +27,8 @@ public final class VoterRounds implements Rounds {
     }
 
     @Override
-    public CompletableFuture<Long> begin(boolean troubled) {
-        return confirmer.confirmAfter(troubled ? null : last).thenApply(this::confirmed);
+    public CompletableFuture<Long> begin(boolean troubled, long reads) {
+        return confirmer.confirmAfter(troubled ? null : last, reads).thenApply(this::confirmed);
     }
 
     /** Whether the last round showed that this node is not a voter, which its own log may never tell it. */

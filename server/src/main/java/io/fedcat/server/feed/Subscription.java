@@ -86,7 +86,11 @@ public final class Subscription implements Rounds {
     }
 
     @Override
-    public CompletableFuture<Long> begin(boolean troubled) {
+    public CompletableFuture<Long> begin(boolean troubled, long reads) {
+        return pull();
+    }
+
+    private CompletableFuture<Long> pull() {
         Series current = series();
         if (current == null || current.mirror.isFull()) {
             return CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.exception("this replica is behind"));
@@ -117,7 +121,7 @@ public final class Subscription implements Rounds {
         if (current == null || current.isAbandoned()) {
             openCopy();
         } else if (System.nanoTime() - pulledAtNanos >= MILLISECONDS.toNanos(IDLE_MS)) {
-            begin(false);
+            pull();
         }
     }
 
@@ -136,7 +140,7 @@ public final class Subscription implements Rounds {
                 long index = in.number();
                 requireNotAhead(confirmedBefore, index);
                 mirror = new Mirror(applyThread, machine, index, copy);
-                begin(false);
+                pull();
             } else {
                 giveUpOn(voter, Problem.of(failure).message());
             }
@@ -181,7 +185,7 @@ public final class Subscription implements Rounds {
             follow(delivery.leader());
         }
         if (into.received() < delivery.confirmed() && from.unanswered == 1) {
-            begin(false);
+            pull();
         }
         return delivery.confirmed();
     }

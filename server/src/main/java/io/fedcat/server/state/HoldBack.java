@@ -1,5 +1,6 @@
 package io.fedcat.server.state;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
@@ -19,8 +20,8 @@ public final class HoldBack {
     /** A follower that has begun no round for this long has no readers, or has stopped. */
     private static final long QUIET_NANOS = MILLISECONDS.toNanos(5);
 
-    /** One whose rounds are usually further apart has too few readers to be worth a wait, and would be slow to report. */
-    private static final long BUSY_GAP_NANOS = MILLISECONDS.toNanos(3);
+    /** One whose reads are usually further apart has too few of them to be worth the writers' wait. */
+    private static final long BUSY_GAP_NANOS = MICROSECONDS.toNanos(500);
 
     private static final long LONGEST_NANOS = MILLISECONDS.toNanos(20);
 
@@ -40,9 +41,10 @@ public final class HoldBack {
             ignoredUntilNanos = nowNanos;
         }
 
-        void asked(long index, long nowNanos) {
+        void asked(long index, long reads, long nowNanos) {
             // Capped, so that one pause does not make a busy follower look idle.
-            usualGapNanos += (Math.min(nowNanos - askedAtNanos, LONGEST_NANOS) - usualGapNanos) / 16;
+            long gapNanos = Math.min(nowNanos - askedAtNanos, LONGEST_NANOS) / Math.max(1, reads);
+            usualGapNanos += (gapNanos - usualGapNanos) / 16;
             askedAtNanos = nowNanos;
             appliedIndex = index;
         }
@@ -78,10 +80,10 @@ public final class HoldBack {
         }
     }
 
-    /** A follower has begun a round, having applied this much. */
-    public synchronized void asked(String name, long appliedIndex) {
+    /** A follower has begun a round for so many reads, having applied this much. */
+    public synchronized void asked(String name, long appliedIndex, long reads) {
         long now = nanos.getAsLong();
-        followers.computeIfAbsent(name, unused -> new Follower(now)).asked(appliedIndex, now);
+        followers.computeIfAbsent(name, unused -> new Follower(now)).asked(appliedIndex, reads, now);
     }
 
     synchronized void add(Applied entry) {

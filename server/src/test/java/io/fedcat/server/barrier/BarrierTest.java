@@ -23,7 +23,7 @@ class BarrierTest {
     private final BlockingQueue<CompletableFuture<Long>> rounds = new LinkedBlockingQueue<>();
     private final Barrier barrier = new Barrier(
             loop,
-            troubled -> {
+            (troubled, reads) -> {
                 CompletableFuture<Long> round = new CompletableFuture<>();
                 rounds.add(round);
                 return round;

@@ -23,8 +23,8 @@ class LobbyTest {
 
     private final EventLoop loop = new DefaultEventLoop();
     private final Machine machine = new Machine(Member.parse("a@localhost:1:2"), System::nanoTime);
-    private final Lobby lobby =
-            new Lobby(loop, new Barrier(loop, troubled -> CompletableFuture.supplyAsync(() -> 0L, loop), machine));
+    private final Lobby lobby = new Lobby(
+            loop, new Barrier(loop, (troubled, reads) -> CompletableFuture.supplyAsync(() -> 0L, loop), machine));
     private final AtomicInteger served = new AtomicInteger();
     private final AtomicInteger refused = new AtomicInteger();
 

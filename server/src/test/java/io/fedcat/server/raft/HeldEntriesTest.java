@@ -38,7 +38,7 @@ class HeldEntriesTest {
                         .thenApply(unused -> holdBack.revealed().index());
                 while (!revealedWhenAnswered.isDone()) {
                     // A new name for each write, since a laggard is not waited for twice.
-                    holdBack.asked("laggard " + i, 0);
+                    holdBack.asked("laggard " + i, 0, 1000);
                     long served = follower.beginRound().join();
                     assertThat(served).isLessThanOrEqualTo(holdBack.revealed().index());
                 }

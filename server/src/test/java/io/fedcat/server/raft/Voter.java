@@ -153,7 +153,7 @@ final class Voter {
 
     /** What the barrier does while reads wait. Completes with the entry that they would be served, or with 0. */
     CompletableFuture<Long> beginRound() {
-        return CompletableFuture.supplyAsync(() -> rounds.begin(true), peers.loop())
+        return CompletableFuture.supplyAsync(() -> rounds.begin(true, 1), peers.loop())
                 .thenCompose(round -> round)
                 .exceptionally(unconfirmed -> 0L);
     }

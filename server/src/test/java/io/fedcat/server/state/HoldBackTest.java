@@ -7,6 +7,8 @@ import io.fedcat.catalog.Catalog;
 import org.junit.jupiter.api.Test;
 
 class HoldBackTest {
+    private static final int MANY_READS = 20;
+
     private long nanos;
     private final HoldBack holdBack = new HoldBack(entry(1), () -> nanos);
 
@@ -19,21 +21,21 @@ class HoldBackTest {
 
     @Test
     void anEntryIsHeldUntilEveryReadingFollowerHasIt() {
-        holdBack.asked("b", 1);
-        holdBack.asked("c", 1);
+        holdBack.asked("b", 1, MANY_READS);
+        holdBack.asked("c", 1, MANY_READS);
         holdBack.add(entry(2));
         holdBack.add(entry(3));
-        holdBack.asked("b", 3);
+        holdBack.asked("b", 3, MANY_READS);
         assertThat(revealed()).isEqualTo(1);
 
-        holdBack.asked("c", 2);
+        holdBack.asked("c", 2, MANY_READS);
 
         assertThat(revealed()).isEqualTo(2);
     }
 
     @Test
     void aWriterWaitsForItsOwnEntryAndNoLonger() throws InterruptedException {
-        holdBack.asked("b", 1);
+        holdBack.asked("b", 1, MANY_READS);
         holdBack.add(entry(2));
         holdBack.add(entry(3));
         Thread writer = new Thread(() -> {
@@ -47,7 +49,7 @@ class HoldBackTest {
         writer.join(50);
         assertThat(writer.isAlive()).isTrue();
 
-        holdBack.asked("b", 2);
+        holdBack.asked("b", 2, MANY_READS);
 
         writer.join(10_000);
         assertThat(writer.isAlive()).isFalse();
@@ -55,7 +57,7 @@ class HoldBackTest {
 
     @Test
     void aFollowerThatStopsIsSoonForgotten() {
-        holdBack.asked("b", 1);
+        holdBack.asked("b", 1, MANY_READS);
         holdBack.add(entry(2));
 
         nanos += MILLISECONDS.toNanos(5);
@@ -66,8 +68,8 @@ class HoldBackTest {
     @Test
     void aFollowerWithFewReadersIsNotWaitedFor() {
         for (int round = 0; round < 20; round++) {
-            nanos += MILLISECONDS.toNanos(6);
-            holdBack.asked("b", 1);
+            nanos += MILLISECONDS.toNanos(2);
+            holdBack.asked("b", 1, 1);
         }
 
         holdBack.add(entry(2));
@@ -76,13 +78,25 @@ class HoldBackTest {
     }
 
     @Test
+    void aFollowerWithManyReadersInFewRoundsIsWaitedFor() {
+        for (int round = 0; round < 100; round++) {
+            nanos += MILLISECONDS.toNanos(4);
+            holdBack.asked("b", 1, MANY_READS);
+        }
+
+        holdBack.add(entry(2));
+
+        assertThat(revealed()).isEqualTo(1);
+    }
+
+    @Test
     void aSlowFollowerDelaysOneEntryAndNotTheNext() {
-        holdBack.asked("b", 1);
+        holdBack.asked("b", 1, MANY_READS);
         holdBack.add(entry(2));
         for (int ms = 0; ms < 20; ms++) {
             assertThat(revealed()).isEqualTo(1);
             nanos += MILLISECONDS.toNanos(1);
-            holdBack.asked("b", 1);
+            holdBack.asked("b", 1, MANY_READS);
         }
         assertThat(revealed()).isEqualTo(2);
 
@@ -90,7 +104,7 @@ class HoldBackTest {
         assertThat(revealed()).isEqualTo(3);
 
         nanos += MILLISECONDS.toNanos(1000);
-        holdBack.asked("b", 3);
+        holdBack.asked("b", 3, MANY_READS);
         holdBack.add(entry(4));
         assertThat(revealed()).isEqualTo(3);
     }
