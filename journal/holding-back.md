@@ -60,6 +60,15 @@ The p99 of the wait for entries is now zero. We did not compare this with workin
 An independent review found that our first rule for forgetting old catalogs could starve a follower whose leader was slow to
 apply, and that a node kept the catalog of its last read for ever. It keeps them longer now while it has readers.
 
+## Which followers are busy
+
+The limit of 3 ms between rounds did not do what we meant. In `--mode commits` a follower's rounds were 2 to 7 ms apart, and a count showed
+that 40 to 47% of the entries were held, for the sake of a few hundred reads a second. On the quiet machine, a limit of 0.5 ms took the hand-offs from
+55,661 / 61,393 a second to 61,932 / 63,623.
+
+We nearly kept that. But a node that is short of cores spaces its rounds a millisecond apart, so it would have lost the
+holding just when it has most readers. Now each round says how many reads it is for, and the leader waits for a follower with over 2,000 a second.
+
 ## A silent voter
 
 With the waits timed, the seconds in which a node was frozen stood out: a p99 of 8 to 18 ms in each, long after its clients had

@@ -53,7 +53,8 @@ The load was `fleet-peak.json` with 2,000 clients and 30,000 cuts a second, for 
 | Largest node, MiB | 4,684 / 4,254 | 3,074 / 3,097 |
 
 So short pauses are the wrong choice there. We take it that the backlog outlives a small young generation, and is promoted. The default stays, since all of
-the release's checks ran with it and it wins on the smaller catalogs. A node that chose by its own load might have both.
+the release's checks ran with it and it wins on the smaller catalogs. A node that chose by its own load might have both,
+and [later it did](what-a-pause-is-made-of.md).
 
 ## Why hand-offs stay below 1.5 times ZooKeeper
 
