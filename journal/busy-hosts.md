@@ -40,5 +40,5 @@ The ceiling slowed as much as the Fleet did. And `37c806d`, built again and run 
 ## A slow replica is not cheap
 
 We had believed that a slow replica costs its voter less than a quick one. Held to 2 Mbit/s, it hears nothing for 80 ms, leaves its voter, and
-asks the next for all that it lacks, again and again. The valid run's p99 did not rise, but each voter sent ten times as much. A replica should
-wait longer after each such silence. That is not built.
+asks the next for all that it lacks, again and again. The valid run's p99 did not rise, but each voter sent ten times as much. The replica
+now [limits what it asks for](read-replicas.md#a-thin-link).

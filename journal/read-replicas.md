@@ -62,6 +62,32 @@ It never crosses zones for speed, since trying a far voter would itself show in 
 Reading the code again found another fault. A replica tried each voter that any voter had heard from, and forgave a failure
 after two seconds. With five voters it could go round the unreachable ones for ever. It now counts only voters that answer it.
 
+## A thin link
+
+On VMs, a replica held to 2 Mbit/s made each voter send over 100 Mbit/s. After 80 ms of silence it asked the next voter for
+the same entries, and after the last the first again. Being far behind, it got 512 KiB for each pull, and pulled every 10 ms.
+
+| Option | Verdict |
+|---|---|
+| A longer fixed wait | Not built. It would slow every switch from a frozen voter, and some link is always thinner |
+| The voter limits what it has sent ahead | Not built. No voter knows what the others are sending |
+| Smaller replies on a slow link | Not built. It would make headway under 3 Mbit/s, where 512 KiB outlasts a pull's timeout. Few catalogs fit such a link |
+| **The replica limits what it asks for** | Kept |
+
+There are three limits. A voter that still owes answers gets no new series. A replica that is behind has four pulls under
+way, or one if the last was slow. And its patience is twice what the last pull took, 80 ms at least. A timeout counts as
+a slow pull only if no other voter answered meanwhile. Otherwise a frozen voter's timeouts would slow the next switch.
+
+`harness/thin-link`, one run each on a busy machine. The figures are Mbit/s to all peers, so the leader's include its log:
+
+| | Leader | Followers |
+|---|---|---|
+| Before, from the fifth second on | 110 to 220 | 110 to 220 |
+| After | 36, as on a wide link | 1.1 each |
+
+`SubscriptionTest` plays the link. There the old code also never made good an outage of 5 s on a link twice as wide as the
+commits needed, since the copies filled it.
+
 ## Which node a client reads from
 
 A client used to fall back to the next node in the list. All of a dead node's readers would then land on one neighbour.

@@ -21,7 +21,7 @@ import java.util.function.Supplier;
  */
 public final class Feed {
     /** Barriers run on this loop too, so a replica that is behind catches up in small steps. */
-    private static final int ENOUGH_BYTES = 512 << 10;
+    static final int ENOUGH_BYTES = 512 << 10;
 
     private static final int MOST_CURSORS = 1024;
 

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -52,9 +53,9 @@ final class Feeders {
                         voter -> new SplittableRandom(seed + voter.member().hashCode()).nextLong());
     }
 
-    /** Null until a voter has been heard from. */
+    /** Null until a voter has been heard from, and while none is free. */
     @Nullable
-    Member best() {
+    Member best(Predicate<Member> free) {
         if (!roster.get().equals(present)) {
             present = roster.get();
             List<Presence> able = present.stream()
@@ -65,11 +66,13 @@ final class Feeders {
             ranked = able.isEmpty() ? ranked : able;
         }
         shunnedAtNanos.values().removeIf(since -> clockNanos.getAsLong() - since > SHUN_NANOS);
-        if (ranked.stream().allMatch(this::isShunned)) {
-            shunnedAtNanos.clear();
+        List<Presence> candidates =
+                ranked.stream().filter(voter -> free.test(voter.member())).toList();
+        if (candidates.stream().allMatch(this::isShunned)) {
+            candidates.forEach(voter -> shunnedAtNanos.remove(voter.member()));
         }
-        for (Presence voter : ranked) {
-            if (!isShunned(voter) && !isOutpaced(voter)) {
+        for (Presence voter : candidates) {
+            if (!isShunned(voter) && !isOutpaced(voter, candidates)) {
                 return voter.member();
             }
         }
@@ -94,10 +97,10 @@ final class Feeders {
         return shunnedAtNanos.containsKey(voter.member());
     }
 
-    private boolean isOutpaced(Presence voter) {
+    private boolean isOutpaced(Presence voter, List<Presence> candidates) {
         long usual = usualNanos(voter.member());
         return usual > GOOD_NANOS
-                && ranked.stream()
+                && candidates.stream()
                         .anyMatch(other -> other.zone().equals(voter.zone())
                                 && !isShunned(other)
                                 && 2 * usualNanos(other.member()) < usual);

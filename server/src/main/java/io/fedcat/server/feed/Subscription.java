@@ -14,10 +14,13 @@ import io.fedcat.server.process.Halt;
 import io.fedcat.server.roster.Roster;
 import io.fedcat.server.state.Machine;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,21 +33,25 @@ public final class Subscription implements Rounds {
     /** Without readers it pulls this often, to keep up and to wake those who wait for a table's next change. */
     private static final long IDLE_MS = 50;
 
-    /** A voter that owes an answer for this long may be frozen or cut off. Its answer still counts if it comes. */
-    private static final long SILENCE_NANOS = MILLISECONDS.toNanos(80);
+    /** A replica that is behind gets a full reply to each pull, so it has no more than this many under way. */
+    private static final int MOST_WHILE_BEHIND = 4;
 
     private final Network peers;
     private final Machine machine;
     private final Feeders feeders;
-    private final Executor applyThread =
-            Executors.newSingleThreadExecutor(new DefaultThreadFactory("fedcat-apply", true));
+    private final Executor applyThread;
+    private final LongSupplier clockNanos;
+    private final Patience patience;
+
+    /** Each voter's unanswered pulls, of any series. */
+    private final Map<Member, Integer> owed = new HashMap<>();
 
     private volatile @Nullable Mirror mirror;
     private volatile @Nullable String trouble = "no voter has answered yet";
     private boolean openingCopy;
     private long newestConfirmed;
     private @Nullable Series series;
-    private long pulledAtNanos = System.nanoTime();
+    private long pulledAtNanos;
     private String leader = "";
 
     /** Pulls to one voter, of which no reply has been lost. */
@@ -53,7 +60,12 @@ public final class Subscription implements Rounds {
         final Member voter;
         final Mirror mirror;
         int unanswered;
-        long silentSinceNanos;
+
+        /** Whether its last reply had all that the voter had confirmed. */
+        boolean level;
+
+        /** If nothing has come by then, the voter may be frozen or cut off. Its answer still counts if it comes. */
+        long silentAtNanos;
 
         Series(Member voter, Mirror mirror) {
             this.voter = voter;
@@ -62,9 +74,22 @@ public final class Subscription implements Rounds {
     }
 
     public Subscription(NodeConfig config, Network peers, Roster roster, Machine machine) {
+        this(
+                peers,
+                new Feeders(config.zoneName(), roster::present, System::nanoTime),
+                machine,
+                Executors.newSingleThreadExecutor(new DefaultThreadFactory("fedcat-apply", true)),
+                System::nanoTime);
+    }
+
+    Subscription(Network peers, Feeders feeders, Machine machine, Executor applyThread, LongSupplier clockNanos) {
         this.peers = peers;
+        this.feeders = feeders;
         this.machine = machine;
-        this.feeders = new Feeders(config.zoneName(), roster::present, System::nanoTime);
+        this.applyThread = applyThread;
+        this.clockNanos = clockNanos;
+        this.patience = new Patience(clockNanos.getAsLong());
+        this.pulledAtNanos = clockNanos.getAsLong();
     }
 
     public void start() {
@@ -92,41 +117,60 @@ public final class Subscription implements Rounds {
 
     private CompletableFuture<Long> pull() {
         Series current = series();
-        if (current == null || current.mirror.isFull()) {
+        if (current == null || !hasRoomIn(current)) {
             return CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.exception("this replica is behind"));
         }
-        long sentNanos = System.nanoTime();
+        long sentNanos = clockNanos.getAsLong();
         pulledAtNanos = sentNanos;
         if (current.unanswered++ == 0) {
-            current.silentSinceNanos = sentNanos;
+            current.silentAtNanos = sentNanos + patience.nanos();
         }
+        owed.merge(current.voter, 1, Integer::sum);
         long confirmedBefore = newestConfirmed;
         Pull pull = new Pull(current.id, current.mirror.received());
         return peers.call(current.voter, Verb.FEED, pull.encode(), TIMEOUT_MS)
                 .thenApply(reply -> take(current, confirmedBefore, Delivery.decode(reply)))
-                .whenComplete((confirmed, failure) -> {
-                    current.unanswered--;
-                    current.silentSinceNanos = System.nanoTime();
-                    if (failure == null) {
-                        trouble = null;
-                        feeders.answered(current.voter, System.nanoTime() - sentNanos);
-                    } else if (current.equals(series)) {
-                        giveUpOn(current.voter, Problem.of(failure).message());
-                    }
-                });
+                .whenComplete((confirmed, failure) -> ended(current, sentNanos, failure));
+    }
+
+    private boolean hasRoomIn(Series current) {
+        int mostWhileBehind = patience.arePullsPrompt() ? MOST_WHILE_BEHIND : 1;
+        return !current.mirror.isFull() && (current.level || current.unanswered < mostWhileBehind);
+    }
+
+    private void ended(Series of, long sentNanos, @Nullable Throwable failure) {
+        long now = clockNanos.getAsLong();
+        of.unanswered--;
+        owed.computeIfPresent(of.voter, (same, count) -> count > 1 ? count - 1 : null);
+        if (failure == null) {
+            trouble = null;
+            feeders.answered(of.voter, now - sentNanos);
+            patience.answered(sentNanos, now);
+            of.silentAtNanos = now + patience.nanos();
+            if (of.mirror.received() < newestConfirmed && of.unanswered == 0) {
+                pull();
+            }
+        } else {
+            patience.failed(sentNanos, now);
+            if (of.equals(series)) {
+                giveUpOn(of.voter, Problem.of(failure).message());
+            } else {
+                feeders.shun(of.voter);
+            }
+        }
     }
 
     private void keepUp() {
         Mirror current = mirror;
         if (current == null || current.isAbandoned()) {
             openCopy();
-        } else if (System.nanoTime() - pulledAtNanos >= MILLISECONDS.toNanos(IDLE_MS)) {
+        } else if (clockNanos.getAsLong() - pulledAtNanos >= MILLISECONDS.toNanos(IDLE_MS)) {
             pull();
         }
     }
 
     private void openCopy() {
-        Member voter = feeders.best();
+        Member voter = feeders.best(this::mayBeAsked);
         if (voter == null || openingCopy) {
             return;
         }
@@ -147,13 +191,13 @@ public final class Subscription implements Rounds {
         });
     }
 
-    /** The series that the next pull belongs to; null if there is no copy to add entries to. */
+    /** The series that the next pull belongs to; null if there is no copy to add entries to, or no voter to ask. */
     private @Nullable Series series() {
-        if (series != null && series.unanswered > 0 && System.nanoTime() - series.silentSinceNanos > SILENCE_NANOS) {
+        if (series != null && series.unanswered > 0 && clockNanos.getAsLong() - series.silentAtNanos > 0) {
             giveUpOn(series.voter, "it is silent");
         }
         Mirror current = mirror;
-        Member voter = feeders.best();
+        Member voter = feeders.best(this::mayBeAsked);
         if (current == null || current.isAbandoned() || voter == null) {
             return null;
         }
@@ -161,6 +205,11 @@ public final class Subscription implements Rounds {
             series = new Series(voter, current);
         }
         return series;
+    }
+
+    /** A new series starts from the last entry received, so a voter that is still answering an old one would send twice. */
+    private boolean mayBeAsked(Member voter) {
+        return !owed.containsKey(voter) || (series != null && series.voter.equals(voter));
     }
 
     private void giveUpOn(Member voter, String why) {
@@ -180,12 +229,10 @@ public final class Subscription implements Rounds {
         if (run == null || delivery.after() > into.received()) {
             throw ErrorCode.UNAVAILABLE.exception("entries after %d are missing", into.received());
         }
-        into.add(run, run.through() >= delivery.confirmed());
+        from.level = run.through() >= delivery.confirmed();
+        into.add(run, from.level);
         if (from.equals(series)) {
             follow(delivery.leader());
-        }
-        if (into.received() < delivery.confirmed() && from.unanswered == 1) {
-            pull();
         }
         return delivery.confirmed();
     }

@@ -25,12 +25,12 @@ class FeedersTest {
 
         List<Member> failed = new ArrayList<>();
         while (failed.size() < 3) {
-            Member voter = requireNonNull(feeders.best());
+            Member voter = requireNonNull(feeders.best(any -> true));
             nowNanos.addAndGet(MILLISECONDS.toNanos(Subscription.TIMEOUT_MS));
             feeders.shun(voter);
             failed.add(voter);
         }
 
-        assertThat(feeders.best()).isNotNull().isNotIn(failed);
+        assertThat(feeders.best(any -> true)).isNotNull().isNotIn(failed);
     }
 }
