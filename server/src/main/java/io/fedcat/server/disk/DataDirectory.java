@@ -159,7 +159,8 @@ public final class DataDirectory implements AutoCloseable {
 
     private IOException damaged(@Nullable Throwable cause) {
         return new IOException(
-                path.resolve(IDENTITY) + " is damaged. Empty the directory; the node will catch up from the others.",
+                path.resolve(IDENTITY)
+                        + " is damaged. If the other voters serve, empty the directory; the node will catch up from them.",
                 cause);
     }
 

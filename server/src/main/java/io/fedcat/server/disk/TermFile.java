@@ -59,8 +59,7 @@ public final class TermFile {
     private void read() throws IOException {
         byte[] sector = Files.readAllBytes(path);
         if (sector.length != SECTOR_BYTES || ByteBuffer.wrap(sector).getInt(CHECKED_BYTES) != checksum(sector)) {
-            throw new IOException(
-                    path + " is damaged. Empty the data directory; the node will catch up from the others.");
+            throw new IOException(path + " is damaged.");
         }
         ByteReader in = new ByteReader(sector);
         term = in.number();

@@ -14,8 +14,10 @@ public final class Halt {
     /** Never returns. It skips shutdown hooks, during which other threads would go on answering. */
     public static AssertionError because(String reason, @Nullable Throwable cause) {
         try {
+            // All voters' disks may fill at once. An operator who then emptied each of them would lose the catalog.
             LOG.error(
-                    "Stopping, because {}. If this disk is damaged, empty the data directory and start the node again: it will catch up from the others.",
+                    "Stopping, because {}. If the disk is full, make room and start the node again. If it is damaged, and"
+                            + " only while the other voters serve, empty the data directory: the node will catch up from them.",
                     reason,
                     cause);
         } finally {

@@ -76,7 +76,7 @@ public final class RaftNode {
         NodeManager.getInstance().addAddress(self.getEndpoint());
         if (!node.init(options)) {
             throw new IOException("The log or the snapshot in " + config.dataDir()
-                    + " is damaged. Empty the directory; the node will catch up from the others.");
+                    + " is damaged. If the other voters serve, empty the directory; the node will catch up from them.");
         }
         return new RaftNode(
                 node, machine, new RaftInbox((RaftServerService) node, gate, disk, machine, config.member()));
