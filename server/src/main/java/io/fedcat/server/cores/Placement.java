@@ -27,6 +27,7 @@ public final class Placement {
 
     private List<LinuxThread> loops = List.of();
     private boolean pinned;
+    private boolean hintsRefused;
 
     private Placement() {}
 
@@ -38,6 +39,9 @@ public final class Placement {
     }
 
     private void place(BitSet cores, double ownShare) {
+        if (hintsRefused) {
+            return;
+        }
         try {
             if (loops.isEmpty()) {
                 loops = named(EVENT_LOOP);
@@ -47,7 +51,7 @@ public final class Placement {
             pinWhileBusy(cores, ownShare);
         } catch (IOException | LastErrorException | LinkageError e) {
             LOG.info("The scheduler takes no hints here, so cuts may wait a little longer: {}", e.toString());
-            Busyness.OF_THIS_PROCESS.onSample((unusedCores, unusedShare) -> {});
+            hintsRefused = true;
         }
     }
 
