@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeConfig;
 import java.io.IOException;
-import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,13 +27,13 @@ class PeersTest {
 
     private final BlockingQueue<CompletableFuture<byte[]>> unanswered = new LinkedBlockingQueue<>();
     private final List<Peers> started = new ArrayList<>();
+    private HeldPort port;
     private Member voter;
 
     @BeforeEach
     void listen() throws IOException {
-        try (ServerSocket free = new ServerSocket(0)) {
-            voter = Member.parse("voter@127.0.0.1:1:" + free.getLocalPort());
-        }
+        port = new HeldPort();
+        voter = Member.parse("voter@127.0.0.1:1:" + port.number());
         start(voter, "ours").listen(Map.of(Verb.RAFT, (from, request) -> {
             CompletableFuture<byte[]> reply = new CompletableFuture<>();
             unanswered.add(reply);
@@ -43,8 +42,9 @@ class PeersTest {
     }
 
     @AfterEach
-    void stop() {
+    void stop() throws IOException {
         started.forEach(peers -> peers.loop().shutdownGracefully(0, 0, SECONDS));
+        port.close();
     }
 
     @Test

@@ -3,8 +3,8 @@ package io.fedcat.server.raft;
 import static org.awaitility.Awaitility.await;
 
 import io.fedcat.model.cluster.Member;
+import io.fedcat.server.peer.HeldPort;
 import java.io.IOException;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,16 +15,15 @@ import java.util.concurrent.Callable;
 /** Voters on the real library, disks and network, in this JVM, so that a test can meddle with single messages. */
 final class Group implements AutoCloseable {
     final List<Voter> voters = new ArrayList<>();
+    private final List<HeldPort> ports = new ArrayList<>();
 
     /** Founds the voters, and starts none. */
     Group(Path directory, int size, int snapshotEvery) throws IOException {
         List<Member> members = new ArrayList<>();
         while (members.size() < size) {
-            try (ServerSocket free = new ServerSocket(0)) {
-                if (members.stream().noneMatch(member -> member.peerPort() == free.getLocalPort())) {
-                    members.add(Member.parse("n%d@127.0.0.1:1:%d".formatted(members.size(), free.getLocalPort())));
-                }
-            }
+            HeldPort port = new HeldPort();
+            ports.add(port);
+            members.add(Member.parse("n%d@127.0.0.1:1:%d".formatted(members.size(), port.number())));
         }
         for (Member member : members) {
             voters.add(new Voter(directory, member, members, snapshotEvery));
@@ -61,6 +60,9 @@ final class Group implements AutoCloseable {
         voters.forEach(voter -> voter.tap = (request, deliver) -> Voter.lost());
         for (Voter voter : voters) {
             voter.stop();
+        }
+        for (HeldPort port : ports) {
+            port.close();
         }
     }
 }
