@@ -96,11 +96,12 @@ class CrowdIT {
         testbed.client(node).cut(events.name()).join();
     }
 
+    /** It asks for what needs no round. A read that waits for one may be refused for taking too long. */
     private Socket newcomer(LocalNode node) throws IOException {
         Socket socket =
                 testbed.closing(new Socket(node.url().getHost(), node.url().getPort()));
         socket.setSoTimeout((int) Checks.PATIENCE.toMillis());
-        socket.getOutputStream().write("GET /v1/clock HTTP/1.0\r\nHost: node\r\n\r\n".getBytes(UTF_8));
+        socket.getOutputStream().write("GET /v1/node HTTP/1.0\r\nHost: node\r\n\r\n".getBytes(UTF_8));
         return socket;
     }
 }

@@ -11,52 +11,76 @@ import io.fedcat.model.error.Problem;
 import io.fedcat.server.state.Machine;
 import io.netty.channel.DefaultEventLoop;
 import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.MockTicker;
+import io.netty.util.concurrent.Ticker;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
+@Timeout(120)
 class LobbyTest {
     private static final int READS = 3000;
 
-    private final EventLoop loop = new DefaultEventLoop();
+    /** The loop's timers stand still, so that no read runs out of patience, however slow the machine. */
+    private final MockTicker timers = Ticker.newMockTicker();
+
+    private final EventLoop loop = new DefaultEventLoop() {
+        @Override
+        public Ticker ticker() {
+            return timers;
+        }
+    };
+    private final EventLoop peerLoop = new DefaultEventLoop();
     private final Machine machine = new Machine(Member.parse("a@localhost:1:2"), System::nanoTime);
     private final Lobby lobby = new Lobby(
-            loop, new Barrier(loop, (troubled, reads) -> CompletableFuture.supplyAsync(() -> 0L, loop), machine));
+            loop,
+            new Barrier(peerLoop, (troubled, reads) -> CompletableFuture.supplyAsync(() -> 0L, peerLoop), machine));
     private final AtomicInteger served = new AtomicInteger();
-    private final AtomicInteger refused = new AtomicInteger();
 
     @AfterEach
     void stop() {
+        peerLoop.shutdownGracefully(0, 1, MILLISECONDS);
         loop.shutdownGracefully(0, 1, MILLISECONDS);
+        await().until(() -> {
+            timers.advanceMillis(2);
+            return loop.isTerminated();
+        });
     }
 
     /** Each read takes a millisecond, and thousands come at once. */
     @Test
     void otherWorkPassesALongQueueOfReadsAndNewReadsAreRefusedUntilItIsGone() throws Exception {
         CompletableFuture<Integer> servedBeforeOtherWork = new CompletableFuture<>();
-        loop.execute(() -> {
+        CompletableFuture<Boolean> refusedOnTheWay = new CompletableFuture<>();
+        CompletableFuture<Void> gone = new CompletableFuture<>();
+        forOneRound(() -> {
             enter(catalog -> loop.execute(() -> servedBeforeOtherWork.complete(served.get())));
             for (int i = 0; i < READS; i++) {
                 enter(catalog -> {
                     LockSupport.parkNanos(MILLISECONDS.toNanos(1));
-                    served.incrementAndGet();
+                    if (served.incrementAndGet() == READS / 3) {
+                        loop.execute(() -> refusedOnTheWay.complete(isRefusedAtOnce()));
+                    }
                 });
             }
+            enter(catalog -> gone.complete(null));
         });
-        assertThat(servedBeforeOtherWork.get()).isLessThan(100);
+        gone.get();
 
-        await().until(() -> loop.submit(this::isRefusedAtOnce).get());
-        await().until(() -> served.get() + refused.get() >= READS);
-        await().until(() -> !loop.submit(this::isRefusedAtOnce).get());
+        assertThat(servedBeforeOtherWork.get()).isLessThan(100);
+        assertThat(refusedOnTheWay.get()).isTrue();
+        assertThat(served).hasValue(READS);
+        assertThat(loop.submit(this::isRefusedAtOnce).get()).isFalse();
     }
 
     @Test
     void aPauseInTheMiddleOfASliceIsNotOverload() throws Exception {
         CompletableFuture<Boolean> refusedAfterPause = new CompletableFuture<>();
-        loop.execute(() -> {
+        forOneRound(() -> {
             enter(catalog -> {
                 await().pollDelay(600, MILLISECONDS).until(() -> true);
                 loop.execute(() -> refusedAfterPause.complete(isRefusedAtOnce()));
@@ -67,8 +91,13 @@ class LobbyTest {
         assertThat(refusedAfterPause.get()).isFalse();
     }
 
+    /** The peer loop waits until all have entered. */
+    private void forOneRound(Runnable entering) throws Exception {
+        peerLoop.submit(() -> loop.submit(entering).get()).get();
+    }
+
     private void enter(Consumer<Catalog> read) {
-        lobby.enter(read, failure -> refused.incrementAndGet());
+        lobby.enter(read, failure -> {});
     }
 
     private boolean isRefusedAtOnce() {
