@@ -81,12 +81,7 @@ class LocalClusterIT {
 
     @Test
     void aFrozenNodeDiesWithAnOwnerThatIsKilled() throws IOException {
-        Process owner = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        Owner.class.getName(),
-                        dir.toString())
+        Process owner = new ProcessBuilder(Jvm.command(List.of(), Owner.class, dir.toString()))
                 .redirectErrorStream(true)
                 .start();
         try {

@@ -16,9 +16,7 @@ import io.fedcat.model.claim.FileToken;
 import io.fedcat.model.request.ReleaseClaim;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.error.MissingDataException;
-import io.fedcat.workers.collect.Collector;
 import io.fedcat.workers.correct.Correction;
-import io.fedcat.workers.event.Event;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.fixture.Shipments;
 import io.fedcat.workers.fixture.Steps;
@@ -29,6 +27,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -46,7 +45,7 @@ class CollectorIT {
 
     private LocalCluster cluster;
     private Shipments shipments;
-    private final Steps collected = new Steps();
+    private final List<String> collected = new ArrayList<>();
 
     @BeforeEach
     void start() {
@@ -76,8 +75,7 @@ class CollectorIT {
         shipments.correct(Correction.deletion(Map.of("id", 1301L)));
         shipments.alter(new SchemaEdit.Drop("weight"));
         shipments.expectNoValuesOf("weight");
-        moveEverythingToFiles();
-        shipments.fold();
+        shipments.moveEverythingToFiles();
         shipments.assertExact();
         // Were it not for the pin, the horizon would pass all of this while the collector waits here.
         long until = shipments.client().clock().join().clockMs() + 4000;
@@ -85,7 +83,7 @@ class CollectorIT {
                 () -> assertThat(shipments.client().clock().join().clockMs()).isGreaterThan(until));
         cluster.nodes().forEach(LocalNode::kill);
 
-        assertThat(collected.of(Step.COLLECTED)).extracting(Event::source).contains(FILES);
+        assertThat(collected).contains(FILES);
         assertThat(shipments.scan(pinned)).hasSize(1800).isEqualTo(before);
     }
 
@@ -115,7 +113,7 @@ class CollectorIT {
     @Test
     void aCopyThatMayYetBeCommittedIsNoOrphan() {
         shipments.ingest(LOG, 100);
-        Steps steps = new Steps().once(Step.COPIED, copied -> collect());
+        Steps steps = new Steps().once(Step.COPIED, copied -> shipments.collect());
 
         await().atMost(Shipments.PATIENCE)
                 .until(new Mover(shipments.context("mover", steps), route(LOG, FILES))::round);
@@ -141,16 +139,10 @@ class CollectorIT {
     /** Adds 300 rows to each of the files, the row store and the log, in that order. */
     private void fillEveryStore() {
         for (int i = 0; i < 6; i++) {
-            shipments.ingest(LOG, 50);
-            shipments.move(LOG, FILES);
+            shipments.handOff(50);
         }
         shipments.ingest(ROWS, 300);
         shipments.ingest(LOG, 300);
-    }
-
-    private void moveEverythingToFiles() {
-        shipments.move(LOG, ROWS);
-        shipments.move(ROWS, FILES);
     }
 
     /** Returns the token of a mover whose claim ended between its copy and its commit. */
@@ -166,14 +158,9 @@ class CollectorIT {
         return steps.of(Step.REFUSED).get(0).token();
     }
 
-    private void collect() {
-        new Collector(shipments.context("collector", collected), Duration.ZERO).drain();
-        assertThat(collected.of(Step.FAILED)).isEmpty();
-    }
-
     private void collectUntil(Runnable assertions) {
         await().atMost(Shipments.PATIENCE).untilAsserted(() -> {
-            collect();
+            collected.addAll(shipments.collect());
             assertions.run();
         });
     }

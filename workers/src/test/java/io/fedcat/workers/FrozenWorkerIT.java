@@ -12,7 +12,6 @@ import io.fedcat.model.codec.Json;
 import io.fedcat.model.request.ReleaseClaim;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.error.FencedException;
-import io.fedcat.workers.collect.Collector;
 import io.fedcat.workers.correct.Correction;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.fixture.OnOneTable;
@@ -22,7 +21,6 @@ import io.fedcat.workers.move.Mover;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -85,22 +83,22 @@ class FrozenWorkerIT extends OnOneTable {
     /** Its snapshot would lack the rows that its successor folded, and the collector has deleted its files. */
     @Test
     void aFoldersLateSnapshotIsRefusedAndItGoesBackToWork() throws IOException {
-        handOff(100);
+        shipments.handOff(100);
         Table earlier = shipments.table();
         Map<Long, Map<String, Object>> earlierRows = shipments.scan(earlier);
         try (WorkerProcess victim = new WorkerProcess(shipments, dir, Step.STAGED, "folder")) {
             victim.await(Step.STAGED);
             victim.freeze();
-            handOff(50);
+            shipments.handOff(50);
             shipments.fold();
-            new Collector(shipments.context("collector"), Duration.ZERO).drain();
+            shipments.collect();
 
             victim.thaw();
             victim.goOn();
 
             assertThat(victim.await(Step.SAVED, Step.REFUSED)).isEqualTo("REFUSED claim_ended");
             shipments.assertExact();
-            handOff(50);
+            shipments.handOff(50);
             eventually(() -> shipments.table().source(FILES).files().manifests().isEmpty());
             shipments.assertExact();
             assertThat(shipments.scan(earlier)).isEqualTo(earlierRows);
@@ -149,10 +147,5 @@ class FrozenWorkerIT extends OnOneTable {
                 .isInstanceOf(FencedException.class);
 
         shipments.assertExact();
-    }
-
-    private void handOff(int rows) {
-        shipments.ingest(LOG, rows);
-        shipments.move(LOG, FILES);
     }
 }

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.table.Table;
-import io.fedcat.workers.collect.Collector;
 import io.fedcat.workers.correct.Correction;
 import io.fedcat.workers.correct.Inbox;
 import io.fedcat.workers.event.Step;
@@ -86,8 +85,7 @@ class KilledWorkerIT extends OnOneTable {
     @EnumSource(names = {"STAGED", "SAVED"})
     void aFoldersWorkIsFinishedByItsSuccessor(Step step) {
         for (int i = 0; i < 6; i++) {
-            shipments.ingest(LOG, 50);
-            shipments.move(LOG, FILES);
+            shipments.handOff(50);
         }
         Table earlier = shipments.table();
         Map<Long, Map<String, Object>> earlierRows = shipments.scan(earlier);
@@ -95,10 +93,9 @@ class KilledWorkerIT extends OnOneTable {
         killAt(step, "folder");
 
         shipments.assertExact();
-        shipments.ingest(LOG, 50);
-        shipments.move(LOG, FILES);
+        shipments.handOff(50);
         shipments.fold();
-        new Collector(shipments.context("collector"), Duration.ZERO).drain();
+        shipments.collect();
         shipments.assertExact();
         assertThat(shipments.scan(earlier)).isEqualTo(earlierRows);
     }

@@ -116,8 +116,7 @@ class MoverIT extends OnOneTable {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aDroppedAndReAddedColumnBringsNoOldValueBack(boolean uniqueField) {
-        shipments.ingest(LOG, 50);
-        shipments.move(LOG, FILES);
+        shipments.handOff(50);
         shipments.ingest(ROWS, 50);
         shipments.ingest(LOG, 50);
         Steps steps = new Steps().once(Step.COPIED, copied -> {

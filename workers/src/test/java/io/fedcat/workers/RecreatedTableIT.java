@@ -8,18 +8,15 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.fedcat.model.change.ColumnSpec;
 import io.fedcat.model.change.CreateTable;
-import io.fedcat.model.change.DropTable;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.stores.error.FencedException;
-import io.fedcat.workers.collect.Collector;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.fixture.OnOneTable;
 import io.fedcat.workers.fixture.Steps;
 import io.fedcat.workers.ingest.Ingester;
 import io.fedcat.workers.move.Mover;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -33,7 +30,7 @@ class RecreatedTableIT extends OnOneTable {
 
         Throwable failure = catchThrowable(new Mover(shipments.context("mover", steps), route(LOG, ROWS))::round);
         // It would drop the fields that the mover left, and the new column would get one of their names.
-        new Collector(shipments.context("collector"), Duration.ZERO).drain();
+        shipments.collect();
         shipments.alter(new SchemaEdit.Add("status", ColumnType.parse("string")));
         Map<String, Object> row = Map.of("id", 7L, "status", "new");
         new Ingester(shipments.context("ingest"), ROWS).write(List.of(row));
@@ -43,8 +40,7 @@ class RecreatedTableIT extends OnOneTable {
     }
 
     private void createAgainWithOnlyTheKey() {
-        shipments.commit(
-                new DropTable(shipments.name(), shipments.table().schema().id()));
+        shipments.drop();
         shipments.commit(new CreateTable(
                 shipments.name(),
                 List.of(new ColumnSpec("id", ColumnType.parse("long"), true)),

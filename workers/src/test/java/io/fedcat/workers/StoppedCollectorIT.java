@@ -12,18 +12,14 @@ import static org.awaitility.Awaitility.await;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.model.change.AttachSource;
 import io.fedcat.model.change.DetachSource;
-import io.fedcat.model.change.DropTable;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.request.ReleasePin;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.error.MissingDataException;
-import io.fedcat.workers.collect.Collector;
-import io.fedcat.workers.event.Event;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.fixture.Shipments;
-import io.fedcat.workers.fixture.Steps;
 import io.fedcat.workers.fixture.WorkerProcess;
 import io.fedcat.workers.ingest.Ingester;
 import io.fedcat.workers.publish.Publisher;
@@ -68,7 +64,7 @@ class StoppedCollectorIT {
         shipments = new Shipments(cluster, dir);
         logged = shipments.expectNew(100);
         new Ingester(shipments.context("ingest"), LOG).write(logged);
-        moveEverythingToFiles();
+        shipments.moveEverythingToFiles();
         shipments.ingest(ROWS, 100);
         long version = pin().changedAt();
         await().atMost(PATIENCE).until(() -> shipments.client().clock().join().horizon() >= version);
@@ -88,7 +84,7 @@ class StoppedCollectorIT {
         }
         assertEveryCutIsExact();
 
-        assertThat(collect()).contains(FILES).doesNotContain(LOG);
+        assertThat(shipments.collect()).contains(FILES).doesNotContain(LOG);
         assertEveryCutIsExact();
     }
 
@@ -99,8 +95,8 @@ class StoppedCollectorIT {
             shipments.correct(setStatus(150, "corrected"));
             shipments.ingest(LOG, 100);
             pin();
-            moveEverythingToFiles();
-            assertThat(collect()).contains(FILES);
+            shipments.moveEverythingToFiles();
+            assertThat(shipments.collect()).contains(FILES);
             addAColumnAndUseIt();
         });
     }
@@ -118,16 +114,16 @@ class StoppedCollectorIT {
             }
             shipments.ingest(ROWS, 100);
             pin();
-            moveEverythingToFiles();
+            shipments.moveEverythingToFiles();
             addAColumnAndUseIt();
-            collect();
+            shipments.collect();
         });
     }
 
     /** Its publisher comes too late for its hold to be seen, so it must show none of what was let go. */
     @Test
     void aTableThatJoinsTheLogAfterACollectorHasDecidedPublishesNothing() {
-        assertThat(collect()).contains(LOG);
+        assertThat(shipments.collect()).contains(LOG);
         shipments.createAgain();
 
         try (Publisher publisher = new Publisher(shipments.context("publisher"), LOG, Duration.ZERO)) {
@@ -140,13 +136,12 @@ class StoppedCollectorIT {
 
     @Test
     void aDroppedTablesStoresAreFreedOnceNoCutOfItIsPinned() throws IOException {
-        shipments.commit(
-                new DropTable(shipments.name(), shipments.table().schema().id()));
-        assertThat(collect()).isEmpty();
+        shipments.drop();
+        assertThat(shipments.collect()).isEmpty();
         pinned.forEach((table, rows) -> assertThat(shipments.scan(table)).isEqualTo(rows));
 
         shipments.client().submit(new ReleasePin("pin0")).join().orThrow();
-        await().atMost(PATIENCE).until(() -> collect().containsAll(List.of(ROWS, FILES)));
+        await().atMost(PATIENCE).until(() -> shipments.collect().containsAll(List.of(ROWS, FILES)));
 
         for (String source : List.of(ROWS, FILES)) {
             try (Stream<Path> left = Files.walk(dir.resolve(source))) {
@@ -166,13 +161,13 @@ class StoppedCollectorIT {
                 shipments.table().schema().id(),
                 SourceSpec.log("twin", otherSpelling, lanes)
                         .startingAt(shipments.table().source(LOG).lanes().start())));
-        collect();
+        shipments.collect();
         shipments.commit(
                 new DetachSource(shipments.name(), shipments.table().schema().id(), "twin"));
         long detached = shipments.table().changedAt();
         await().atMost(PATIENCE).until(() -> shipments.client().clock().join().horizon() >= detached);
 
-        collect();
+        shipments.collect();
 
         assertThat(dir.resolve(LOG).resolve("holds"))
                 .isDirectoryContaining(note -> note.getFileName().toString().startsWith("hold-"));
@@ -195,25 +190,11 @@ class StoppedCollectorIT {
         }
     }
 
-    private void moveEverythingToFiles() {
-        shipments.move(LOG, ROWS);
-        shipments.move(ROWS, FILES);
-        shipments.fold();
-    }
-
     private void addAColumnAndUseIt() {
         shipments.alter(new SchemaEdit.Add("port", ColumnType.parse("string")));
         Map<String, Object> row = Map.of("id", -1L, "port", "Santos");
         new Ingester(shipments.context("ingest"), ROWS).write(List.of(row));
         shipments.expect(row);
-    }
-
-    /** Returns the sources in which another collector found something to free. */
-    private List<String> collect() {
-        Steps steps = new Steps();
-        new Collector(shipments.context("successor", steps), Duration.ZERO).drain();
-        assertThat(steps.of(Step.FAILED)).isEmpty();
-        return steps.of(Step.COLLECTED).stream().map(Event::source).toList();
     }
 
     private Table pin() {

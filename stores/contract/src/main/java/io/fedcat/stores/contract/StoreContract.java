@@ -46,14 +46,12 @@ abstract class StoreContract {
         return values;
     }
 
-    static <T> List<T> atOnce(List<Callable<T>> tasks) throws Exception {
+    static void atOnce(List<Callable<Void>> tasks) throws Exception {
         ExecutorService threads = Executors.newCachedThreadPool();
         try {
-            List<T> results = new ArrayList<>();
-            for (Future<T> result : threads.invokeAll(tasks)) {
-                results.add(result.get());
+            for (Future<Void> finished : threads.invokeAll(tasks)) {
+                finished.get();
             }
-            return results;
         } finally {
             threads.shutdown();
         }
