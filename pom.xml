@@ -47,6 +47,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <it.included>**/*IT.java</it.included>
     <it.excluded>**/*LongIT.java</it.excluded>
+    <!-- How many test classes run at once, each in a JVM of its own. Many start a cluster, so each gets three cores. -->
+    <test.forks>0.34C</test.forks>
 
     <!-- Versions that several modules name. -->
     <assertj.version>3.27.7</assertj.version>
@@ -174,9 +176,10 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.5.6</version>
           <configuration>
+            <forkCount>${test.forks}</forkCount>
             <systemPropertyVariables>
               <jqwik.reporting.onlyFailures>true</jqwik.reporting.onlyFailures>
-              <jqwik.database>${project.build.directory}/jqwik-database</jqwik.database>
+              <jqwik.database>${project.build.directory}/jqwik-database-${surefire.forkNumber}</jqwik.database>
             </systemPropertyVariables>
           </configuration>
         </plugin>
@@ -200,6 +203,7 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.5.6</version>
         <configuration>
+          <forkCount>${test.forks}</forkCount>
           <includes>
             <include>${it.included}</include>
           </includes>
@@ -226,6 +230,7 @@
       <properties>
         <it.included>**/*LongIT.java</it.included>
         <it.excluded>none</it.excluded>
+        <test.forks>1</test.forks>
       </properties>
       <modules>
         <module>harness/spark</module>

@@ -13,8 +13,6 @@
   <description>Tests that hold real node processes to docs/promises.md and docs/openapi.yaml.</description>
 
   <properties>
-    <!-- Each fork runs a cluster of its own. -->
-    <acceptance.forks>0.34C</acceptance.forks>
     <!-- It holds only tests, so there is no jar to install. -->
     <maven.install.skip>true</maven.install.skip>
   </properties>
@@ -69,7 +67,8 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
-          <forkCount>${acceptance.forks}</forkCount>
+          <!-- The longest classes are in "cluster". Started last, they would leave most forks idle. -->
+          <runOrder>reversealphabetical</runOrder>
           <argLine>-Xmx1g -XX:TieredStopAtLevel=1 -XX:+UseSerialGC</argLine>
           <systemPropertyVariables>
             <junit.jupiter.execution.timeout.default>5m</junit.jupiter.execution.timeout.default>
