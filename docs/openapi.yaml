@@ -804,6 +804,10 @@ components:
           items: {$ref: "#/components/schemas/Field"}
         bounds:
           oneOf: [$ref: "#/components/schemas/LaneBounds", $ref: "#/components/schemas/FileBounds"]
+        marks:
+          description: Only a log has any. They are in the schema's order, and a column without one is mapped throughout.
+          type: array
+          items: {$ref: "#/components/schemas/Mark"}
     Field:
       type: object
       required: [column, name, since, exposed]
@@ -812,9 +816,15 @@ components:
         name: {type: string, description: "A key in a log's records, a row store's SQL column, or an Iceberg field id."}
         since: {$ref: "#/components/schemas/SchemaId", description: The schema that last set this field.}
         exposed: {type: boolean, description: Whether setting it may have changed what existing rows read as.}
-        from:
-          $ref: "#/components/schemas/LaneVector"
-          description: In a log, positions below these read as null, whatever their records hold. Other sources have none.
+    Mark:
+      description: |
+        Where an added column begins in each lane of a log: at the sum of its `rise` and those of all the marks before it.
+        Below that position the column reads as null, whatever the records hold.
+      type: object
+      required: [column]
+      properties:
+        column: {type: integer, description: The column's id.}
+        rise: {$ref: "#/components/schemas/LaneVector", description: A lane with no entry did not rise.}
     LaneBounds:
       description: Of a log or row store. Lane `i` shows the positions from `start[i]` up to, but not including, `end[i]`.
       type: object
@@ -1003,7 +1013,7 @@ components:
           default: false
           description: |
             Its key in a log is then `<column>__v<schema id>`, which no mapping has ever had, and producers must take it
-            from a cut. In return its field has no `from`, which costs cuts a number for each lane.
+            from a cut. In return cuts need no mark for it.
     Rename:
       description: Changes the name that queries use. No mapping changes.
       type: object

@@ -1,4 +1,4 @@
-"""A cut and its parts. Columns, mappings and bounds are in the forms of the OpenAPI file."""
+"""A cut and its parts. Columns, mappings, marks and bounds are in the forms of the OpenAPI file."""
 
 import time
 from dataclasses import dataclass
@@ -11,10 +11,20 @@ class Source:
     location: str
     mapping: list[dict]
     bounds: dict
+    marks: list[dict]
 
     def lanes(self) -> list[range]:
         """The positions that each lane of a log or row store shows."""
         return [range(start, end) for start, end in zip(self.bounds["start"], self.bounds["end"])]
+
+    def first_positions(self, lane: int) -> dict[int, int]:
+        """By column id, where a log's added columns begin in a lane. They are null in earlier records, whatever those hold."""
+        positions, position = {}, 0
+        for mark in self.marks:
+            rise = mark.get("rise", [])
+            position += rise[lane] if lane < len(rise) else 0
+            positions[mark["column"]] = position
+        return positions
 
 
 @dataclass(frozen=True)
@@ -53,7 +63,9 @@ def cut_of(body: dict, asked_at: float) -> Cut:
 
 def _table_of(body: dict) -> Table:
     sources = {
-        each["name"]: Source(each["name"], each["kind"], each["location"], each["mapping"], each["bounds"])
+        each["name"]: Source(
+            each["name"], each["kind"], each["location"], each["mapping"], each["bounds"], each.get("marks", [])
+        )
         for each in body["sources"]
     }
     return Table(body["name"], body["id"], body["changed_at"], body["schema"]["id"], body["schema"]["columns"], sources)

@@ -54,6 +54,20 @@ class ClientTest(unittest.TestCase):
         output = subprocess.check_output([sys.executable, "-c", example], cwd=ROOT / "python", env=environment, text=True)
         self.assertIn("saved as version", output)
 
+    def test_an_added_column_begins_where_each_lane_ended(self):
+        def add(column: str):
+            schema_id = self.client.cut(self.table).table.schema_id
+            edits = [{"op": "add", "column": column, "type": "string"}]
+            self.client.commit({"type": "alter", "table": self.table, "schema_id": schema_id, "edits": edits}).or_raise()
+
+        with self.client.claim(self.table, "log", "write") as claim:
+            for start, column in enumerate(["port", "status"]):
+                self.client.commit(self.publish(claim, start)).or_raise()
+                add(column)
+            add("note")
+        log = self.client.cut(self.table).table.sources["log"]
+        self.assertEqual([log.first_positions(0), log.first_positions(1)], [{2: 1, 3: 2, 4: 2}, {2: 0, 3: 0, 4: 0}])
+
     def test_a_commit_to_two_tables_is_one_version(self):
         other = next(NAMES)
         with self.client.claim(self.table, "log", "write") as claim:

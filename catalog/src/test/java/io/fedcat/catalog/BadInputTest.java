@@ -166,9 +166,17 @@ class BadInputTest {
         }
         f.refuse(TOO_LARGE, attach(SourceSpec.files("more", "/more")), "sources");
 
-        SchemaEdit[] manyColumns =
-                IntStream.range(0, 256).mapToObj(i -> add("c" + i)).toArray(SchemaEdit[]::new);
-        f.refuse(TOO_LARGE, f.alter(manyColumns), "new mappings");
+        // Columns that are added together share a mark, but each later mark takes 8 bytes a lane.
+        f.save(f.alter(IntStream.range(0, 256).mapToObj(i -> add("c" + i)).toArray(SchemaEdit[]::new)));
+        for (int end = 1; end <= 6; end++) {
+            for (int i = 3; i < Limits.SOURCES_PER_TABLE; i++) {
+                f.publish("log" + i, 0, end);
+            }
+            if (end < 6) {
+                f.save(f.alter(add("at" + end)));
+            }
+        }
+        f.refuse(TOO_LARGE, f.alter(add("one_more")), "mappings and lanes");
     }
 
     @Test

@@ -25,7 +25,9 @@ import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.table.Field;
 import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.MarkChain;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,15 +59,18 @@ class SchemaChangeTest {
         long version = f.save(f.alter(add("note")));
 
         assertThat(f.schemaId()).isEqualTo(version);
-        assertThat(lastField("log")).isEqualTo(new Field(5, "note", version, false, LaneVector.of(10, 0, 0, 0)));
-        assertThat(lastField("rows")).isEqualTo(new Field(5, "c5", version, false, LaneVector.EMPTY));
-        assertThat(lastField("files")).isEqualTo(new Field(5, "5", version, false, LaneVector.EMPTY));
+        assertThat(lastField("log")).isEqualTo(new Field(5, "note", version, false));
+        assertThat(marks("log")).isEqualTo(MarkChain.NONE.plus(List.of(5), LaneVector.of(10, 0, 0, 0)));
+        assertThat(List.of(marks("rows"), marks("files"))).containsOnly(MarkChain.NONE);
+        assertThat(lastField("rows")).isEqualTo(new Field(5, "c5", version, false));
+        assertThat(lastField("files")).isEqualTo(new Field(5, "5", version, false));
     }
 
     @Test
     void aUniqueFieldIsNewEachTimeAndPutsNoPositionsIntoCuts() {
         long first = f.save(f.alter(add("note", true)));
-        assertThat(lastField("log")).isEqualTo(new Field(5, "note__v" + first, first, false, LaneVector.EMPTY));
+        assertThat(lastField("log")).isEqualTo(new Field(5, "note__v" + first, first, false));
+        assertThat(marks("log")).isEqualTo(MarkChain.NONE);
 
         long again = f.save(f.alter(new SchemaEdit.Drop("note"), add("note", true)));
         assertThat(lastField("log").name()).isEqualTo("note__v" + again);
@@ -117,13 +122,31 @@ class SchemaChangeTest {
     }
 
     @Test
+    void aRemapOrADropEndsItsColumnsMarkAndMovesNoOther() {
+        for (int end = 20; end <= 50; end += 10) {
+            f.publish("log", 0, end);
+            f.save(f.alter(add("at" + end)));
+        }
+        f.save(f.alter(
+                new SchemaEdit.Remap("at20", "log", "other"),
+                new SchemaEdit.Remap("at30", "rows", "other"),
+                new SchemaEdit.Drop("at40"),
+                add("brief"),
+                new SchemaEdit.Drop("brief"),
+                add("mapped"),
+                new SchemaEdit.Remap("mapped", "log", "mapped")));
+
+        assertThat(marks("log").firstPositions(0)).isEqualTo(Map.of(6, 30L, 8, 50L));
+    }
+
+    @Test
     void aLaneYoungerThanAColumnHasItThroughout() {
         long old = f.schemaId();
         f.save(f.alter(add("note")));
         f.save(new AddLanes(EVENTS, f.schemaId(), "log", 4, LaneVector.of(0)));
         f.publish("log", 4, 1);
 
-        assertThat(lastField("log").firstPosition(4)).isZero();
+        assertThat(marks("log").firstPositions(4)).containsExactly(Map.entry(5, 0L));
         f.refuse(SCHEMA_CHANGED, f.handOff("log", f.claim("log", MOVE), old, LaneRange.of(4, 0, 1)));
     }
 
@@ -137,7 +160,7 @@ class SchemaChangeTest {
 
         f.save(f.alter(new SchemaEdit.Drop("price")));
 
-        assertThat(lastField("log").from().size()).isZero();
+        assertThat(marks("log")).isEqualTo(MarkChain.NONE);
         f.save(f.alter(add("later", uniqueField)));
         f.refuse(SCHEMA_CHANGED, f.handOff("log", f.claim("log", MOVE), old, LaneRange.of(0, 10, 20)));
     }
@@ -225,6 +248,10 @@ class SchemaChangeTest {
         f.save(first);
         f.refuse(SCHEMA_CHANGED, rival);
         f.refuse(SCHEMA_CHANGED, new DropTable(EVENTS, rival.schemaId()));
+    }
+
+    private MarkChain marks(String source) {
+        return f.table().source(source).marks();
     }
 
     private Field lastField(String source) {

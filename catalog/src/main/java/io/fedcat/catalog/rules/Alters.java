@@ -4,14 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.fedcat.catalog.history.Summaries;
 import io.fedcat.catalog.tables.TableState;
-import io.fedcat.model.Limits;
 import io.fedcat.model.change.Alter;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.report.History;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Source;
-import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -36,7 +34,6 @@ final class Alters {
         TableState state = draft.get(alter.table());
         Table table = state.table();
         SchemaFit.requireReplaceable(table, alter.schemaId(), draft.version());
-        requireRoom(table, alter);
         Alters editing = new Alters(state, draft.version());
         List<String> done = new ArrayList<>();
         alter.edits().forEach(edit -> done.add(editing.edit(edit)));
@@ -50,18 +47,6 @@ final class Alters {
         }
         draft.define(next);
         return new History.Note("alter", 0, Summaries.firstFew(done));
-    }
-
-    /** An added column may note a position in every lane of a log. Packing those unchecked could fill the heap. */
-    private static void requireRoom(Table table, Alter alter) {
-        long added = alter.edits().stream()
-                .filter(edit -> edit instanceof SchemaEdit.Add add && !add.uniqueField())
-                .count();
-        long lanes = table.sources().stream()
-                .filter(source -> source.kind() == SourceKind.LOG)
-                .mapToLong(source -> source.lanes().count())
-                .sum();
-        Limits.atMost("bytes of new mappings", added * lanes * Long.BYTES, Limits.DEFINED_BYTES_PER_COMMIT);
     }
 
     /** Makes one edit, and says what it was. */

@@ -5,9 +5,11 @@ import io.fedcat.catalog.tables.Marks;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.table.Field;
-import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.MarkChain;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -23,6 +25,11 @@ final class MappingEditor {
     private final ListEditor<Field> byColumn;
     private Marks marks;
 
+    /** The columns whose marks readers need from now on, and those whose marks they no longer need. */
+    private final Set<Integer> marked = new TreeSet<>();
+
+    private final Set<Integer> unmarked = new TreeSet<>();
+
     /** @param version the id of the schema that is being made */
     MappingEditor(Source source, Marks marks, long version) {
         this.marks = marks;
@@ -30,7 +37,7 @@ final class MappingEditor {
         this.version = version;
         this.byColumn = new ListEditor<>(Field.PACKING, source.mapping(), Field::column, field -> key(field.name()));
         if (source.kind() == SourceKind.LOG) {
-            prune(source.lanes().start());
+            this.marks = marks.notPassedBy(source.lanes().start());
         }
     }
 
@@ -39,11 +46,15 @@ final class MappingEditor {
         if (source.kind() == SourceKind.LOG) {
             byColumn.put(logField(column, uniqueField));
             marks = marks.added(column.id(), source.lanes().end());
+            // Any key but a unique one may be in earlier records, so readers must be told where those end.
+            if (!uniqueField) {
+                marked.add(column.id());
+            }
             return;
         }
         // Here a fresh field is numbered by its column, and no other may use it.
         String name = Source.freshField(source.kind(), source.fieldOffset(), column);
-        byColumn.put(new Field(column.id(), name, version, false, LaneVector.EMPTY));
+        byColumn.put(new Field(column.id(), name, version, false));
         if (source.kind() == SourceKind.ROWS) {
             marks = marks.added(column.id(), source.lanes().revision());
         }
@@ -58,7 +69,8 @@ final class MappingEditor {
                     "expected a field of its own for '%s' in '%s'; found '%s', which another column has",
                     column.name(), source.name(), name);
         }
-        byColumn.put(new Field(column.id(), name, version, true, LaneVector.EMPTY));
+        byColumn.put(new Field(column.id(), name, version, true));
+        unmark(column);
     }
 
     /**
@@ -67,26 +79,34 @@ final class MappingEditor {
      */
     void exposeDigits(Column column) {
         Field field = byColumn.find(column.id()).orElseThrow();
-        byColumn.put(new Field(field.column(), field.name(), version, true, field.from()));
+        byColumn.put(new Field(field.column(), field.name(), version, true));
     }
 
     void drop(Column column) {
         byColumn.remove(column.id());
         marks = marks.dropped(column.id());
+        unmark(column);
     }
 
     Marks marks() {
         return marks;
     }
 
+    /** Once a log has no row left from before a column was added, all can do without its mark. */
     Source build() {
-        return new Source(
-                source.name(),
-                source.kind(),
-                source.location(),
-                source.fieldOffset(),
-                byColumn.build(),
-                source.bounds());
+        MarkChain shown = source.kind() == SourceKind.LOG
+                ? source.marks()
+                        .notPassedBy(source.lanes().start())
+                        .without(unmarked)
+                        .plus(marked, source.lanes().end())
+                : MarkChain.NONE;
+        return source.with(byColumn.build(), shown);
+    }
+
+    private void unmark(Column column) {
+        if (!marked.remove(column.id()) && !source.marks().isEmpty()) {
+            unmarked.add(column.id());
+        }
     }
 
     /** A fresh field must never have held values, so no other column may use it, before or after its own. */
@@ -123,7 +143,6 @@ final class MappingEditor {
         }
     }
 
-    /** Any key but a unique one may be in earlier records, so readers must be told where those end. */
     private Field logField(Column column, boolean unique) {
         String stem = Source.freshField(source.kind(), source.fieldOffset(), column);
         String ending = unique ? UNIQUE_INFIX + version : "";
@@ -131,24 +150,7 @@ final class MappingEditor {
             stem = stem + "_" + column.id();
         }
         requireNotKeptForLater(column, stem + ending);
-        return new Field(
-                column.id(),
-                stem + ending,
-                version,
-                false,
-                unique ? LaneVector.EMPTY : source.lanes().end());
-    }
-
-    /**
-     * Once a log has no row left from before a column was added, all can do without those positions. Ends only rise, so
-     * the first column that must keep them ends the search.
-     */
-    private void prune(LaneVector start) {
-        marks = marks.notPassedBy(start);
-        Fields.withPositions(source.mapping())
-                .takeWhile(field -> start.hasReached(field.from()))
-                .forEach(field -> byColumn.put(
-                        new Field(field.column(), field.name(), field.since(), field.exposed(), LaneVector.EMPTY)));
+        return new Field(column.id(), stem + ending, version, false);
     }
 
     private boolean isTaken(String name) {

@@ -12,24 +12,18 @@ public final class Fields {
     private static final long FIELD_BYTES = 100;
     private static final Function<List<Field>, Summary> SUMMARY = Summary::of;
 
-    private record Summary(long oldest, long newest, long positions, long nameLength, NameHashes names) {
+    private record Summary(long oldest, long newest, long nameLength, NameHashes names) {
         static Summary of(List<Field> fields) {
             long oldest = Long.MAX_VALUE;
             long newest = 0;
-            long positions = 0;
             long nameLength = 0;
             for (Field field : fields) {
                 oldest = Math.min(oldest, field.since());
                 newest = Math.max(newest, field.since());
-                positions += field.from().size();
                 nameLength += field.name().length();
             }
             return new Summary(
-                    oldest,
-                    newest,
-                    positions,
-                    nameLength,
-                    new NameHashes(fields.stream().map(Field::name)));
+                    oldest, newest, nameLength, new NameHashes(fields.stream().map(Field::name)));
         }
     }
 
@@ -43,12 +37,6 @@ public final class Fields {
         return where(mapping, summary -> summary.oldest <= schemaId).anyMatch(field -> field.since() <= schemaId);
     }
 
-    /** Those that still note a position in each lane, in the order in which they were added. */
-    public static Stream<Field> withPositions(List<Field> mapping) {
-        return where(mapping, summary -> summary.positions > 0)
-                .filter(field -> field.from().size() > 0);
-    }
-
     /** The fields of this name in any case, among a few others. */
     public static Stream<Field> perhapsNamed(List<Field> mapping, String name) {
         int hash = NameHashes.of(name);
@@ -60,7 +48,7 @@ public final class Fields {
         return FIELD_BYTES * mapping.size()
                 + PackedList.of(Field.PACKING, mapping)
                         .summaries(SUMMARY)
-                        .mapToLong(summary -> summary.nameLength + Long.BYTES * summary.positions)
+                        .mapToLong(Summary::nameLength)
                         .sum();
     }
 

@@ -3,13 +3,15 @@ package io.fedcat.catalog.tables;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.MarkChain;
 import io.fedcat.model.table.VectorDelta;
 import java.util.Map;
 import org.pcollections.TreePMap;
 
 /**
  * How far one source had got when each of its added columns was added: each lane's {@code end} in a log, and its revision
- * in a row store. Only the rules need them, so they are in no cut.
+ * in a row store. They are in no cut. Those that readers need are in the source's {@link MarkChain} too, which is smaller
+ * but has to be summed: a rule must find any lane of any mark at once, whatever a commit asks.
  *
  * <p>Columns that were added while the source stood still share a mark, which is kept under the id of the first.
  *

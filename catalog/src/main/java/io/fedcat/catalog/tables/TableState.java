@@ -96,7 +96,8 @@ public record TableState(
         long bytes = 0;
         for (Source source : table.sources()) {
             bytes += Fields.estimatedBytes(source.mapping());
-            bytes += Long.BYTES * marks(source.name()).positions();
+            bytes += Long.BYTES * marks(source.name()).positions()
+                    + source.marks().bytes();
             bytes += source.bounds() instanceof LaneBounds lanes ? LANE_BYTES * lanes.count() : 0;
         }
         return bytes;
@@ -108,6 +109,9 @@ public record TableState(
         expect(!ids.isEmpty() && Collections.max(ids) <= lastColumnId, "columns with ids that were issued");
         for (Source source : table.sources()) {
             expect(source.mapping().stream().map(Field::column).toList().equals(ids), "a field for each column");
+            expect(
+                    source.marks().isEmpty() || isMarkedInOrder(source, ids),
+                    "marks only for a log's columns, in order");
             if (source.bounds() instanceof LaneBounds lanes) {
                 int revisions = source.kind() == SourceKind.ROWS ? lanes.count() : 0;
                 expect(
@@ -120,6 +124,12 @@ public record TableState(
                         "no lane to start after its end");
             }
         }
+    }
+
+    private static boolean isMarkedInOrder(Source source, List<Integer> ids) {
+        List<Integer> marked = source.marks().columns();
+        return source.kind() == SourceKind.LOG
+                && ids.stream().filter(Set.copyOf(marked)::contains).toList().equals(marked);
     }
 
     private void expect(boolean holds, String expected) {

@@ -49,10 +49,11 @@ record StoredRow(String origin, int lane, long position, Map<String, Double> fie
 
     Row read(Schema schema, Source source) {
         Map<Integer, Double> values = new TreeMap<>();
+        Map<Integer, Long> firstPositions = source.marks().firstPositions(lane);
         for (int i = 0; i < schema.columns().size(); i++) {
             Column column = schema.columns().get(i);
             Field field = source.mapping().get(i);
-            if (source.kind() != SourceKind.LOG || position >= field.firstPosition(lane)) {
+            if (source.kind() != SourceKind.LOG || position >= firstPositions.getOrDefault(column.id(), 0L)) {
                 values.compute(column.id(), (id, old) -> Row.fit(column.type(), fields.get(field.name())));
             }
         }

@@ -16,7 +16,9 @@ public final class BoundsDelta {
     public static boolean fits(Table base, Table target) {
         boolean fits = base.id() == target.id() && base.schema() == target.schema();
         for (int i = 0; fits && i < base.sources().size(); i++) {
-            fits = base.sources().get(i).mapping() == target.sources().get(i).mapping();
+            Source was = base.sources().get(i);
+            Source is = target.sources().get(i);
+            fits = was.mapping() == is.mapping() && was.marks() == is.marks();
         }
         return fits;
     }

@@ -6,6 +6,7 @@ import io.fedcat.model.schema.Column;
 import io.fedcat.model.table.Field;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.MarkChain;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import java.util.ArrayList;
@@ -154,17 +155,18 @@ public final class Lineage {
     private static long layoutBytes(Table table) {
         long bytes = columnsOf(table).bytes();
         for (int i = 0; i < table.sources().size(); i++) {
-            bytes += mappingOf(table, i).bytes();
+            bytes += mappingOf(table, i).bytes() + marksOf(table, i).bytes();
         }
         return bytes;
     }
 
-    /** Roughly the memory that a version's schema and mappings take beyond what they share with another's. */
+    /** Roughly the memory that a version's schema, mappings and marks take beyond what they share with another's. */
     private static long layoutBytesBeyond(Table version, Table other) {
         long bytes = SCHEMA_BYTES + columnsOf(version).bytesBeyond(columnsOf(other));
         for (int i = 0; i < version.sources().size(); i++) {
             PackedList<Field> own = mappingOf(version, i);
             bytes += i < other.sources().size() ? own.bytesBeyond(mappingOf(other, i)) : own.bytes();
+            bytes += marksOf(version, i).bytesBeyond(marksOf(other, i));
         }
         return bytes;
     }
@@ -177,7 +179,11 @@ public final class Lineage {
         return PackedList.of(Field.PACKING, table.sources().get(source).mapping());
     }
 
-    /** A schema's id is the version that made it, so every copy from then up to this version has these mappings too. */
+    private static MarkChain marksOf(Table table, int source) {
+        return source < table.sources().size() ? table.sources().get(source).marks() : MarkChain.NONE;
+    }
+
+    /** A schema's id is the version that made it, so every copy from then up to this version has these mappings and marks. */
     private static boolean sharesSchema(Table version, long held) {
         return held >= version.schema().id() && held <= version.changedAt();
     }

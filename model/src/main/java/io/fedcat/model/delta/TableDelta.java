@@ -12,6 +12,7 @@ import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Manifest;
+import io.fedcat.model.table.MarkChain;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
@@ -70,6 +71,13 @@ public final class TableDelta {
             }
             ListDelta.write(out, known ? base.sources().get(i).mapping() : List.of(), source.mapping(), Field.PACKING);
             writeBounds(out, known ? base.sources().get(i).bounds() : noBounds(source.kind()), source.bounds());
+            if (source.kind() == SourceKind.LOG) {
+                source.marks()
+                        .write(
+                                out,
+                                known ? base.sources().get(i).marks() : MarkChain.NONE,
+                                source.lanes().start());
+            }
         }
     }
 
@@ -83,8 +91,11 @@ public final class TableDelta {
             boolean known = in.upTo(i < base.sources().size() ? 1 : 0) == 1;
             Source old = known ? base.sources().get(i) : readStore(in);
             List<Field> mapping = ListDelta.read(in, old.mapping(), Limits.COLUMNS_PER_TABLE, Field.PACKING);
-            sources[i] = new Source(
-                    old.name(), old.kind(), old.location(), old.fieldOffset(), mapping, readBounds(in, old.bounds()));
+            Bounds bounds = readBounds(in, old.bounds());
+            MarkChain marks = old.kind() == SourceKind.LOG
+                    ? MarkChain.read(in, old.marks(), ((LaneBounds) bounds).start())
+                    : MarkChain.NONE;
+            sources[i] = new Source(old.name(), old.kind(), old.location(), old.fieldOffset(), mapping, bounds, marks);
         }
         return new Table(base.name(), id, changedAt, schema, List.of(sources));
     }

@@ -1,6 +1,5 @@
 package io.fedcat.model.table;
 
-import io.fedcat.model.codec.Omittable;
 import io.fedcat.model.codec.Packing;
 
 /**
@@ -12,20 +11,7 @@ import io.fedcat.model.codec.Packing;
  * @param since the id of the schema that last set this field
  * @param exposed whether setting it may have changed what rows already in the source read as. A remap does, and so
  *     does attaching the source; adding a column does not.
- * @param from set in a log for a column that was added under a key which earlier records may have. It holds each lane's
- *     {@code end} at that moment, and <b>positions below it read as null</b> whatever their records hold. A lane with no
- *     entry is mapped throughout. A later alter drops the entries once every lane's {@code start} has passed them.
  */
-public record Field(
-        int column,
-        String name,
-        long since,
-        boolean exposed,
-        @Omittable LaneVector from) {
+public record Field(int column, String name, long since, boolean exposed) {
     public static final Packing<Field> PACKING = new FieldPacking();
-
-    /** The first position of a log lane at which this field has values. */
-    public long firstPosition(int lane) {
-        return lane < from.size() ? from.get(lane) : 0;
-    }
 }

@@ -1,5 +1,6 @@
 package io.fedcat.model.table;
 
+import io.fedcat.model.codec.Omittable;
 import io.fedcat.model.codec.PackedList;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Column;
@@ -11,11 +12,23 @@ import java.util.List;
  * @param location where to find the store. The catalog never opens it. It must hold no credentials.
  * @param fieldOffset how many field numbers the store had used before it was attached. See {@link #freshField}.
  * @param mapping one field for each column, in the schema's order
+ * @param marks where a log's added columns begin. Other sources have none. Like the mapping, they change only with the schema.
  */
 public record Source(
-        String name, SourceKind kind, String location, int fieldOffset, List<Field> mapping, Bounds bounds) {
+        String name,
+        SourceKind kind,
+        String location,
+        int fieldOffset,
+        List<Field> mapping,
+        Bounds bounds,
+        @Omittable MarkChain marks) {
     public Source {
         mapping = PackedList.of(Field.PACKING, mapping);
+    }
+
+    /** A source with no marks. */
+    public Source(String name, SourceKind kind, String location, int fieldOffset, List<Field> mapping, Bounds bounds) {
+        this(name, kind, location, fieldOffset, mapping, bounds, MarkChain.NONE);
     }
 
     /**
@@ -47,6 +60,10 @@ public record Source(
     }
 
     public Source with(Bounds newBounds) {
-        return new Source(name, kind, location, fieldOffset, mapping, newBounds);
+        return new Source(name, kind, location, fieldOffset, mapping, newBounds, marks);
+    }
+
+    public Source with(List<Field> newMapping, MarkChain newMarks) {
+        return new Source(name, kind, location, fieldOffset, newMapping, bounds, newMarks);
     }
 }

@@ -42,6 +42,27 @@ public final class VectorDelta {
         readRuns(in, size, in.upTo(size), null);
     }
 
+    /** One lane's difference, from a vector that has been checked. The runs before its own are passed over unread. */
+    static long differenceAt(ByteReader in, int lane) {
+        in.number();
+        for (long first = 0, run = in.number(); run > 0; first += run, run = in.number()) {
+            first += in.number();
+            long least = in.signed();
+            int width = in.upTo(Long.BYTES);
+            if (lane < first) {
+                break;
+            }
+            if (lane < first + run) {
+                long[] difference = {0};
+                in.skip((lane - first) * width);
+                in.raise(difference, 0, 1, least, width);
+                return difference[0];
+            }
+            in.skip(run * width);
+        }
+        return 0;
+    }
+
     /** Writes the differences up to the first that is 0, and says how many those are. */
     private static int writeRun(ByteWriter out, int skipped, long[] differences, int available) {
         long least = Long.MAX_VALUE;

@@ -6,7 +6,6 @@ import io.fedcat.model.Limits;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Field;
-import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Manifest;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,11 +37,7 @@ class PackedListTest {
                 random,
                 Field.PACKING,
                 () -> new Field(
-                        random.nextInt(Integer.MAX_VALUE),
-                        text(random),
-                        random.nextLong(),
-                        random.nextBoolean(),
-                        LaneVector.of(random.longs(random.nextInt(3)).toArray())));
+                        random.nextInt(Integer.MAX_VALUE), text(random), random.nextLong(), random.nextBoolean()));
     }
 
     @Property(tries = 10)
@@ -50,17 +45,11 @@ class PackedListTest {
         Random random = new Random(seed);
         List<Field> plain = new ArrayList<>();
         for (int id = 0; id < 30; id++) {
-            long[] from = random.longs(random.nextBoolean() ? 0 : random.nextInt(20_000))
-                    .toArray();
-            plain.add(new Field(id, "f", 1, false, LaneVector.of(from)));
+            plain.add(new Field(id, "f".repeat(random.nextBoolean() ? 1 : random.nextInt(160_000)), 1, false));
         }
         PackedList<Field> before = PackedList.of(Field.PACKING, plain);
         int index = random.nextInt(plain.size());
-        LaneVector from = plain.get(index).from();
-        int last = Math.max(0, from.size() - 1);
-        plain.set(
-                index,
-                new Field(index, "f", 1, false, from.edit(last + 1).set(last, 7).build()));
+        plain.set(index, new Field(index, plain.get(index).name(), 1, true));
         PackedList<Field> after = PackedList.of(Field.PACKING, plain);
 
         assertThat(before.sameFrom(0, after, 0)).isEqualTo(index);

@@ -16,6 +16,7 @@ import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Manifest;
+import io.fedcat.model.table.MarkChain;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
@@ -25,7 +26,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -89,15 +92,23 @@ class TableDeltaTest {
         List<Source> sources = new ArrayList<>();
         for (int i = random.nextInt(4); i > 0; i--) {
             SourceKind kind = List.of(SourceKind.values()).get(random.nextInt(3));
-            List<Field> mapping = some(random, id -> new Field(id, "é" + id, id, id % 2 == 0, LaneVector.zeros(id)));
+            List<Field> mapping = some(random, id -> new Field(id, "é" + id, id, id % 2 == 0));
             Bounds bounds = kind == SourceKind.FILES
                     ? new FileBounds(
                             random.nextBoolean() ? null : new Snapshot(-random.nextInt(2), "m", 1),
                             some(random, id -> new Manifest("t" + id, id, id)))
                     : new LaneBounds(vector(random), vector(random), vector(random));
-            sources.add(new Source("s", kind, "/s", 0, mapping, bounds));
+            sources.add(new Source(
+                    "s", kind, "/s", 0, mapping, bounds, kind == SourceKind.LOG ? marks(random) : MarkChain.NONE));
         }
         return new Table(NAME, random.nextInt(3), random.nextInt(3), new Schema(random.nextInt(3), columns), sources);
+    }
+
+    private static MarkChain marks(Random random) {
+        NavigableMap<Integer, LaneVector> marks = new TreeMap<>();
+        some(random, id -> id)
+                .forEach(id -> marks.put(id, LaneVector.zeros(20 * id + 1).with(id, id / 2)));
+        return random.nextInt(4) == 0 ? MarkChain.NONE : MarkChain.of(marks);
     }
 
     private static <T> List<T> some(Random random, IntFunction<T> item) {

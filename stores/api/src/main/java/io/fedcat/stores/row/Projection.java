@@ -12,23 +12,27 @@ import org.jspecify.annotations.Nullable;
 /**
  * Some of a table's columns, with the fields that one source keeps them in. Every row of a log or a row store becomes
  * the table's through {@link #fit}, for movers and queries alike. That is why a hand-off can change no row.
- *
- * @param fields one for each column
  */
-public record Projection(long schemaId, String source, SourceKind kind, List<Column> columns, List<Field> fields) {
-    public Projection {
-        columns = List.copyOf(columns);
-        fields = List.copyOf(fields);
+public final class Projection {
+    private final long schemaId;
+    private final String source;
+    private final SourceKind kind;
+    private final List<Column> columns;
+    private final List<Field> fields;
+    private final FirstPositions firstPositions;
+
+    private Projection(long schemaId, Source source, List<Column> columns, List<Field> fields) {
+        this.schemaId = schemaId;
+        this.source = source.name();
+        this.kind = source.kind();
+        this.columns = List.copyOf(columns);
+        this.fields = List.copyOf(fields);
+        this.firstPositions = new FirstPositions(source.marks(), this.fields);
     }
 
     /** Every column, in the schema's order. */
     public static Projection all(Table table, Source source) {
-        return new Projection(
-                table.schema().id(),
-                source.name(),
-                source.kind(),
-                table.schema().columns(),
-                source.mapping());
+        return new Projection(table.schema().id(), source, table.schema().columns(), source.mapping());
     }
 
     /** These columns of the table's schema, in this order. There may be none. */
@@ -36,7 +40,28 @@ public record Projection(long schemaId, String source, SourceKind kind, List<Col
         List<Field> fields = columns.stream()
                 .map(column -> source.mapping().get(table.schema().columns().indexOf(column)))
                 .toList();
-        return new Projection(table.schema().id(), source.name(), source.kind(), columns, fields);
+        return new Projection(table.schema().id(), source, columns, fields);
+    }
+
+    public long schemaId() {
+        return schemaId;
+    }
+
+    public String source() {
+        return source;
+    }
+
+    public SourceKind kind() {
+        return kind;
+    }
+
+    public List<Column> columns() {
+        return columns;
+    }
+
+    /** One for each column. */
+    public List<Field> fields() {
+        return fields;
     }
 
     public int size() {
@@ -52,10 +77,11 @@ public record Projection(long schemaId, String source, SourceKind kind, List<Col
         if (values.length != size()) {
             throw misfit(lane, position, "expected %d values; found %d".formatted(size(), values.length));
         }
+        long[] first = firstPositions.in(lane);
         for (int i = 0; i < values.length; i++) {
             Column column = columns.get(i);
             // A log's records may have used this key before the column was added, for something else.
-            boolean mapped = kind != SourceKind.LOG || position >= fields.get(i).firstPosition(lane);
+            boolean mapped = kind != SourceKind.LOG || position >= first[i];
             Object stored = mapped ? values[i] : null;
             if (stored == null && column.key()) {
                 throw misfit(lane, position, "expected a value for the key '%s'; found none".formatted(column.name()));

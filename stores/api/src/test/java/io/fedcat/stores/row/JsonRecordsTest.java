@@ -6,12 +6,20 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.Schema;
 import io.fedcat.model.table.Field;
+import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.MarkChain;
+import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
 import io.fedcat.stores.error.MisfitException;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -86,18 +94,18 @@ class JsonRecordsTest {
     }
 
     @Test
-    void eachColumnStartsWhereItsFieldSays() {
-        Projection columns = new Projection(
-                1,
-                "log",
-                SourceKind.LOG,
-                List.of(column("long", false), column("double", false), column("string", false)),
-                List.of(
-                        field("a", LaneVector.of(99, 99)),
-                        field("b", LaneVector.of(0, 0, 9)),
-                        field("c", LaneVector.of(0, 0, 10))));
+    void eachColumnStartsAtItsMark() {
+        MarkChain marks = MarkChain.NONE
+                .plus(List.of(1), LaneVector.of(99, 99))
+                .plus(List.of(2), LaneVector.of(99, 99, 9))
+                .plus(List.of(3), LaneVector.of(99, 99, 10));
+        Projection columns = ofLog(
+                marks, column(1, "a", "long", false), column(2, "b", "double", false), column(3, "c", "string", false));
 
         assertThat(decode(columns, "{\"a\":5,\"b\":5,\"c\":5}").values()).containsExactly(5L, 5.0, null);
+        @Nullable Object[] inAnotherLane = {5L, 5L, "5"};
+        columns.fit(1, 98, inAnotherLane);
+        assertThat(inAnotherLane).containsOnlyNulls();
     }
 
     private static Row decode(Projection columns, String record) {
@@ -106,15 +114,20 @@ class JsonRecordsTest {
     }
 
     private static Projection oneColumn(String type, boolean key) {
-        return new Projection(
-                1, "log", SourceKind.LOG, List.of(column(type, key)), List.of(field("v", LaneVector.EMPTY)));
+        return ofLog(MarkChain.NONE, column(1, "value", type, key));
     }
 
-    private static Column column(String type, boolean key) {
-        return new Column(1, "value", ColumnType.parse(type), key);
+    private static Column column(int id, String name, String type, boolean key) {
+        return new Column(id, name, ColumnType.parse(type), key);
     }
 
-    private static Field field(String key, LaneVector from) {
-        return new Field(1, key, 1, false, from);
+    /** A column's key in the records is the first letter of its name. */
+    private static Projection ofLog(MarkChain marks, Column... columns) {
+        List<Field> fields = Stream.of(columns)
+                .map(column -> new Field(column.id(), column.name().substring(0, 1), 1, false))
+                .toList();
+        Source log = new Source("log", SourceKind.LOG, "/log", 0, fields, LaneBounds.NONE, marks);
+        return Projection.all(
+                new Table(TableName.parse("a.b"), 1, 1, new Schema(1, List.of(columns)), List.of(log)), log);
     }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.fedcat.model.claim.FileToken;
 import io.fedcat.model.table.FileBounds;
-import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.SourceKind;
@@ -124,7 +123,7 @@ public abstract class FileStoreContract extends StoreContract {
     void aColumnThatIsMappedToAFieldOfAnotherTypeHasNoRange() {
         events = events.add(3, "weight", "int");
         FileBounds written = bounds(null, write(1, List.of(Row.of(Origin.UNKNOWN, 0, 5L, "pear", 7))));
-        Fixture remapped = events.drop("weight").map("note", "3", LaneVector.EMPTY);
+        Fixture remapped = events.drop("weight").map("note", "3");
         FileBounds folded = bounds(files.fold(2, remapped.all(), written));
 
         assertThat(list(written, remapped.only("note")).get(0).ranges()).isEmpty();

@@ -9,6 +9,7 @@ import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Manifest;
+import io.fedcat.model.table.MarkChain;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
@@ -72,10 +73,17 @@ public record Fixture(Table table) {
         return with(columns, source().mapping());
     }
 
-    public Fixture map(String name, String field, LaneVector from) {
+    public Fixture map(String name, String field) {
         List<Field> mapping = new ArrayList<>(source().mapping());
-        mapping.set(indexOf(name), new Field(table.schema().column(name).id(), field, nextSchemaId(), true, from));
+        mapping.set(indexOf(name), new Field(table.schema().column(name).id(), field, nextSchemaId(), true));
         return with(table.schema().columns(), mapping);
+    }
+
+    /** Gives a log's newest column its mark. */
+    public Fixture marked(String name, LaneVector end) {
+        MarkChain marks =
+                source().marks().plus(List.of(table.schema().column(name).id()), end);
+        return new Fixture(table.with(source().with(source().mapping(), marks)));
     }
 
     /** What is retained of a log or row store, read at the version that made this schema. */
@@ -121,13 +129,12 @@ public record Fixture(Table table) {
         List<Field> mapping = new ArrayList<>(source().mapping());
         String field = Source.freshField(source().kind(), 0, column);
         columns.add(column);
-        mapping.add(new Field(column.id(), field, nextSchemaId(), false, LaneVector.EMPTY));
+        mapping.add(new Field(column.id(), field, nextSchemaId(), false));
         return with(columns, mapping);
     }
 
     private Fixture with(List<Column> columns, List<Field> mapping) {
-        Source old = source();
-        Source source = new Source(SOURCE, old.kind(), old.location(), 0, mapping, old.bounds());
+        Source source = source().with(mapping, source().marks());
         Schema schema = new Schema(nextSchemaId(), columns);
         return new Fixture(new Table(table.name(), table.id(), schema.id(), schema, List.of(source)));
     }

@@ -66,7 +66,7 @@ public abstract class LogStoreContract extends StoreContract {
     @Test
     void aColumnThatIsAddedAgainDoesNotShowOldValues() {
         long added = log.append(0, records("{'id':1,'note':'old'}"));
-        Fixture again = events.drop("note").add(3, "note", "int").map("note", "note", LaneVector.of(added));
+        Fixture again = events.drop("note").add(3, "note", "int").marked("note", LaneVector.of(added));
         long end = log.append(0, records("{'id':2,'note':7}"));
 
         assertThat(column(1, log.read(LaneRange.of(0, 0, end), again.all()))).containsExactly(null, 7);

@@ -11,7 +11,6 @@ import io.fedcat.model.change.ColumnSpec;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.FileBounds;
-import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.SourceKind;
@@ -74,9 +73,8 @@ class AttachedTableTest {
         assertThat(spec.mapping()).isEqualTo(Map.of("id", "2", "note", "3"));
         assertThat(spec.fieldOffset()).isEqualTo(3);
         SourceSpec.ExistingSnapshot existing = Objects.requireNonNull(spec.snapshot());
-        Fixture events = Fixture.of(SourceKind.FILES, spec.location())
-                .map("id", "2", LaneVector.EMPTY)
-                .map("note", "3", LaneVector.EMPTY);
+        Fixture events =
+                Fixture.of(SourceKind.FILES, spec.location()).map("id", "2").map("note", "3");
         FileStore store = stores.files(events.table(), events.source());
 
         Snapshot snapshot = new Snapshot(existing.id(), existing.metadata(), 1);

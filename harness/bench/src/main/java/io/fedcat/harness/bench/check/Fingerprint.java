@@ -9,6 +9,7 @@ import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Manifest;
+import io.fedcat.model.table.MarkChain;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
@@ -17,7 +18,7 @@ import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * 64 bits that depend on all of a table: its ids, schema, mappings and bounds.
+ * 64 bits that depend on all of a table: its ids, schema, mappings, marks and bounds.
  *
  * <p>A client's next cut shares with its last whatever did not change, and both are immutable. So the next fingerprint
  * is made from the last, at a cost that follows the change. It is the same value as one made afresh.
@@ -72,7 +73,9 @@ public final class Fingerprint {
     private boolean sharesLists(Table other) {
         boolean same = other.schema().columns() == table.schema().columns();
         for (int i = 0; same && i < other.sources().size(); i++) {
-            same = other.sources().get(i).mapping() == table.sources().get(i).mapping();
+            Source was = table.sources().get(i);
+            Source is = other.sources().get(i);
+            same = is.mapping() == was.mapping() && is.marks() == was.marks();
         }
         return same;
     }
@@ -107,6 +110,7 @@ public final class Fingerprint {
                     join(join(join(hash, source.name()), source.kind().name()), source.location()),
                     source.fieldOffset());
             hash = join(hash, Field.PACKING, source.mapping());
+            hash = join(hash, source.marks());
         }
         return hash;
     }
@@ -140,6 +144,11 @@ public final class Fingerprint {
             sum -= LANE_FACTORS[lane] * from.get(lane);
         }
         return sum;
+    }
+
+    private static long join(long hash, MarkChain marks) {
+        long oldest = change(LaneVector.EMPTY, marks.oldest(), SCRATCH.get());
+        return join(join(join(hash, marks.oldest().size()), oldest), marks.checksumOfLinks());
     }
 
     private static long join(long hash, LaneBounds lanes) {

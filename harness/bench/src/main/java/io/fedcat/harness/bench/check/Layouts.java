@@ -29,8 +29,7 @@ final class Layouts {
         List<Source> sources = new ArrayList<>();
         for (SourceSpec spec : definition.sources()) {
             List<Field> mapping = columns.stream()
-                    .map(column -> new Field(
-                            column.id(), Source.freshField(spec.kind(), 0, column), version, true, LaneVector.EMPTY))
+                    .map(column -> new Field(column.id(), Source.freshField(spec.kind(), 0, column), version, true))
                     .toList();
             sources.add(new Source(spec.name(), spec.kind(), spec.location(), 0, mapping, emptyBounds(spec)));
         }
@@ -41,10 +40,11 @@ final class Layouts {
     static Table altered(Table table, SchemaEdit edit, int freeId, long version) {
         List<Column> columns = new ArrayList<>(table.schema().columns());
         List<Source> sources = new ArrayList<>(table.sources());
-        if (edit instanceof SchemaEdit.Add add && add.uniqueField()) {
+        if (edit instanceof SchemaEdit.Add add) {
             Column added = new Column(freeId, add.column(), add.type(), false);
             columns.add(added);
-            sources.replaceAll(source -> remapped(source, fields -> fields.add(uniqueField(added, source, version))));
+            sources.replaceAll(source ->
+                    remapped(source, fields -> fields.add(addedField(added, add.uniqueField(), source, version))));
         } else if (edit instanceof SchemaEdit.Rename rename) {
             Column old = table.schema().column(edit.column());
             columns.set(columns.indexOf(old), new Column(old.id(), rename.to(), old.type(), old.key()));
@@ -68,16 +68,21 @@ final class Layouts {
         };
     }
 
-    private static Field uniqueField(Column column, Source source, long version) {
-        String name =
-                Source.freshField(source.kind(), 0, column) + (source.kind() == SourceKind.LOG ? "__v" + version : "");
-        return new Field(column.id(), name, version, false, LaneVector.EMPTY);
+    /** A log's key may still be that of a column which was renamed. */
+    private static Field addedField(Column column, boolean unique, Source source, long version) {
+        String name = Source.freshField(source.kind(), 0, column);
+        if (source.kind() == SourceKind.LOG && unique) {
+            name += "__v" + version;
+        } else if (source.kind() == SourceKind.LOG
+                && source.mapping().stream().map(Field::name).anyMatch(name::equals)) {
+            name += "_" + column.id();
+        }
+        return new Field(column.id(), name, version, false);
     }
 
     private static Source remapped(Source source, Consumer<List<Field>> edit) {
         List<Field> fields = new ArrayList<>(source.mapping());
         edit.accept(fields);
-        return new Source(
-                source.name(), source.kind(), source.location(), source.fieldOffset(), fields, source.bounds());
+        return source.with(fields, source.marks());
     }
 }

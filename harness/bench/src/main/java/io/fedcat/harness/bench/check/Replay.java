@@ -16,13 +16,16 @@ import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Manifest;
+import io.fedcat.model.table.MarkChain;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
@@ -35,6 +38,9 @@ import java.util.TreeMap;
 public final class Replay {
     /** The last revision that corrected each row that is still in the row store. */
     private final NavigableMap<Long, Long> corrected = new TreeMap<>();
+
+    /** By log and column, the marks that cuts must show. They are plain here, and are chained afresh at each alter. */
+    private Map<String, NavigableMap<Integer, LaneVector>> marks = Map.of();
 
     private Table table;
     private int freeColumnId;
@@ -66,6 +72,11 @@ public final class Replay {
         } else if (change instanceof Alter alter) {
             require(alter.schemaId() == table.schema().id(), ErrorCode.SCHEMA_CHANGED, change);
             next = Layouts.altered(table, alter.edits().get(0), freeColumnId, version);
+            for (Map.Entry<String, NavigableMap<Integer, LaneVector>> each :
+                    marksAfter(alter.edits().get(0)).entrySet()) {
+                Source log = next.source(each.getKey());
+                next = next.with(log.with(log.mapping(), MarkChain.of(each.getValue())));
+            }
         } else if (change instanceof Seal) {
             next = table;
         } else {
@@ -76,6 +87,9 @@ public final class Replay {
 
     /** Applies a change, given what {@link #decide} made of it. */
     public void apply(Change change, Table next) {
+        if (change instanceof Alter alter) {
+            marks = marksAfter(alter.edits().get(0));
+        }
         table = next;
         if (change instanceof Correct correct) {
             correct.positions().forEach(row -> corrected.put(row, correct.revision() + 1));
@@ -85,6 +99,24 @@ public final class Replay {
         } else if (change instanceof Alter alter && alter.edits().get(0) instanceof SchemaEdit.Add) {
             freeColumnId++;
         }
+    }
+
+    private Map<String, NavigableMap<Integer, LaneVector>> marksAfter(SchemaEdit edit) {
+        Map<String, NavigableMap<Integer, LaneVector>> after = new HashMap<>();
+        for (Source source : table.sources()) {
+            if (source.kind() != SourceKind.LOG) {
+                continue;
+            }
+            NavigableMap<Integer, LaneVector> own = new TreeMap<>(marks.getOrDefault(source.name(), new TreeMap<>()));
+            own.values().removeIf(source.lanes().start()::hasReached);
+            if (edit instanceof SchemaEdit.Add add && !add.uniqueField()) {
+                own.put(freeColumnId, source.lanes().end());
+            } else if (edit instanceof SchemaEdit.Drop) {
+                own.remove(table.schema().column(edit.column()).id());
+            }
+            after.put(source.name(), own);
+        }
+        return after;
     }
 
     private static Source published(Source source, List<LaneRange> ranges) {

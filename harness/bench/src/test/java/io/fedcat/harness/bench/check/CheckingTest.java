@@ -21,6 +21,7 @@ import io.fedcat.model.table.Field;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.MarkChain;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
@@ -113,12 +114,17 @@ class CheckingTest {
         LaneBounds lanes = log.lanes();
         List<Field> swapped = new ArrayList<>(log.mapping());
         Collections.swap(swapped, 1, 2);
+        MarkChain marked = MarkChain.NONE.plus(List.of(2), lanes.start());
         List<Table> tables = List.of(
                 right,
                 right.with(log.with(new LaneBounds(
                         lanes.start(), lanes.end().with(255, lanes.end().get(255) + 1), lanes.revision()))),
                 right.with(log.with(new LaneBounds(lanes.end(), lanes.start(), lanes.revision()))),
                 right.with(new Source(log.name(), log.kind(), log.location(), 0, swapped, lanes)),
+                right.with(log.with(log.mapping(), marked)),
+                right.with(log.with(log.mapping(), MarkChain.NONE.plus(List.of(2), lanes.end()))),
+                right.with(log.with(log.mapping(), marked.plus(List.of(3), lanes.start()))),
+                right.with(log.with(log.mapping(), marked.plus(List.of(3), lanes.end()))),
                 right.with(right.source(TablePlan.FILES).with(FileBounds.NONE)),
                 new Table(
                         right.name(),

@@ -31,6 +31,17 @@ import java.util.stream.Stream;
 final class CutCheck {
     private record Compared(int number, long expectedChangedAt) {}
 
+    /**
+     * All that a reader acts on. The rest is the catalog's own bookkeeping, which need only be equal in equal cuts.
+     *
+     * @param firstValues for each log and column, the first position of each lane that shows a value
+     */
+    record Promised(Table table, Map<TableState.Added, LaneVector> firstValues) {}
+
+    private interface MarkOf {
+        long in(Source log, Field field, int lane);
+    }
+
     private final Evidence evidence;
     private final Findings findings;
     private final Map<Compared, Boolean> compared = new HashMap<>();
@@ -81,18 +92,16 @@ final class CutCheck {
 
     private void compare(CutRead cut, int number) {
         Table seen = evidence.recording().table(number);
-        Table expected = evidence.replay()
-                .at(seen.name(), cut.version())
-                .map(TableState::shown)
-                .orElse(null);
+        TableState expected = evidence.replay().at(seen.name(), cut.version()).orElse(null);
         if (expected == null) {
             findings.violated(Promise.ONE_VERSION, "no saved commit had created " + seen.name() + " by " + cut);
             return;
         }
         boolean same = compared.computeIfAbsent(
-                new Compared(number, expected.changedAt()),
+                new Compared(number, expected.table().changedAt()),
                 key -> promised(seen).equals(promised(expected)));
-        Submission last = requireNonNull(evidence.ledger().commits().get(expected.changedAt()));
+        Submission last =
+                requireNonNull(evidence.ledger().commits().get(expected.table().changedAt()));
         Supplier<String> difference = () -> "%s: %s. The last commit to the table was %s"
                 .formatted(cut, difference(promised(expected), promised(seen)), last);
         findings.expect(Promise.ONE_VERSION, same, difference);
@@ -113,31 +122,51 @@ final class CutCheck {
         }
     }
 
-    private static String difference(Table expected, Table seen) {
-        Function<Table, List<?>> parts = table -> Stream.of(
-                        Stream.of(table.schema()),
-                        table.sources().stream().map(source -> List.of(source.name(), source.bounds())),
-                        table.sources().stream()
+    private static String difference(Promised expected, Promised seen) {
+        Function<Promised, List<?>> parts = promised -> Stream.of(
+                        Stream.of(promised.table.schema()),
+                        promised.firstValues.entrySet().stream(),
+                        promised.table.sources().stream().map(source -> List.of(source.name(), source.bounds())),
+                        promised.table.sources().stream()
                                 .map(source -> List.of(source.name(), source.location(), source.mapping())),
-                        Stream.of("changed_at " + table.changedAt()))
+                        Stream.of("changed_at " + promised.table.changedAt()))
                 .flatMap(Function.identity())
                 .toList();
         List<?> missing = new ArrayList<>(parts.apply(expected));
         missing.removeAll(parts.apply(seen));
         List<?> extra = new ArrayList<>(parts.apply(seen));
         extra.removeAll(parts.apply(expected));
-        return "expected " + seen.name() + " to have " + missing + "; found " + extra;
+        return "expected " + seen.table.name() + " to have " + missing + "; found " + extra;
     }
 
-    /** All that a reader acts on. The rest is the catalog's own bookkeeping, which need only be equal in equal cuts. */
-    static Table promised(Table table) {
+    static Promised promised(Table seen) {
+        Map<List<?>, Map<Integer, Long>> byLane = new HashMap<>();
+        return promised(
+                seen,
+                (log, field, lane) -> byLane.computeIfAbsent(
+                                List.of(log.name(), lane), unused -> log.marks().firstPositions(lane))
+                        .getOrDefault(field.column(), 0L));
+    }
+
+    static Promised promised(TableState expected) {
+        return promised(expected.table(), expected::shownMark);
+    }
+
+    private static Promised promised(Table table, MarkOf marks) {
+        Map<TableState.Added, LaneVector> firstValues = new HashMap<>();
+        for (Source source : table.sources()) {
+            source.mapping()
+                    .forEach(field -> firstValues.put(
+                            new TableState.Added(source.name(), field.column()),
+                            firstVisibleValues(source, field, marks)));
+        }
         List<Source> sources = table.sources().stream().map(CutCheck::promised).toList();
-        return new Table(table.name(), 0, table.changedAt(), table.schema(), sources);
+        return new Promised(new Table(table.name(), 0, table.changedAt(), table.schema(), sources), firstValues);
     }
 
     private static Source promised(Source source) {
         List<Field> mapping = source.mapping().stream()
-                .map(field -> new Field(field.column(), field.name(), 0, false, firstVisibleValues(source, field)))
+                .map(field -> new Field(field.column(), field.name(), 0, false))
                 .toList();
         Bounds bounds = source.bounds();
         if (bounds instanceof FileBounds files && files.snapshot() != null) {
@@ -147,12 +176,12 @@ final class CutCheck {
         return new Source(source.name(), source.kind(), source.location(), source.fieldOffset(), mapping, bounds);
     }
 
-    private static LaneVector firstVisibleValues(Source source, Field field) {
+    private static LaneVector firstVisibleValues(Source source, Field field, MarkOf marks) {
         if (source.kind() != SourceKind.LOG) {
             return LaneVector.EMPTY;
         }
         return LaneVector.of(IntStream.range(0, source.lanes().count())
-                .mapToLong(lane -> Math.max(source.lanes().start().get(lane), field.firstPosition(lane)))
+                .mapToLong(lane -> Math.max(source.lanes().start().get(lane), marks.in(source, field, lane)))
                 .toArray());
     }
 }

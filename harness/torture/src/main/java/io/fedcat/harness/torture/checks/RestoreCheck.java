@@ -67,16 +67,16 @@ record RestoreCheck(Evidence evidence, Findings findings) {
     }
 
     private void compare(Restored restored, Table found) {
-        Optional<Table> expected =
-                evidence.replay().at(found.name(), restored.backupVersion()).map(TableState::shown);
+        Optional<TableState> expected = evidence.replay().at(found.name(), restored.backupVersion());
         findings.expect(
                 Promise.BACKUP_IS_ONE_VERSION,
-                expected.map(RestoreCheck::content).equals(Optional.of(content(found))),
+                expected.map(state -> content(CutCheck.promised(state)))
+                        .equals(Optional.of(content(CutCheck.promised(found)))),
                 () -> "the backup of %s has version %d. Expected %s; found %s"
                         .formatted(restored.call(), restored.backupVersion(), expected, found));
     }
 
-    private static List<?> content(Table table) {
-        return List.of(table.schema(), CutCheck.promised(table).sources());
+    private static List<?> content(CutCheck.Promised promised) {
+        return List.of(promised.table().schema(), promised.table().sources(), promised.firstValues());
     }
 }

@@ -99,7 +99,7 @@ final class RowCheck {
             for (long position = batch.from(); position < published; position++) {
                 Amendment amendment = amended.get(Cargo.id(batch.lane(), position));
                 if (amendment == null || amendment.amount() != null) {
-                    counter.add(row(log, batch, position, amendment));
+                    counter.add(row(state, log, batch, position, amendment));
                 }
             }
         }
@@ -108,7 +108,8 @@ final class RowCheck {
         return tallies;
     }
 
-    private static List<@Nullable Long> row(Source log, Appended batch, long position, @Nullable Amendment amendment) {
+    private static List<@Nullable Long> row(
+            TableState state, Source log, Appended batch, long position, @Nullable Amendment amendment) {
         long id = Cargo.id(batch.lane(), position);
         List<@Nullable Long> values = new ArrayList<>();
         for (Field field : log.mapping()) {
@@ -118,7 +119,8 @@ final class RowCheck {
             } else if (field.column() == Cargo.AMOUNT_COLUMN && amendment != null) {
                 values.add(amendment.amount());
             } else {
-                values.add(salt == null || position < field.firstPosition(batch.lane()) ? null : Cargo.value(id, salt));
+                values.add(
+                        salt == null || position < state.mark(log, field, batch.lane()) ? null : Cargo.value(id, salt));
             }
         }
         return values;

@@ -192,8 +192,7 @@ final class Story {
 
     private Source source(int index, String key, String amount, Bounds bounds) {
         SourceSpec spec = creation.sources().get(index);
-        List<Field> mapping = List.of(
-                new Field(1, key, 1, false, LaneVector.EMPTY), new Field(2, amount, 1, false, LaneVector.EMPTY));
+        List<Field> mapping = List.of(new Field(1, key, 1, false), new Field(2, amount, 1, false));
         return new Source(spec.name(), spec.kind(), spec.location(), 0, mapping, bounds);
     }
 }

@@ -50,7 +50,7 @@ final class BoundRules {
     TableState correct(TableState state, Correct correct) {
         Source source = state.table().source(correct.source());
         int lane = correct.lane();
-        expectSameReading(source, correct.schemaId(), lane, correct.revision());
+        expectSameReading(state, source, correct.schemaId(), lane, correct.revision());
         List<TableState.Corrected> corrected = new ArrayList<>(state.corrected());
         for (long position : correct.positions()) {
             if (position < source.lanes().start().get(lane)) {
@@ -105,7 +105,7 @@ final class BoundRules {
                     "lane " + lane + " ended at " + bounds.end().get(lane)));
         }
         boolean log = source.kind() == SourceKind.LOG;
-        expectSameReading(source, handOff.schemaId(), lane, log ? range.to() : range.revision());
+        expectSameReading(state, source, handOff.schemaId(), lane, log ? range.to() : range.revision());
         TableState moved = state.with(
                 source.name(), new LaneBounds(bounds.start().with(lane, range.to()), bounds.end(), bounds.revision()));
         return log ? moved : takeCorrections(moved, range);
@@ -130,9 +130,9 @@ final class BoundRules {
      *
      * @param reach how far the work read: a position of a log, or a revision of a row store
      */
-    private void expectSameReading(Source source, long schemaId, int lane, long reach) {
+    private void expectSameReading(TableState state, Source source, long schemaId, int lane, long reach) {
         for (Field field : source.mapping()) {
-            if (field.since() > schemaId && (field.exposed() || reach > field.firstPosition(lane))) {
+            if (field.since() > schemaId && (field.exposed() || reach > state.mark(source, field, lane))) {
                 breaches.accept(new Breach(
                         Promise.MOVES_CHANGE_NO_ROW, "under schema " + schemaId + " it missed the values of " + field));
             }

@@ -9,7 +9,9 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 
 /** What an alter does to a table. The workload sends only edits that fit the schema which they name. */
@@ -17,6 +19,7 @@ final class SchemaRules {
     private final long version;
     private final List<Column> columns;
     private final List<Source> sources;
+    private final Map<TableState.Added, LaneVector> marks;
     private int lastColumn;
     private long remappedAt;
 
@@ -24,6 +27,7 @@ final class SchemaRules {
         this.version = version;
         this.columns = new ArrayList<>(state.table().schema().columns());
         this.sources = new ArrayList<>(state.table().sources());
+        this.marks = new HashMap<>(state.marks());
         this.lastColumn = state.lastColumn();
         this.remappedAt = state.remappedAt();
     }
@@ -33,21 +37,10 @@ final class SchemaRules {
         edits.forEach(draft::edit);
         Table old = state.table();
         Table table = new Table(old.name(), old.id(), version, new Schema(version, draft.columns), draft.sources);
-        return new TableState(table, draft.lastColumn, draft.remappedAt, state.corrected(), state.seals());
+        return new TableState(table, draft.lastColumn, draft.remappedAt, state.corrected(), state.seals(), draft.marks);
     }
 
-    /** The source as a cut must show it, where a unique field has no {@code from}. */
-    static Source shown(Source source) {
-        return withMapping(
-                source,
-                source.mapping().stream()
-                        .map(field -> field.name().endsWith(uniqueSuffix(field.since()))
-                                ? new Field(field.column(), field.name(), field.since(), false, LaneVector.EMPTY)
-                                : field)
-                        .toList());
-    }
-
-    private static String uniqueSuffix(long schemaId) {
+    static String uniqueSuffix(long schemaId) {
         return "__v" + schemaId;
     }
 
@@ -62,6 +55,8 @@ final class SchemaRules {
             Column column = new Column(lastColumn, add.column(), add.type(), false);
             columns.add(column);
             editMappings((source, mapping) -> mapping.add(addedField(source, column, add.uniqueField())));
+            // No cut shows where a unique field begins, but work under an older schema must still stop there.
+            sources.forEach(source -> marks.put(new TableState.Added(source.name(), column.id()), reached(source)));
             return;
         }
         int index = columns.stream().map(Column::name).toList().indexOf(edit.column());
@@ -74,7 +69,8 @@ final class SchemaRules {
             remappedAt = version;
             editMappings((source, mapping) -> {
                 if (source.name().equals(remap.source())) {
-                    mapping.set(index, new Field(old.id(), remap.field(), version, true, LaneVector.EMPTY));
+                    mapping.set(index, new Field(old.id(), remap.field(), version, true));
+                    marks.remove(new TableState.Added(source.name(), old.id()));
                 }
             });
         } else {
@@ -85,22 +81,19 @@ final class SchemaRules {
 
     private Field addedField(Source source, Column column, boolean unique) {
         if (unique && source.kind() == SourceKind.LOG) {
-            // No cut shows where it begins, but work under an older schema must still stop there.
-            return new Field(
-                    column.id(),
-                    column.name() + uniqueSuffix(version),
-                    version,
-                    false,
-                    source.lanes().end());
+            return new Field(column.id(), column.name() + uniqueSuffix(version), version, false);
         }
         String fresh = Source.freshField(source.kind(), source.fieldOffset(), column);
         boolean taken = source.mapping().stream().anyMatch(field -> field.name().equals(fresh));
-        LaneVector from = switch (source.kind()) {
+        return new Field(column.id(), taken ? fresh + "_" + column.id() : fresh, version, false);
+    }
+
+    private static LaneVector reached(Source source) {
+        return switch (source.kind()) {
             case LOG -> source.lanes().end();
             case ROWS -> source.lanes().revision();
             case FILES -> LaneVector.EMPTY;
         };
-        return new Field(column.id(), taken ? fresh + "_" + column.id() : fresh, version, false, from);
     }
 
     private void editMappings(BiConsumer<Source, List<Field>> edit) {

@@ -15,6 +15,7 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A table as the documents say that it must be, and what they imply that the catalog remembers about it.
@@ -24,8 +25,17 @@ import java.util.List;
  * @param remappedAt the version of its last remap, or 0
  * @param corrected the corrections to rows that are still in the row store
  * @param seals those of its seals that still cover a row. Their claims may have ended.
+ * @param marks how far a source had got when a column was added: a log's ends, or a row store's revisions
  */
-public record TableState(Table table, int lastColumn, long remappedAt, List<Corrected> corrected, List<Seal> seals) {
+public record TableState(
+        Table table,
+        int lastColumn,
+        long remappedAt,
+        List<Corrected> corrected,
+        List<Seal> seals,
+        Map<Added, LaneVector> marks) {
+    public record Added(String source, int column) {}
+
     /** @param revision the first that shows the correction */
     public record Corrected(int lane, long position, long revision) {}
 
@@ -38,13 +48,18 @@ public record TableState(Table table, int lastColumn, long remappedAt, List<Corr
                 .map(spec -> emptySource(spec, columns, version))
                 .toList();
         Table table = new Table(create.table(), version, version, new Schema(version, columns), sources);
-        return new TableState(table, columns.size(), 0, List.of(), List.of());
+        return new TableState(table, columns.size(), 0, List.of(), List.of(), Map.of());
     }
 
-    /** The table as a cut must show it. */
-    public Table shown() {
-        List<Source> sources = table.sources().stream().map(SchemaRules::shown).toList();
-        return new Table(table.name(), table.id(), table.changedAt(), table.schema(), sources);
+    /** The first position or revision of a lane at which a field has values. */
+    public long mark(Source source, Field field, int lane) {
+        LaneVector mark = marks.getOrDefault(new Added(source.name(), field.column()), LaneVector.EMPTY);
+        return lane < mark.size() ? mark.get(lane) : 0;
+    }
+
+    /** The mark as a cut must show it, where a unique field has none. */
+    public long shownMark(Source source, Field field, int lane) {
+        return field.name().endsWith(SchemaRules.uniqueSuffix(field.since())) ? 0 : mark(source, field, lane);
     }
 
     public long createdAt() {
@@ -52,11 +67,11 @@ public record TableState(Table table, int lastColumn, long remappedAt, List<Corr
     }
 
     TableState with(Table changed) {
-        return new TableState(changed, lastColumn, remappedAt, corrected, seals);
+        return new TableState(changed, lastColumn, remappedAt, corrected, seals, marks);
     }
 
     TableState with(List<Corrected> newCorrected, List<Seal> newSeals) {
-        return new TableState(table, lastColumn, remappedAt, List.copyOf(newCorrected), List.copyOf(newSeals));
+        return new TableState(table, lastColumn, remappedAt, List.copyOf(newCorrected), List.copyOf(newSeals), marks);
     }
 
     TableState with(String source, Bounds bounds) {
@@ -69,8 +84,7 @@ public record TableState(Table table, int lastColumn, long remappedAt, List<Corr
 
     private static Source emptySource(SourceSpec spec, List<Column> columns, long version) {
         List<Field> mapping = columns.stream()
-                .map(column -> new Field(
-                        column.id(), Source.freshField(spec.kind(), 0, column), version, false, LaneVector.EMPTY))
+                .map(column -> new Field(column.id(), Source.freshField(spec.kind(), 0, column), version, false))
                 .toList();
         LaneVector zeros = LaneVector.zeros(spec.lanes());
         Bounds bounds = switch (spec.kind()) {
