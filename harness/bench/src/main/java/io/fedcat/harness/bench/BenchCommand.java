@@ -84,6 +84,9 @@ public final class BenchCommand implements Callable<Integer> {
     @Nullable
     Double durationS;
 
+    @Option(names = "--unique-fields", description = "Add columns with unique fields, which put no marks into cuts.")
+    boolean uniqueFields;
+
     @Mixin
     NodeOptions nodes = new NodeOptions();
 
@@ -105,9 +108,10 @@ public final class BenchCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         Workload written = WorkloadFile.parse(Files.readAllBytes(file));
-        Workload workload = written.withWindow(
-                Objects.requireNonNullElse(warmupS, written.warmupS()),
-                Objects.requireNonNullElse(durationS, written.durationS()));
+        Workload workload = (uniqueFields ? written.withUniqueFields() : written)
+                .withWindow(
+                        Objects.requireNonNullElse(warmupS, written.warmupS()),
+                        Objects.requireNonNullElse(durationS, written.durationS()));
         List<URI> running = runningNodes();
         require(
                 workload.faults().isEmpty() || running.isEmpty(),

@@ -108,7 +108,7 @@ public final class GeneratorProcess {
             double share = group.weight() / weights;
             double boundsBytes = 16.0 * group.partitions();
             double added = workload.schemaChanges().perS() * share * seconds / group.count();
-            double layoutBytes = 1000 + 70.0 * (group.columns() + added);
+            double layoutBytes = 1000 + 70.0 * (group.columns() + added) + markBytes(workload, group, added / seconds);
             double held = Math.min(group.count(), Math.ceil(Session.HELD_TABLES * share));
             live += (boundsBytes + layoutBytes) * (readers.clients() * held + 3.0 * group.count());
             double holdsPerS =
@@ -124,5 +124,17 @@ public final class GeneratorProcess {
                 SECONDS_OF_GARBAGE + burstS * Math.max(0, readers.burst().factor() - 1);
         double garbage = usualSeconds * garbagePerCut * readers.cutsPerS();
         return GIB + (long) (3 * live + Math.min(48 * GIB, garbage));
+    }
+
+    /** A log has a mark for each publish that an add followed, until its movers have been round. */
+    private static double markBytes(Workload workload, Group group, double addsPerS) {
+        if (workload.schemaChanges().uniqueFields() || group.publishers().everyMs() == 0) {
+            return 0;
+        }
+        double seconds = workload.warmupS() + workload.durationS();
+        double keptS = group.movers().perTable() == 0
+                ? seconds
+                : Math.min(seconds, group.movers().everyS());
+        return Math.min(addsPerS, 1000 / group.publishers().everyMs()) * keptS * group.partitions();
     }
 }

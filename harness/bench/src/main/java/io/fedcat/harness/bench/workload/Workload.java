@@ -1,6 +1,7 @@
 package io.fedcat.harness.bench.workload;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.fedcat.model.codec.Omittable;
 import java.util.List;
 
 /** A workload with every default filled in. */
@@ -32,6 +33,12 @@ public record Workload(
                 name, seed, newWarmupS, newDurationS, tables, skew, readers, correctors, schemaChanges, faults);
     }
 
+    /** With columns added as for producers that take their keys from the mapping. */
+    public Workload withUniqueFields() {
+        SchemaChanges unique = new SchemaChanges(schemaChanges.perS(), schemaChanges.ops(), true);
+        return new Workload(name, seed, warmupS, durationS, tables, skew, readers, correctors, unique, faults);
+    }
+
     /** How unevenly the tables of each group are picked. */
     public record Skew(double zipf, double reshuffleEveryS) {
         public Skew {
@@ -49,7 +56,8 @@ public record Workload(
     }
 
     /** Schema changes, over all tables. */
-    public record SchemaChanges(double perS, List<Op> ops) {
+    public record SchemaChanges(
+            double perS, List<Op> ops, @Omittable boolean uniqueFields) {
         public enum Op {
             @JsonProperty("add")
             ADD,

@@ -10,11 +10,15 @@ import io.fedcat.model.codec.Json;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a workload: lays the file over the defaults, then binds the result strictly. */
 public final class WorkloadFile {
     private static final ObjectMapper JSON = Json.mapper(new JsonFactory());
+
+    /** All that a file may say of schema changes. Unique fields are an option of the run. */
+    record WrittenChanges(double perS, List<Workload.SchemaChanges.Op> ops) {}
 
     private WorkloadFile() {}
 
@@ -31,7 +35,9 @@ public final class WorkloadFile {
                 groups.set(i, overlay(inherited, groups.get(i)));
             }
         }
-        return Json.read(Json.write(workload), Workload.class);
+        Workload parsed = Json.read(Json.write(workload), Workload.class);
+        checked(workload.get("schema_changes"), WrittenChanges.class);
+        return parsed;
     }
 
     /** A top-level value must be in range even if every group replaces it. */

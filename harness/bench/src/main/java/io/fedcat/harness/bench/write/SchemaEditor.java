@@ -19,10 +19,12 @@ final class SchemaEditor {
     private final Desk desk;
     private final SplittableRandom random;
     private final Queue<Workload.SchemaChanges.Op> waiting = new ArrayDeque<>(1);
+    private final boolean uniqueField;
     private @Nullable String lastFreed;
 
-    SchemaEditor(Desk desk) {
+    SchemaEditor(Desk desk, boolean uniqueField) {
         this.desk = desk;
+        this.uniqueField = uniqueField;
         this.random = desk.random("schema");
     }
 
@@ -68,8 +70,7 @@ final class SchemaEditor {
                         && schema.find(lastFreed).isEmpty()
                 ? lastFreed
                 : unusedName(schema);
-        // The simulated producers go by the mapping, so no record needs hiding.
-        return new SchemaEdit.Add(name, TablePlan.columnType(random), true);
+        return new SchemaEdit.Add(name, TablePlan.columnType(random), uniqueField);
     }
 
     private String unusedName(Schema schema) {

@@ -50,9 +50,9 @@ final class TableWriters {
                 });
     }
 
-    SchemaEditor editor() {
+    SchemaEditor editor(boolean uniqueFields) {
         if (editor == null) {
-            editor = new SchemaEditor(desk);
+            editor = new SchemaEditor(desk, uniqueFields);
         }
         return editor;
     }

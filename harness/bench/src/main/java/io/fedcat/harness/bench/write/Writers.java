@@ -63,7 +63,7 @@ public final class Writers {
         new Errands(timeline, popularity, "schema changes", changes.perS(), random -> {
                     Workload.SchemaChanges.Op op =
                             changes.ops().get(random.nextInt(changes.ops().size()));
-                    return table -> table.editor().change(op);
+                    return table -> table.editor(changes.uniqueFields()).change(op);
                 })
                 .next();
     }

@@ -46,6 +46,7 @@ class WorkloadFileTest {
                 "{'warmup_s': -1}",
                 "{'skew': null}",
                 "{'schema_changes': {'ops': ['widen']}}",
+                "{'schema_changes': {'unique_fields': true}}",
                 "{'faults': [{'at_s': 1, 'do': 'kill', 'target': 'leader'}]}",
                 "{'faults': [{'at_s': 1, 'do': 'wipe', 'target': 'majority', 'for_s': 1}]}"
             })
