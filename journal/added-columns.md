@@ -18,7 +18,7 @@ The positions did two jobs.
 
 ## Options
 
-Only the last was built. The sizes of the others are worked out, not measured.
+The last was built first, and the first [later](#chained-marks). The sizes here were worked out beforehand.
 
 | Option | Verdict |
 |---|---|
@@ -33,16 +33,15 @@ Row stores and files always worked that way, as Iceberg's field ids and Delta La
 
 ## What we did
 
-**Marks are the catalog's own.** They are in the table's state, and in no cut or history. Columns that were added at the same
+**The catalog has marks of its own.** They are in the table's state, and in no cut or history. Columns that were added at the same
 bounds share one. Rule 3 accepts and refuses what it did before.
 
 **An add may ask for a unique field.** Its key in a log ends in the id of its schema, and no mapping may have such a key
 early. So there is nothing to hide.
 
 It is not the default. A producer that sends the column's name would have its values ignored, and a hand-off would then lose
-them. For the same reason the catalog never switches to it by itself when positions grow large. **So the default add costs a
-log what it did**, and the first row below still stands for it. The benchmark asks for unique fields, since its simulated
-producers can go by the mapping.
+them. For the same reason the catalog never switches to it by itself when positions grow large. That left the default add as costly as it
+was, and the benchmark asked for unique fields, until marks were [chained](#chained-marks).
 
 | `added-columns` | p50, ms | p99, ms | Sent, MB/s |
 |---|---|---|---|
@@ -50,7 +49,7 @@ producers can go by the mapping.
 | Unique fields, 60 s, by when there are 1,500 columns | 0.60 | 2.2 | 204 |
 
 `lanes-and-alters` has 16,384 lanes and 20 mixed alters a second. Its p99 was 8.8 ms, as that of `many-lanes` is about 10.
-We did not run it before: each of its 2,300 clients would have held over 10 MB.
+That was with unique fields. With keys by name each of its 2,300 clients would have held over 10 MB.
 
 ## The next cliff: many alters of a wide table
 
@@ -69,13 +68,51 @@ delayed the others until they had been away too long as well.
 | Before | 510 | 1,012† | 995 | 3,112 |
 | After | 1.4 | 24 | 8.7 | 831 |
 
+## Chained marks
+
+A cliff that only an option avoids is still a cliff, and the benchmark hid it by taking the option. So we built the first row
+of the table too (`5a8a9a6`), and the benchmark now adds columns as the API does by default.
+
+- The positions moved from each field to the log's source, as a `MarkChain`. Columns added between two publishes share a mark.
+- Only the oldest mark is whole. Each later one is its rise from the one before, and a lane that stood still takes nothing.
+- Links stay packed until a scan asks for a lane. So a client copies them, and decodes nothing.
+- An alter rewrites at most one link beside each that it adds or removes. Warm cuts and history carry only those.
+
+Every column begins where it did, so no answer changed. Torture's model still keeps a plain position for each column and lane.
+
+These are single runs of 15 s after 40 s of warm-up. The machine had two or three times as much work as cores, so **all are void**: trust the
+bytes, and take the waits as a rough ratio. A cold cut was fetched with `curl` as the window began, in runs with few readers.
+
+| `added-columns`, with 500 clients and 10,000 cuts/s | Cold cut, kB | Sent, MB/s | p50, ms | p99, ms | p99 of the median second | Generator, cores | Nodes, cores |
+|---|---|---|---|---|---|---|---|
+| By name, before | 845 | 496 | 9.0 | 500† | 274 | 1.7 | 1.5 |
+| By name, chained | 148 | 83 | 1.0 | 664† | 17 | 1.2 | 1.8 |
+| Unique fields | 71 | 42 | 1.7 | 32† | 10 | 1.1 | 1.3 |
+
+Marks went from 774 kB to 77, as the estimate had said. The chained run's p99 is that of a stall in which the generator itself was 400 ms late.
+The nodes' cores show no gain. We take that for the busy machine, and did not prove it.
+
+| `lanes-and-alters` | Cold cut, kB |
+|---|---|
+| By name, before | 19,897 |
+| By name, chained | 4,580 |
+| Unique fields | 146 |
+
+**So the cliff has moved, and is not gone.** At 1,000 cuts a second the nodes sent 318 MB/s of this table. The workload asks for
+twenty times that, which we did not try. No packing will do: each lane rises by a random 1 to 200 between two marks, which is
+nearly a byte of information. Leaving out the lanes that have passed a mark would save half at best, and every hand-off would then
+change the marks. Only a cut without marks is small there, and unique fields are how to get one.
+
 ## What is left
 
 - Every fourth second of `wide-and-alters` has a p99 near 100 ms, and the generator sends late then. We take it to be its
   collector, and did not prove it. Each alter makes every client copy up to four chunks of 4 kB.
 - A mark takes 8 bytes a lane of a node's memory, and counts towards the 64 MiB of a table. On 16,384 lanes that allows about
-  500 marks that the movers have not passed, or about 250 with keys by name, where it was 500. Further adds are refused with
+  500 marks that the movers have not passed, or about 450 with keys by name. Further adds are refused with
   `too_large` until they have.
+- A scan reads every link once for each lane that it visits. We did not time that on thousands of lanes.
+- The benchmark's checker builds the whole chain afresh at each alter, so as not to share the catalog's edits. On 16,384 lanes
+  its generator then takes 0.4 cores more, and hand-offs lagged by 8 s, against 2 s with unique fields.
 
 ## Wrong guesses
 
