@@ -87,6 +87,12 @@ public final class TortureCommand implements Callable<Integer> {
     Set<String> faults = new HashSet<>();
 
     @Option(
+            names = "--strangers",
+            description =
+                    "More load: an editor whose columns have unique fields, new clients and connections, and bad input.")
+    boolean strangers;
+
+    @Option(
             names = "--stores",
             paramLabel = "local|real",
             description =
@@ -155,6 +161,7 @@ public final class TortureCommand implements Callable<Integer> {
                 faults,
                 namedCatalog(),
                 secured,
+                strangers,
                 stores.equals("real"),
                 home.toAbsolutePath());
         if (Files.exists(plan.history())) {

@@ -77,6 +77,7 @@ public final class Nemesis {
         onRequest.addAll(disks.whileVotersChange());
         onRequest.add(processes.starvedReboot());
         onRequest.addAll(new ZoneFaults(operator, progress).all());
+        onRequest.addAll(new Ordeals(operator, victims, progress, recorder).all());
     }
 
     /** Adds the brief faults. Deals these kinds, or if none is named, the brief ones and those that replace a leader. */

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** Finds out whether nodes serve, by using them. */
 public final class Progress {
@@ -60,6 +61,14 @@ public final class Progress {
                                     .join()
                                     .isPresent());
         }
+    }
+
+    /** Asks a node for that many cuts, each on a new connection. */
+    CompletableFuture<Void> crowd(LocalNode target, int size) {
+        Node node = new Node(target.name(), target.url());
+        return CompletableFuture.allOf(IntStream.range(0, size)
+                .mapToObj(each -> wire.reads().cutAsNewcomer("crowd", node, tables.real()))
+                .toArray(CompletableFuture[]::new));
     }
 
     /** A client that has settled on a node of its zone, if one serves. */

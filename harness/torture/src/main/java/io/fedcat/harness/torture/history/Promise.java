@@ -32,8 +32,10 @@ public enum Promise {
     ID_REUSED("6.4", "another request under a used id is turned away"),
     NO_MISSED_CHANGE("7.2", "history lists every commit once, in order"),
     TRUE_ERRORS("8.1", "only bad input gets an error"),
+    BAD_INPUT_IS_REJECTED("8.2", "bad input is rejected, and changes nothing"),
     NODES_STAY_UP("8.3", "no node stops without cause"),
     MAJORITY_SERVES("9.2", "a sound majority serves"),
+    WAITS_FOR_ALL("9.3", "a rebooted voter says whom it waits for"),
     VOTERS_CHANGE("9.6", "voters can be added and removed"),
     STOPS_GENTLY("9.7", "a node that gets SIGTERM makes no call fail"),
     REPLICA_SERVES("10.5", "a read replica that reaches a serving voter serves"),
@@ -43,6 +45,7 @@ public enum Promise {
     LOST_VERSIONS("11.3", "a request that names a lost version is told of the restore"),
     QUARANTINE("11.4", "a restored table is left alone until its quarantine is lifted"),
     CLIENT_MOVES("zones", "a client whose zone is lost reads from another"),
+    OVERLOAD_IS_TOLD("overload", "a read that is turned away is told when to come back"),
     ACCESS_IS_FRESH("security", "a read obeys every change of keys and grants saved before it"),
     PROGRESS("progress", "after healing, every voter serves and all work gets done"),
     SCENARIO("scenario", "the run did what it set out to do");

@@ -47,6 +47,9 @@ final class FaultRun {
             if (plan.secured()) {
                 workload.changeAccess();
             }
+            if (plan.strangers()) {
+                workload.admitStrangers();
+            }
             stage.awaitTable(
                     "the workers to begin",
                     table -> !table.source(Tables.FILES).bounds().equals(FileBounds.NONE));

@@ -12,6 +12,7 @@ import java.util.Set;
  * @param catalog the URLs of a running cluster; none to start one
  * @param zones how many the nodes are dealt out to; zero for the scenario's own
  * @param secured whether the cluster has TLS and credentials, and the run is its admin
+ * @param strangers whether they join the usual load
  * @param retention of the cluster that is started; zero for the scenario's own
  * @param faults the kinds to deal; none for the usual ones
  * @param realStores whether to start Kafka and PostgreSQL for the real table
@@ -27,6 +28,7 @@ public record Plan(
         Set<String> faults,
         List<URI> catalog,
         boolean secured,
+        boolean strangers,
         boolean realStores,
         Path dir) {
     public Path history() {

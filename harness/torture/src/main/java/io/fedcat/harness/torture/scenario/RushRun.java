@@ -20,6 +20,9 @@ final class RushRun {
             try (Rush rush = new Rush(stage.wire(), tables, plan.seed());
                     Crew crew = new Crew(stage.recorder(), plan.seed())) {
                 rush.start();
+                if (plan.strangers()) {
+                    rush.admitStrangers();
+                }
                 backups.join(crew);
                 nemesis.rush(plan.faults());
                 return nemesis.run(plan.length(), log);

@@ -15,6 +15,7 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.HttpClientAgent;
 import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpConnectOptions;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
@@ -111,6 +112,34 @@ public final class Http implements AutoCloseable {
 
     /** It never fails: a request that got no reply says so in its status. */
     CompletableFuture<Reply> send(String caller, Node node, RequestOptions request, Buffer body) {
+        return send(caller, node, request, body, client::request);
+    }
+
+    /** On a connection of its own, which the node may close unanswered. */
+    CompletableFuture<Reply> getAsNewcomer(String caller, Node node, String uri) {
+        RequestOptions request = new RequestOptions().setURI(uri).putHeader("connection", "close");
+        return send(
+                caller,
+                node,
+                request,
+                Buffer.buffer(),
+                signed -> client.connect(new HttpConnectOptions()
+                                .setHost(node.url().getHost())
+                                .setPort(node.url().getPort())
+                                .setSsl(node.isSecured())
+                                .setConnectTimeout(TIMEOUT_MS))
+                        .compose(connection -> {
+                            connection.exceptionHandler(broken -> {});
+                            return connection.request(signed);
+                        }));
+    }
+
+    private CompletableFuture<Reply> send(
+            String caller,
+            Node node,
+            RequestOptions request,
+            Buffer body,
+            Function<RequestOptions, Future<HttpClientRequest>> opener) {
         signed(request, node)
                 .setSsl(node.isSecured())
                 .setHost(node.url().getHost())
@@ -120,7 +149,7 @@ public final class Http implements AutoCloseable {
         Function<Integer, Call> ended = status -> new Call(caller, node.name(), sent, recorder.now(), status);
         CompletableFuture<Reply> reply = new CompletableFuture<>();
         // On one event loop throughout, or a body could arrive before anyone listens for it.
-        vertx.runOnContext(onLoop -> client.request(request)
+        vertx.runOnContext(onLoop -> opener.apply(request)
                 .compose(open -> open.send(body)
                         .compose(head -> head.body()
                                 .map(bytes -> new Reply(ended.apply(head.statusCode()), head.headers(), bytes))))

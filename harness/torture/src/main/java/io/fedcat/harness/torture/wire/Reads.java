@@ -4,6 +4,7 @@ import io.fedcat.harness.torture.history.Call;
 import io.fedcat.harness.torture.history.Event;
 import io.fedcat.harness.torture.history.Event.ClaimsRead;
 import io.fedcat.harness.torture.history.Event.ClockRead;
+import io.fedcat.harness.torture.history.Event.Demand;
 import io.fedcat.harness.torture.history.Event.FailedRead;
 import io.fedcat.harness.torture.history.Event.HistoryRead;
 import io.fedcat.harness.torture.history.Event.PinsRead;
@@ -13,6 +14,7 @@ import io.fedcat.harness.torture.history.Event.TablesRead;
 import io.fedcat.harness.torture.history.Promise;
 import io.fedcat.harness.torture.history.Recorder;
 import io.fedcat.model.access.Secret;
+import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.report.ClaimList;
 import io.fedcat.model.report.Clock;
 import io.fedcat.model.report.History;
@@ -54,6 +56,26 @@ public final class Reads {
         String uri = (pin == null ? "/v1/cut?" : "/v1/cut?pin=" + pin + "&")
                 + tables.stream().map(table -> "table=" + table).collect(Collectors.joining("&"));
         return read(client, node, uri, Cut.class, (call, cut) -> recorder.recordCut(call, pin, cut));
+    }
+
+    /** A cut on a new connection. If it is turned away for overload, it must be told when to come back. */
+    public CompletableFuture<Optional<Cut>> cutAsNewcomer(String client, Node node, TableName table) {
+        String uri = "/v1/cut?table=" + table;
+        CompletableFuture<Http.Reply> answer = http.getAsNewcomer(client, node, uri)
+                .thenApply(reply -> {
+                    Call call = reply.call();
+                    if (call.status() != Call.OK && reply.problem() == ErrorCode.OVERLOADED) {
+                        String hint = reply.headers().get("retry-after");
+                        recorder.record(new Demand(
+                                Promise.OVERLOAD_IS_TOLD,
+                                "whole seconds in Retry-After from " + node.name() + "; found " + hint,
+                                call.sent(),
+                                call.received(),
+                                hint != null && hint.matches("[1-9][0-9]*")));
+                    }
+                    return reply;
+                });
+        return read(answer, uri, Cut.class, (call, cut) -> recorder.recordCut(call, null, cut));
     }
 
     public CompletableFuture<Optional<Clock>> clock(String client, Node node) {
@@ -124,8 +146,12 @@ public final class Reads {
 
     private <T> CompletableFuture<Optional<T>> read(
             String client, Node node, String uri, Class<T> type, BiConsumer<Call, T> record) {
-        return http.get(client, node, uri)
-                .thenApply(reply -> {
+        return read(http.get(client, node, uri), uri, type, record);
+    }
+
+    private <T> CompletableFuture<Optional<T>> read(
+            CompletableFuture<Http.Reply> answer, String uri, Class<T> type, BiConsumer<Call, T> record) {
+        return answer.thenApply(reply -> {
                     if (reply.call().status() != Call.OK) {
                         recorder.record(new FailedRead(reply.call(), uri, reply.problem()));
                         return Optional.<T>empty();

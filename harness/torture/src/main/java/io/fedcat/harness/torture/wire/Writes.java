@@ -2,7 +2,10 @@ package io.fedcat.harness.torture.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fedcat.harness.torture.history.Call;
+import io.fedcat.harness.torture.history.Event.Demand;
 import io.fedcat.harness.torture.history.Event.Write;
+import io.fedcat.harness.torture.history.Promise;
 import io.fedcat.harness.torture.history.Recorder;
 import io.fedcat.model.Headers;
 import io.fedcat.model.codec.Json;
@@ -95,6 +98,25 @@ public final class Writes {
 
     public CompletableFuture<Write> send(String client, Node node, Letter letter) {
         return post(client, node, letter).thenApply(reply -> record(letter, reply));
+    }
+
+    /** Sends what is no request at all. It has no outcome, so any effect shows as a version that nobody saved. */
+    public void sendMalformed(String client, Node node, RequestKind kind, String body) {
+        RequestOptions request = new RequestOptions()
+                .setMethod(HttpMethod.POST)
+                .setURI(kind.path())
+                .putHeader("content-type", "application/json")
+                .putHeader(Headers.REQUEST_ID, newId().toString());
+        Http.Reply reply = http.send(client, node, request, Buffer.buffer(body)).join();
+        Call call = reply.call();
+        if (call.status() != Call.NO_REPLY && call.status() != ErrorCode.UNAVAILABLE.httpStatus()) {
+            recorder.record(new Demand(
+                    Promise.BAD_INPUT_IS_REJECTED,
+                    "%s to reject %.300s; found %d".formatted(node.name(), body, call.status()),
+                    call.sent(),
+                    call.received(),
+                    call.status() == ErrorCode.MALFORMED.httpStatus() && reply.problem() == ErrorCode.MALFORMED));
+        }
     }
 
     /** The requests that have had no outcome for that long. */

@@ -23,15 +23,20 @@ public final class SchemaEditor {
 
     /** @param remaps whether it may remap, which changes what rows read as */
     static void edit(Wire wire, TableName name, boolean remaps, Random random) {
+        edit(wire, name, remaps, false, random);
+    }
+
+    /** @param unique whether the columns that it adds have unique fields */
+    static void edit(Wire wire, TableName name, boolean remaps, boolean unique, Random random) {
         wire.cut(NAME, name, random).map(Cut::table).ifPresent(table -> {
-            Alter alter = new Alter(name, table.schema().id(), edits(table.schema(), remaps, random));
+            Alter alter = new Alter(name, table.schema().id(), edits(table.schema(), remaps, unique, random));
             wire.writes().submit(NAME, Commit.of(NAME, alter), random);
         });
     }
 
-    private static List<SchemaEdit> edits(Schema schema, boolean remaps, Random random) {
+    private static List<SchemaEdit> edits(Schema schema, boolean remaps, boolean unique, Random random) {
         String name = Dice.any(NAMES, random);
-        SchemaEdit add = new SchemaEdit.Add(name, ColumnType.of(ColumnType.Kind.INT));
+        SchemaEdit add = new SchemaEdit.Add(name, ColumnType.of(ColumnType.Kind.INT), unique);
         Optional<Column> column = schema.find(name);
         if (column.isEmpty()) {
             return List.of(add);

@@ -51,6 +51,15 @@ public final class Workload implements AutoCloseable {
         crew.hire("doorkeeper", Duration.ofMillis(100), doorkeeper::turn);
     }
 
+    /** They come on request and on top, so that the usual load stays what it was. */
+    public void admitStrangers() {
+        Strangers strangers = new Strangers(wire, crew, threads);
+        strangers.editWithUniqueFields(tables);
+        strangers.visit(tables.all());
+        strangers.knock(tables.real());
+        strangers.sendBadInput(tables);
+    }
+
     /** Stops the load, and demands that the workers then bring every row into the files, where it is scanned. */
     public void finish(Duration patience) {
         crew.close();

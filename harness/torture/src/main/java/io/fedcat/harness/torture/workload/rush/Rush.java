@@ -7,6 +7,7 @@ import io.fedcat.harness.torture.wire.Wire;
 import io.fedcat.harness.torture.workload.Crew;
 import io.fedcat.harness.torture.workload.JavaClient;
 import io.fedcat.harness.torture.workload.Readers;
+import io.fedcat.harness.torture.workload.Strangers;
 import io.fedcat.harness.torture.workload.Tables;
 import io.fedcat.model.change.ColumnSpec;
 import io.fedcat.model.change.CreateTable;
@@ -50,6 +51,10 @@ public final class Rush implements AutoCloseable {
                     Duration.ofMillis(READERS_PAUSES_MS.get(i)),
                     random -> client.cut(List.of(wide)).join());
         }
+    }
+
+    public void admitStrangers() {
+        new Strangers(wire, crew, threads).visit(List.of(tables.wide()));
     }
 
     public static String zone(int number) {
