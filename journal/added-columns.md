@@ -92,6 +92,14 @@ bytes, and take the waits as a rough ratio. A cold cut was fetched with `curl` a
 Marks went from 774 kB to 77, as the estimate had said. The chained run's p99 is that of a stall in which the generator itself was 400 ms late.
 The nodes' cores show no gain. We take that for the busy machine, and did not prove it.
 
+At the workload's own 50,000 cuts a second every cut was served, and the waits did not grow. Other work shared these cores, which spoilt the p99 both ways.
+
+| `added-columns` | Sent, MB/s | p50, ms | p99, ms | Generator, cores | Nodes, cores |
+|---|---|---|---|---|---|
+| By name, chained, on 20 cores | 418 | 0.66 | 249† | 3.1 | 3.3 |
+| By name, chained, on 12 | 426 | 2.5 | 224† | 2.4 | 1.9 |
+| Unique fields, on 12 | 208 | 1.6 | 116† | 2.2 | 1.9 |
+
 | `lanes-and-alters` | Cold cut, kB |
 |---|---|
 | By name, before | 19,897 |
