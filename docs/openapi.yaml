@@ -1486,6 +1486,11 @@ components:
       properties:
         code: {$ref: "#/components/schemas/ErrorCode"}
         message: {type: string, description: What was expected and what was found. Programs must not branch on it.}
+        retry_after_ms:
+          type: integer
+          description: >-
+            With some `overloaded`: how long to wait before asking this node again. It is finer than `Retry-After`.
+            1000 or more means that the overload has lasted for seconds.
       examples:
         - {code: malformed, message: "expected a table as namespace.name; found 'events'"}
     ErrorCode:
@@ -1533,5 +1538,5 @@ components:
         - {const: forbidden, description: "403. The principal lacks a grant, or the claim or pin is another's."}
         - {const: bad_access, description: "409. The key or grant to remove does not exist, or the key to add does."}
         - {const: unavailable, description: "503. No majority was reached in time. Retry, on any node."}
-        - {const: overloaded, description: 503. The node has too much waiting. Retry after a pause.}
+        - {const: overloaded, description: 503. The node has too much waiting. Retry after a pause of `retry_after_ms` if that is given.}
         - {const: internal, description: 500. A bug in fedcat. Nothing was changed.}

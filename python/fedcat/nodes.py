@@ -1,6 +1,7 @@
 """Sees one call through, on node after node."""
 
 import http.client
+import itertools
 import json
 import random
 import ssl
@@ -15,6 +16,14 @@ from .errors import CatalogError, Unavailable
 FIRST_PATIENCE = 0.5
 LONGEST_PATIENCE = 8.0
 LONGEST_PAUSE = 0.1
+
+# After so many nodes have said `overloaded`, the call pauses for as long as they ask, or up to twice that.
+ENOUGH_REFUSALS = 2
+# What `Retry-After` says, for a refusal with no finer hint.
+UNHINTED_PAUSE = 1.0
+# A node that has no time for a handshake sends this alert, which has no room for a hint.
+NO_TIME_ALERT = "TLSV1_ALERT_INTERNAL_ERROR"
+NO_TIME_PAUSE = 0.5
 
 
 @dataclass(frozen=True)
@@ -46,22 +55,33 @@ class Nodes:
             headers["Authorization"] = f"Bearer {credential}"
         patience = FIRST_PATIENCE
         failure = None
-        while True:
-            for address in self._addresses:
-                left = deadline - time.monotonic()
-                if left <= 0:
-                    raise Unavailable(f"the catalog did not answer in time ({failure or 'no node was asked'})")
-                try:
-                    status, others, answer = self._send(address, path, body, headers, min(patience, left))
-                except (OSError, http.client.HTTPException, json.JSONDecodeError) as broken:
-                    failure = f"{address}: {broken}"
-                    continue
+        addresses = self._addresses
+        hints = []
+        for turn, address in enumerate(itertools.cycle(addresses), start=1):
+            left = deadline - time.monotonic()
+            if left <= 0:
+                break
+            try:
+                status, others, answer = self._send(address, path, body, headers, min(patience, left))
+            except (OSError, http.client.HTTPException, json.JSONDecodeError) as broken:
+                failure = f"{address}: {broken}"
+                if getattr(broken, "reason", None) == NO_TIME_ALERT:
+                    hints.append(NO_TIME_PAUSE)
+            else:
                 if status <= 500:
                     self._addresses = list(dict.fromkeys([address, *others, *self._given]))
                     return Reply(status, answer, first_attempt=failure is None)
                 failure = f"{address}: {answer.get('message')}"
-            patience = min(2 * patience, LONGEST_PATIENCE)
-            time.sleep(random.uniform(LONGEST_PAUSE / 2, LONGEST_PAUSE))
+                if answer.get("code") == "overloaded":
+                    hints.append(answer.get("retry_after_ms", 0) / 1000 or UNHINTED_PAUSE)
+            if len(hints) >= min(ENOUGH_REFUSALS, len(addresses)):
+                time.sleep(max(0, min(min(hints) * random.uniform(1, 2), deadline - time.monotonic())))
+                hints.clear()
+            elif turn % len(addresses) == 0:
+                time.sleep(random.uniform(LONGEST_PAUSE / 2, LONGEST_PAUSE))
+            if turn % len(addresses) == 0:
+                patience = min(2 * patience, LONGEST_PATIENCE)
+        raise Unavailable(f"the catalog did not answer in time ({failure or 'no node was asked'})")
 
     def _send(self, address: str, path: str, body: bytes | None, headers: dict, timeout: float):
         connection = (

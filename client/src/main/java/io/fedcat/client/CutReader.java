@@ -1,6 +1,7 @@
 package io.fedcat.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.fedcat.client.transport.Call;
 import io.fedcat.client.transport.Caller;
@@ -25,14 +26,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Fetches cuts, one request at a time. Cuts asked for meanwhile go together in the next request, never in the one under
  * way, which may have been answered before they were asked. Linearizable reads that do not overlap cannot go back in
  * version, so this also keeps the client's cuts in order whichever nodes serve them.
+ *
+ * <p>When the nodes say that an overload has lasted, it rests: for a second or two, cuts fail without being sent.
  */
 final class CutReader {
     private static final long LATE_MS = 100;
+    private static final int SHORT_REST_PART = 4;
 
     private record Ask(List<TableName> tables, long askedAtNanos, CompletableFuture<PinnedCut> cut) {}
 
@@ -48,6 +53,8 @@ final class CutReader {
     private int suspects;
 
     private long highestVersion;
+    private long restEndsAtNanos = System.nanoTime();
+    private boolean servedSinceRest;
 
     CutReader(Loop loop, Caller caller, int mostHeld) {
         this.loop = loop;
@@ -58,8 +65,12 @@ final class CutReader {
     CompletableFuture<PinnedCut> read(List<TableName> tables) {
         Ask ask = new Ask(tables, System.nanoTime(), new CompletableFuture<>());
         loop.execute(ask.cut, () -> {
-            waiting.add(ask);
-            sendNext();
+            if (ask.askedAtNanos - restEndsAtNanos < 0) {
+                ask.cut.completeExceptionally(resting());
+            } else {
+                waiting.add(ask);
+                sendNext();
+            }
         });
         return ask.cut;
     }
@@ -100,6 +111,8 @@ final class CutReader {
                     new ArrayDeque<>(batch).descendingIterator().forEachRemaining(waiting::addFirst);
                 } else if (failure == null) {
                     deliver(batch, tables, reply);
+                } else if (Problem.of(failure).retryAfterMs() >= Problem.LASTING_MS) {
+                    rest(batch, Problem.of(failure).retryAfterMs());
                 } else {
                     failOverdue(batch, failure);
                 }
@@ -153,6 +166,7 @@ final class CutReader {
                     highestVersion, version);
         }
         highestVersion = version;
+        servedSinceRest = true;
         Map<TableName, Table> found = new HashMap<>(4);
         bases.forEach((name, base) -> {
             Table table = held.receive(in, base);
@@ -178,12 +192,33 @@ final class CutReader {
         ask.cut.complete(new PinnedCut(new Cut(version, pinnedForMs, List.of(tables)), ask.askedAtNanos));
     }
 
-    /** The request ran out of its first cut's time, or was turned away. Cuts with time left keep their place in the line. */
+    /**
+     * For up to twice the hint, by chance, so that clients do not come back together. A client that was being served first
+     * tries a short rest, since a full queue sheds more of those than it must, and the node would then be idle.
+     */
+    private void rest(List<Ask> batch, long hintMs) {
+        long leastMs = servedSinceRest ? hintMs / SHORT_REST_PART : hintMs;
+        servedSinceRest = false;
+        restEndsAtNanos = System.nanoTime()
+                + MILLISECONDS.toNanos(ThreadLocalRandom.current().nextLong(leastMs, 2 * leastMs));
+        CatalogException refusal = resting();
+        batch.forEach(ask -> ask.cut.completeExceptionally(refusal));
+        while (!waiting.isEmpty()) {
+            waiting.remove().cut.completeExceptionally(refusal);
+        }
+    }
+
+    private CatalogException resting() {
+        long leftMs = Math.max(0, NANOSECONDS.toMillis(restEndsAtNanos - System.nanoTime())) + 1;
+        return new CatalogException(
+                new Problem(ErrorCode.OVERLOADED, "the catalog is offered more than it can serve", leftMs));
+    }
+
+    /** The request ran out of its first cut's time. Cuts with time left keep their place in the line. */
     private void failOverdue(List<Ask> batch, Throwable failure) {
-        boolean turnedAway = Problem.of(failure).code() == ErrorCode.OVERLOADED;
         for (int i = batch.size() - 1; i >= 0; i--) {
             Ask ask = batch.get(i);
-            if ((i > 0 || turnedAway) && caller.hasTimeLeft(ask.askedAtNanos)) {
+            if (i > 0 && caller.hasTimeLeft(ask.askedAtNanos)) {
                 waiting.addFirst(ask);
             } else {
                 ask.cut.completeExceptionally(failure);

@@ -1,8 +1,11 @@
 package io.fedcat.acceptance.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fedcat.acceptance.support.Call;
+import io.fedcat.acceptance.support.Http;
 import io.fedcat.acceptance.support.Testbed;
 import io.fedcat.client.FedcatClient;
 import io.fedcat.local.LocalNode;
@@ -78,6 +81,35 @@ class CallStreamIT {
             stream.send(new byte[] {0x7f, 0, 0, 0});
             assertThatThrownBy(stream::receive).isInstanceOf(EOFException.class);
         }
+    }
+
+    /** The node finds the cut and the end of the connection together. */
+    @Test
+    void aCutWhoseClientHasLeftIsNotCountedAsTurnedAway() throws IOException {
+        List<String> before = turnedAway();
+        try (RawStream stream = RawStream.open(node)) {
+            node.freeze();
+            stream.send(1, StreamRequest.Kind.CUT, COLD_CUT);
+        } finally {
+            node.thaw();
+        }
+        client.cut(WIDE).join();
+        client.cut(WIDE).join();
+
+        assertThat(turnedAway()).isNotEmpty().isEqualTo(before);
+    }
+
+    private static List<String> turnedAway() {
+        return new String(
+                        new Http(node)
+                                .send(Call.get("/metrics"))
+                                .join()
+                                .response()
+                                .body(),
+                        UTF_8)
+                .lines()
+                .filter(line -> line.startsWith("fedcat_turned_away_total"))
+                .toList();
     }
 
     /** The cuts asked for add up to more than the node's heap. */

@@ -1,6 +1,8 @@
 package io.fedcat.client.transport;
 
+import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.error.Problem;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClientAgent;
@@ -15,6 +17,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
@@ -30,6 +33,12 @@ public record Dialler(
         Supplier<HttpClientAgent> secure,
         Supplier<Optional<String>> credential,
         @Nullable Path authority) {
+    /** A node that has no time for a handshake sends this alert, which has no room for a hint. */
+    private static final String NO_TIME_ALERT = "internal_error";
+
+    private static final Problem NO_TIME =
+            new Problem(ErrorCode.OVERLOADED, "this node gets more new connections than it can serve", 500);
+
     Future<HttpClientConnection> connect(URI url) {
         int usualPort = isSecure(url) ? 443 : 80;
         HttpConnectOptions options =
@@ -57,6 +66,9 @@ public record Dialler(
         Throwable root = failure;
         while (root.getCause() != null) {
             root = root.getCause();
+        }
+        if (String.valueOf(root.getMessage()).toLowerCase(Locale.ROOT).contains(NO_TIME_ALERT)) {
+            return Future.failedFuture(new CatalogException(NO_TIME));
         }
         return Future.failedFuture(ErrorCode.UNAVAILABLE.exception(
                 "TLS failed: %s. Is FEDCAT_CA_FILE the cluster's ca.pem, and the host one that the certificate names?",

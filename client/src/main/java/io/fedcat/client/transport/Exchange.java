@@ -22,11 +22,14 @@ final class Exchange {
     private static final long FIRST_PAUSE_MS = 10;
     private static final long LONGEST_PAUSE_MS = 100;
 
-    /** What an overloaded node asks for, in {@code Retry-After}. */
-    private static final long RETRY_AFTER_MS = 1000;
+    /** For a refusal without a hint, as for a quota. */
+    private static final long UNHINTED_PAUSE_MS = 1500;
 
-    /** Turning a connection away costs a node too. With three tries in 5 s, that alone kept a flood going. */
-    private static final int TIMES_AFTER_FIRST_PAUSE = 4;
+    /** One overloaded node says nothing of the others, so a read is refused this often before it pauses. */
+    private static final int REFUSALS_ON_STREAMS = 3;
+
+    /** Fewer, since each refusal of a connection costs a node a quarter of serving it. */
+    private static final int REFUSALS_OF_CONNECTIONS = 2;
 
     private final Loop loop;
     private final Nodes nodes;
@@ -42,8 +45,15 @@ final class Exchange {
     private @Nullable NodeConnections last;
     private @Nullable ScheduledFuture<?> timer;
     private int failures;
-    private int rebuffs;
-    private boolean hasPaused;
+
+    /** The failures that were a read's being told {@code overloaded}. */
+    private int refusals;
+
+    private int refusalsSincePause;
+
+    /** Of those refusals, the one with the shortest hint. */
+    private @Nullable Problem mildestRefusal;
+
     private String lastFailure = "no node answered";
 
     Exchange(
@@ -105,7 +115,9 @@ final class Exchange {
         if (failure == null && !reply.asksForRetry()) {
             long tookNanos = System.nanoTime() - startedAtNanos;
             nodes.answered(node, node.equals(first), call, reply, tookNanos);
-            if (failures == 0) {
+            // Refused or not: where nodes are overloaded, a client that stayed impatient would add copies to their
+            // queues.
+            if (failures == refusals) {
                 patience.answered(call, tookNanos);
             }
             end();
@@ -124,7 +136,7 @@ final class Exchange {
             giveUp();
         } else if (problem.code() == ErrorCode.OVERLOADED && !call.isWrite()) {
             // Writers are few, and their claims would lapse meanwhile.
-            backOff(problem, failure == null && call.isCut());
+            backOff(problem, failure == null && call.isCut() ? REFUSALS_ON_STREAMS : REFUSALS_OF_CONNECTIONS);
         } else if (failures < nodes.count()) {
             advance();
         } else {
@@ -133,37 +145,50 @@ final class Exchange {
         }
     }
 
-    /**
-     * Each try adds to the load. But if one node is silent and the next is overloaded, a third may well be neither.
-     *
-     * @param askAnew whether to leave the next try to the caller, which by then may want other cuts
-     */
-    private void backOff(Problem problem, boolean askAnew) {
-        if (++rebuffs == 1 && !asked.isEmpty() && nodes.count() > 2) {
+    /** Asks the next node, or pauses as the nodes ask. A cut fails instead if the client is {@link Shedding}. */
+    private void backOff(Problem refusal, int enoughRefusals) {
+        Problem mildest = refusalsSincePause == 0
+                        || mildestRefusal == null
+                        || refusal.retryAfterMs() < mildestRefusal.retryAfterMs()
+                ? refusal
+                : mildestRefusal;
+        mildestRefusal = mildest;
+        refusals++;
+        long now = System.nanoTime();
+        boolean lasting = call.isCut() && asked.isEmpty() && mildest.retryAfterMs() >= Problem.LASTING_MS;
+        if (++refusalsSincePause < Math.min(enoughRefusals, nodes.count())
+                && !(lasting && nodes.shedding().presumesAllOverloaded(now))) {
             advance();
+            return;
+        }
+        refusalsSincePause = 0;
+        long leastMs = mildest.retryAfterMs() > 0 ? mildest.retryAfterMs() : UNHINTED_PAUSE_MS;
+        // By chance, so that clients do not come back together, but in time for one more try.
+        long pauseMs =
+                leastMs + ThreadLocalRandom.current().nextLong(Math.max(1, Math.min(leastMs, msLeft() / 2 - leastMs)));
+        long timeoutMs = NANOSECONDS.toMillis(deadlineNanos - startedAtNanos);
+        if (lasting && (nodes.shedding().givesUp(pauseMs, timeoutMs, now) || pauseMs >= msLeft())) {
+            fail(new CatalogException(mildest));
         } else {
-            long pauseMs = ThreadLocalRandom.current().nextLong(RETRY_AFTER_MS, 2 * RETRY_AFTER_MS);
-            if (askAnew) {
-                after(pauseMs, () -> fail(new CatalogException(problem)));
-            } else {
-                advanceAfter(hasPaused ? TIMES_AFTER_FIRST_PAUSE * pauseMs : pauseMs);
-                hasPaused = true;
-            }
+            advanceAfter(pauseMs);
         }
     }
 
+    /** At the deadline, if that comes first. */
     private void advanceAfter(long delayMs) {
-        after(delayMs, this::advance);
+        cancelTimer();
+        timer = loop.after(Math.min(delayMs, msLeft() + 1), this::advance);
     }
 
-    /** At the deadline, if that comes first. */
-    private void after(long delayMs, Runnable step) {
-        cancelTimer();
-        timer = loop.after(Math.min(delayMs, NANOSECONDS.toMillis(deadlineNanos - System.nanoTime()) + 1), step);
+    private long msLeft() {
+        return NANOSECONDS.toMillis(deadlineNanos - System.nanoTime());
     }
 
     private void giveUp() {
-        fail(ErrorCode.UNAVAILABLE.exception("the catalog did not answer in time (%s)", lastFailure));
+        fail(
+                call.isCut() && asked.isEmpty() && mildestRefusal != null
+                        ? new CatalogException(mildestRefusal)
+                        : ErrorCode.UNAVAILABLE.exception("the catalog did not answer in time (%s)", lastFailure));
     }
 
     private void end() {

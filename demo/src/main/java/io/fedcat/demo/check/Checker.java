@@ -49,7 +49,7 @@ public final class Checker {
             tally = tally.with(answer);
             return Optional.of(answer);
         } catch (CatalogException e) {
-            if (e.code() != ErrorCode.UNAVAILABLE) {
+            if (e.code() != ErrorCode.UNAVAILABLE && e.code() != ErrorCode.OVERLOADED) {
                 throw e;
             }
             tally = tally.withUnanswered();

@@ -38,7 +38,7 @@ public final class Reweigher {
             missed = corrector.apply(
                     attempts.keySet().stream().map(Reweigher::correction).toList());
         } catch (CatalogException e) {
-            if (e.code() != ErrorCode.UNAVAILABLE) {
+            if (e.code() != ErrorCode.UNAVAILABLE && e.code() != ErrorCode.OVERLOADED) {
                 throw e;
             }
             // The outcome is unknown, so the ledger goes on allowing either weight.

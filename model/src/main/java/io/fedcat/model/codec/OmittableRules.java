@@ -31,12 +31,12 @@ final class OmittableRules extends JacksonAnnotationIntrospector {
 
     @Override
     public Boolean hasRequiredMarker(AnnotatedMember member) {
-        return !member.hasAnnotation(Omittable.class);
+        return isRequired(member);
     }
 
     @Override
     public JsonSetter.Value findSetterInfo(Annotated member) {
-        if (!member.hasAnnotation(Omittable.class)) {
+        if (isRequired(member)) {
             return JsonSetter.Value.construct(Nulls.FAIL, Nulls.FAIL);
         }
         boolean hasEmpty = member.getType().isContainerType() || emptyOf(member.getRawType()) != null;
@@ -66,6 +66,11 @@ final class OmittableRules extends JacksonAnnotationIntrospector {
         } catch (IllegalAccessException e) {
             throw new IllegalStateException("Expected " + field + " to be in a public class", e);
         }
+    }
+
+    /** The errors, which this package uses and which so cannot use it, say it with Jackson's own annotation. */
+    private static boolean isRequired(Annotated member) {
+        return !member.hasAnnotation(Omittable.class) && !member.hasAnnotation(JsonInclude.class);
     }
 
     /** Jackson leaves out the values that its filter "equals". */

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.fedcat.catalog.Catalog;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.error.Problem;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.ScheduledExecutorService;
@@ -15,13 +16,19 @@ import java.util.function.Consumer;
  * Where one event loop's requests wait for the {@link Barrier}. It is woken once a round, however many they are.
  *
  * <p>It is also where reads queue when there are too many. They are served in slices, between which the loop gets to its
- * writes. Once the queue is so long that clients would soon give up on their answers, new reads are refused.
+ * writes. A cut that would wait too long is refused as it arrives, by the rules of {@link Overload}.
  */
 public final class Lobby {
     private static final int MOST_WAITING = 50_000;
     private static final long SWEEP_MS = 50;
     private static final long SLICE_NANOS = MILLISECONDS.toNanos(5);
-    private static final long MOST_BEHIND_NANOS = MILLISECONDS.toNanos(500);
+    private static final long LONGEST_WAIT_AT_FIRST_NANOS = MILLISECONDS.toNanos(500);
+    private static final long LONGEST_WAIT_ONCE_LASTING_NANOS = MILLISECONDS.toNanos(200);
+
+    /** A slice counts for no longer, so that a pause of this process is not taken for overload. */
+    private static final long LONGEST_SLICE_NANOS = MILLISECONDS.toNanos(50);
+
+    private static final int SLICES_AVERAGED = 8;
 
     private record Waiting(long ticket, long sinceNanos, Consumer<Catalog> read, Consumer<Throwable> fail) {}
 
@@ -30,11 +37,18 @@ public final class Lobby {
 
     private final Deque<Waiting> waiting = new ArrayDeque<>();
     private final AtomicBoolean needsWaking = new AtomicBoolean();
+    private final Overload overload =
+            new Overload(LONGEST_WAIT_AT_FIRST_NANOS, LONGEST_WAIT_ONCE_LASTING_NANOS, System.nanoTime());
 
     /** Whether a slice has ended with reads unserved that had passed the barrier. Another is then due. */
     private boolean behind;
 
-    private long behindSinceNanos;
+    private long sliceEndedAtNanos;
+
+    /** What full slices have lately taken, with the loop's other work between them, and how many reads they served. */
+    private double nanosPerSlice;
+
+    private double readsPerSlice;
 
     public Lobby(ScheduledExecutorService loop, Barrier barrier) {
         this.loop = loop;
@@ -47,9 +61,24 @@ public final class Lobby {
         loop.scheduleWithFixedDelay(this::sweep, SWEEP_MS, SWEEP_MS, MILLISECONDS);
     }
 
+    /**
+     * Cuts ask this before they enter. Other reads are few, and writers need the clock. Time spent waiting for a majority,
+     * as in an election, does not count.
+     *
+     * @throws CatalogException {@code overloaded}, with a hint
+     */
+    public void requireRoom() {
+        if (behind && !overload.admits((long) (waiting.size() * nanosPerSlice / readsPerSlice), System.nanoTime())) {
+            throw new CatalogException(new Problem(
+                    ErrorCode.OVERLOADED,
+                    "this node is asked for more cuts than it can serve",
+                    overload.retryAfterMs()));
+        }
+    }
+
     /** Calls {@code read} with a catalog that holds every commit saved before now; or, if that fails, {@code fail}. */
     public void enter(Consumer<Catalog> read, Consumer<Throwable> fail) {
-        if (waiting.size() >= MOST_WAITING || isFarBehind()) {
+        if (waiting.size() >= MOST_WAITING) {
             fail.accept(overloaded());
         } else {
             // Before the ticket, so that its round cannot pass unnoticed.
@@ -63,8 +92,6 @@ public final class Lobby {
     private void admit() {
         if (!behind) {
             serveSlice();
-            // Only now, so that a pause of this process during that slice is not taken for overload.
-            behindSinceNanos = System.nanoTime();
         }
     }
 
@@ -72,18 +99,22 @@ public final class Lobby {
         needsWaking.set(true);
         long passed = barrier.passed();
         Catalog fresh = barrier.fresh().catalog();
-        long endNanos = System.nanoTime() + SLICE_NANOS;
+        long startNanos = System.nanoTime();
+        long sinceNanos = behind ? sliceEndedAtNanos : startNanos;
+        int served = 0;
         behind = false;
         while (!behind && !waiting.isEmpty() && waiting.getFirst().ticket <= passed) {
             Waiting request = waiting.removeFirst();
+            served++;
             try {
                 request.read.accept(fresh);
             } catch (RuntimeException e) {
                 request.fail.accept(e);
             }
-            behind = System.nanoTime() - endNanos > 0;
+            behind = System.nanoTime() - startNanos > SLICE_NANOS;
         }
         if (behind) {
+            noteFullSlice(sinceNanos, served);
             // Unlike a task that is merely queued, this waits until the loop has read its sockets.
             loop.schedule(this::serveSlice, 0, MILLISECONDS);
         } else if (waiting.isEmpty()) {
@@ -91,19 +122,17 @@ public final class Lobby {
         }
     }
 
-    /** Time spent waiting for a majority, as in an election, does not count. */
-    private boolean isFarBehind() {
-        if (!behind || waiting.isEmpty()) {
-            return false;
-        }
-        long now = System.nanoTime();
-        return Math.min(now - behindSinceNanos, now - waiting.getFirst().sinceNanos) > MOST_BEHIND_NANOS;
+    private void noteFullSlice(long sinceNanos, int served) {
+        sliceEndedAtNanos = System.nanoTime();
+        nanosPerSlice +=
+                (Math.min(LONGEST_SLICE_NANOS, sliceEndedAtNanos - sinceNanos) - nanosPerSlice) / SLICES_AVERAGED;
+        readsPerSlice += (served - readsPerSlice) / SLICES_AVERAGED;
     }
 
     private void sweep() {
         long now = System.nanoTime();
         while (!waiting.isEmpty() && now - waiting.getFirst().sinceNanos > Barrier.PATIENCE_NANOS) {
-            CatalogException why = isFarBehind()
+            CatalogException why = behind
                     ? overloaded()
                     : ErrorCode.UNAVAILABLE.exception(
                             "this node cannot reach a majority of the voters, or has fallen behind them");

@@ -147,6 +147,7 @@ final class CallStream extends ChannelInboundHandlerAdapter {
     }
 
     private void cut(StreamRequest request) {
+        endpoints.reads.requireRoomForCut();
         List<Wanted> tables = Wanted.decode(request.body());
         Cuts.requireDistinct(tables);
         endpoints.reads.whenFresh(
@@ -180,7 +181,8 @@ final class CallStream extends ChannelInboundHandlerAdapter {
             channel.close();
             return;
         }
-        if (problem.code() == ErrorCode.OVERLOADED) {
+        // A closed channel is not writable either, but its client was not turned away: it has left.
+        if (problem.code() == ErrorCode.OVERLOADED && channel.isActive()) {
             endpoints.metrics.callTurnedAway();
         }
         reply(request, problem.code().httpStatus(), 0, "", body -> body.raw(Json.write(problem)));

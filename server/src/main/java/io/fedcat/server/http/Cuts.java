@@ -34,6 +34,7 @@ final class Cuts {
     }
 
     void ofTable(Exchange exchange) {
+        reads.requireRoomForCut();
         List<TableName> name = List.of(exchange.table());
         String pin = exchange.parameters().get("pin");
         if (pin != null) {
@@ -44,6 +45,7 @@ final class Cuts {
     }
 
     void ofTables(Exchange exchange) {
+        reads.requireRoomForCut();
         List<Wanted> wanted = new ArrayList<>(1);
         for (String table :
                 Limits.some("table parameters", exchange.parameters().getAll("table"), Limits.TABLES_PER_CUT)) {

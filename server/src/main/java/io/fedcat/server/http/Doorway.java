@@ -1,6 +1,7 @@
 package io.fedcat.server.http;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import io.fedcat.server.barrier.Overload;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -10,12 +11,13 @@ import io.vertx.core.net.impl.ConnectionBase;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Turns new connections away when the event loops cannot keep up with {@link Newcomers}, and before they take the last of
+ * Turns new connections away when the event loops cannot keep up with them, and before they take the last of
  * the node's open files. A voter that cannot open its term or a new part of its log must halt, and a crowd that does that
  * to one voter goes on to the next.
  *
@@ -31,8 +33,21 @@ final class Doorway extends ChannelInboundHandlerAdapter {
 
     private static final int KEPT_PART = 32;
 
+    /** For each event loop: a fifth of a second of its work, as when a node's clients come over after its failure. */
+    private static final int MOST_NEWCOMERS_AT_FIRST = 1024;
+
+    /** So few, since a client that waits 100 ms connects to a second node as well. */
+    private static final int MOST_NEWCOMERS_ONCE_LASTING = 32;
+
     private final long mostConnections;
-    private final Newcomers newcomers;
+
+    /**
+     * Connections that were let in, and that no event loop has got to yet. A client has one cut under way, so those that are
+     * connected can only wait longer. New ones have no such bound, and would bury the others, writers included.
+     */
+    private final AtomicInteger newcomers = new AtomicInteger();
+
+    private final Overload overload;
     private final boolean secured;
     private final AtomicLong turnedAway = new AtomicLong();
     private final AtomicLong connections = new AtomicLong();
@@ -40,7 +55,8 @@ final class Doorway extends ChannelInboundHandlerAdapter {
     private long warnAtNanos = System.nanoTime();
 
     Doorway(int loops, boolean secured) {
-        this.newcomers = new Newcomers(loops, System.nanoTime());
+        this.overload = new Overload(
+                (long) loops * MOST_NEWCOMERS_AT_FIRST, (long) loops * MOST_NEWCOMERS_ONCE_LASTING, System.nanoTime());
         this.secured = secured;
         long files = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
                 ? unix.getMaxFileDescriptorCount()
@@ -66,19 +82,16 @@ final class Doorway extends ChannelInboundHandlerAdapter {
             // It has no event loop yet, which an ordinary close needs.
             channel.unsafe().closeForcibly();
             noteTurnedAway("too many are connected. Raise the limit on open files, or add read replicas.");
-        } else if (newcomers.admit(System.nanoTime())) {
+        } else if (overload.admits(newcomers.get(), System.nanoTime())) {
+            newcomers.incrementAndGet();
             count(channel);
             listener.fireChannelRead(channel);
             // One that no event loop would take has been closed.
-            (channel.isOpen() ? channel.eventLoop() : listener.executor()).execute(newcomers::reached);
+            (channel.isOpen() ? channel.eventLoop() : listener.executor()).execute(newcomers::decrementAndGet);
         } else {
-            if (secured) {
-                // Saying why would take a handshake, which is the very work that there is no time for.
-                channel.unsafe().closeForcibly();
-            } else {
-                count(channel);
-                Rebuff.give(channel, listener.channel().eventLoop());
-            }
+            count(channel);
+            (secured ? Rebuff.BEFORE_HANDSHAKE : Rebuff.withHint(overload.retryAfterMs()))
+                    .give(channel, listener.channel().eventLoop());
             noteTurnedAway("they connect faster than they can be served. Reuse clients, or add read replicas.");
         }
     }

@@ -9,6 +9,7 @@ import io.fedcat.model.Limits;
 import io.fedcat.model.access.Privilege;
 import io.fedcat.model.access.Scope;
 import io.fedcat.model.codec.Json;
+import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.report.PinList;
 import io.fedcat.model.table.Table;
@@ -62,6 +63,11 @@ final class Reads {
     void whenFresh(Consumer<Catalog> reader, Consumer<Throwable> fail) {
         node.requireServing();
         lobby.enter(reader, fail);
+    }
+
+    /** @throws CatalogException {@code overloaded} */
+    void requireRoomForCut() {
+        lobby.requireRoom();
     }
 
     /** Answers with a query's JSON. It runs on a worker thread, so that a long walk through history delays no cut. */

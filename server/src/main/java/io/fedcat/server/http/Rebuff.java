@@ -14,20 +14,33 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 
 /** Answers whatever a connection sends with {@code overloaded}, and closes it. It parses nothing, so it costs little. */
 @ChannelHandler.Sharable
 final class Rebuff extends SimpleChannelInboundHandler<ByteBuf> {
-    private static final long SILENCE_S = 3;
-    private static final Rebuff HANDLER = new Rebuff();
-    private static final ByteBuf REPLY = reply();
+    /** TLS's fatal alert {@code internal_error}. To say more would take a handshake, the very work that there is no time for. */
+    static final Rebuff BEFORE_HANDSHAKE = new Rebuff(new byte[] {21, 3, 3, 0, 2, 2, 80});
 
-    private Rebuff() {}
+    private static final long SILENCE_S = 3;
+    private static final Map<Long, Rebuff> BY_HINT = new ConcurrentHashMap<>();
+
+    private final ByteBuf reply;
+
+    private Rebuff(byte[] reply) {
+        this.reply = Unpooled.unreleasableBuffer(Unpooled.directBuffer().writeBytes(reply));
+    }
+
+    /** Each is kept for good, so there must be few different hints. */
+    static Rebuff withHint(long retryAfterMs) {
+        return BY_HINT.computeIfAbsent(retryAfterMs, hint -> new Rebuff(overHttp(hint)));
+    }
 
     /** @param accepted has no event loop yet */
-    static void give(Channel accepted, EventLoop loop) {
-        accepted.pipeline().addLast(HANDLER);
+    void give(Channel accepted, EventLoop loop) {
+        accepted.pipeline().addLast(this);
         loop.register(accepted);
         Future<?> silence = loop.schedule(() -> accepted.close(), SILENCE_S, SECONDS);
         accepted.closeFuture().addListener(closed -> silence.cancel(false));
@@ -36,7 +49,7 @@ final class Rebuff extends SimpleChannelInboundHandler<ByteBuf> {
     /** It waits for the request, since closing a socket with unread bytes resets it, and the reply might be lost. */
     @Override
     protected void channelRead0(ChannelHandlerContext connection, ByteBuf request) {
-        connection.writeAndFlush(REPLY.duplicate()).addListener(ChannelFutureListener.CLOSE);
+        connection.writeAndFlush(reply.duplicate()).addListener(ChannelFutureListener.CLOSE);
     }
 
     @Override
@@ -44,19 +57,19 @@ final class Rebuff extends SimpleChannelInboundHandler<ByteBuf> {
         connection.close();
     }
 
-    private static ByteBuf reply() {
-        byte[] body =
-                Json.write(new Problem(ErrorCode.OVERLOADED, "this node gets more new connections than it can serve"));
-        String head = String.join(
-                "\r\n",
-                "HTTP/1.1 503 Service Unavailable",
-                "retry-after: 1",
-                "connection: close",
-                "cache-control: no-store",
-                "content-type: application/json",
-                "content-length: " + body.length,
-                "\r\n");
-        return Unpooled.unreleasableBuffer(
-                Unpooled.directBuffer().writeBytes(head.getBytes(UTF_8)).writeBytes(body));
+    private static byte[] overHttp(long retryAfterMs) {
+        byte[] body = Json.write(new Problem(
+                ErrorCode.OVERLOADED, "this node gets more new connections than it can serve", retryAfterMs));
+        return String.join(
+                        "\r\n",
+                        "HTTP/1.1 503 Service Unavailable",
+                        "retry-after: 1",
+                        "connection: close",
+                        "cache-control: no-store",
+                        "content-type: application/json",
+                        "content-length: " + body.length,
+                        "",
+                        new String(body, UTF_8))
+                .getBytes(UTF_8);
     }
 }

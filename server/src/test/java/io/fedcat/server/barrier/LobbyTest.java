@@ -6,8 +6,8 @@ import static org.awaitility.Awaitility.await;
 
 import io.fedcat.catalog.Catalog;
 import io.fedcat.model.cluster.Member;
+import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
-import io.fedcat.model.error.Problem;
 import io.fedcat.server.state.Machine;
 import io.netty.channel.DefaultEventLoop;
 import io.netty.channel.EventLoop;
@@ -101,8 +101,11 @@ class LobbyTest {
     }
 
     private boolean isRefusedAtOnce() {
-        CompletableFuture<ErrorCode> code = new CompletableFuture<>();
-        lobby.enter(catalog -> {}, failure -> code.complete(Problem.of(failure).code()));
-        return code.getNow(null) == ErrorCode.OVERLOADED;
+        try {
+            lobby.requireRoom();
+            return false;
+        } catch (CatalogException e) {
+            return e.code() == ErrorCode.OVERLOADED && e.problem().retryAfterMs() > 0;
+        }
     }
 }

@@ -12,10 +12,23 @@ import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.TableName;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 
 /** One shipped client. */
 record FedcatSession(FedcatClient client) implements Session {
+    /** A future would wrap each failure with a stack trace, and under overload those would fill the readers' threads. */
+    private static final class Failed extends CompletionException {
+        Failed(Throwable cause) {
+            super(cause);
+        }
+
+        @Override
+        public synchronized Throwable fillInStackTrace() {
+            return this;
+        }
+    }
+
     @Override
     public Executor thread() {
         return client.eventLoop();
@@ -23,8 +36,12 @@ record FedcatSession(FedcatClient client) implements Session {
 
     @Override
     public CompletableFuture<Answer> cut(TableName table) {
-        return client.cut(table)
-                .thenApply(cut -> new Answer(cut.version(), cut.cut().pinnedForMs(), cut.table()));
+        return client.cut(table).handle((cut, failure) -> {
+            if (failure != null) {
+                throw new Failed(failure);
+            }
+            return new Answer(cut.version(), cut.cut().pinnedForMs(), cut.table());
+        });
     }
 
     @Override

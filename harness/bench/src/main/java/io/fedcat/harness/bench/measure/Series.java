@@ -8,6 +8,7 @@ package io.fedcat.harness.bench.measure;
  */
 public record Series(Measure measure, String kind, String part) {
     public static final Series LATE = of(Measure.LATE);
+    public static final Series REFUSED = of(Measure.REFUSED);
     public static final Series READERS_CPU = of(Measure.READERS_CPU);
     public static final Series HANDOFF_LAG = of(Measure.HANDOFF_LAG);
 
@@ -18,6 +19,8 @@ public record Series(Measure measure, String kind, String part) {
         CUT,
         /** The same again, for the cuts of a table that faults are judged by. The kind is its number. */
         WATCHED_CUT,
+        /** From a cut's intended time until it failed as overloaded, with a retry hint. It is a failed CUT too. */
+        REFUSED,
         /** From a cut's intended time until its client was asked. Each cut that is offered has one. */
         LATE,
         /** The CPU time that one thread of readers took in a second. */

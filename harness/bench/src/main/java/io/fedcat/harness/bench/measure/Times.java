@@ -46,4 +46,11 @@ public final class Times {
         long value = micros.getValueAtPercentile(percent);
         return value >= INFINITE_MICROS ? Double.POSITIVE_INFINITY : value / 1000.0;
     }
+
+    /** Likewise, of those that did not fail. */
+    public double percentileOfFinite(double percent) {
+        long finite = count() - failed();
+        // Half a count less, so that rounding cannot reach the first that failed.
+        return finite == 0 ? 0 : percentile(percent * (finite - 0.5) / count());
+    }
 }

@@ -12,6 +12,7 @@ import io.fedcat.harness.bench.schedule.TablePlan;
 import io.fedcat.harness.bench.schedule.Timeline;
 import io.fedcat.harness.bench.subject.InTurn;
 import io.fedcat.harness.bench.subject.Session;
+import io.fedcat.model.error.Problem;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -128,6 +129,9 @@ public final class Crowd {
                 }
             } else {
                 room.checker().failed(table, failure);
+                if (Problem.of(failure).retryAfterMs() > 0) {
+                    room.meter().record(Series.REFUSED, ask.intendedAt(), wait);
+                }
             }
             ended(ask, reader, series, failure == null ? wait : Timeline.NEVER);
             pacer.sendDue();

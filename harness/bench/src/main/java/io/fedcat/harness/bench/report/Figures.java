@@ -2,6 +2,7 @@ package io.fedcat.harness.bench.report;
 
 import io.fedcat.harness.bench.measure.Measurements;
 import io.fedcat.harness.bench.measure.Series;
+import io.fedcat.harness.bench.measure.Times;
 import io.fedcat.harness.bench.measure.Usage;
 import io.fedcat.harness.bench.measure.UsageLog;
 import io.fedcat.harness.bench.measure.Window;
@@ -25,6 +26,7 @@ public record Figures(
         int fromS,
         double toS,
         Waits cuts,
+        Shedding shedding,
         Map<String, Waits> cutsByKind,
         List<Waits> cutsByGroup,
         Commits commits,
@@ -67,10 +69,12 @@ public record Figures(
         all.series(Series.Measure.EVENT)
                 .forEach(series ->
                         events.put(series.kind(), all.sum(series, window).count()));
+        Times offered = all.cuts(window);
         return new Figures(
                 window.first(),
                 window.end(),
-                Waits.of(all.cuts(window), window),
+                Waits.of(offered, window),
+                Shedding.of(offered, all.sum(Series.REFUSED, window)),
                 byKind,
                 IntStream.range(0, results.workload().tables().size())
                         .mapToObj(Integer::toString)

@@ -45,6 +45,16 @@ public final class Summary {
                 ms(cuts.p99Ms()),
                 ms(cuts.p999Ms()),
                 ms(cuts.maxMs())));
+        Shedding shedding = all.shedding();
+        if (shedding.refused() > 0) {
+            lines.add(format(
+                    "refused    %,d of those that failed, with a retry hint: p50 %s, p99 %s; the obtained: p50 %s, p99 %s",
+                    shedding.refused(),
+                    ms(shedding.refusedP50Ms()),
+                    ms(shedding.refusedP99Ms()),
+                    ms(shedding.obtainedP50Ms()),
+                    ms(shedding.obtainedP99Ms())));
+        }
         lines.add(format(
                 "commits    %,.1f/s saved, %,d refused; p99 %s; lag p99 of publishes %s, of hand-offs %s",
                 all.commits().perS(),

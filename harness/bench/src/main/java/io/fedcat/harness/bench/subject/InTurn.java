@@ -1,8 +1,10 @@
 package io.fedcat.harness.bench.subject;
 
+import io.fedcat.model.error.Problem;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
@@ -39,8 +41,12 @@ public final class InTurn {
     public static <T> CompletableFuture<T> retrying(Supplier<CompletableFuture<T>> call) {
         CompletableFuture<T> result = call.get();
         for (int i = 1; i < TRIES; i++) {
-            result = result.exceptionallyCompose(failure -> call.get());
+            result = result.exceptionallyCompose(failure -> on(afterHintOf(failure), call));
         }
         return result;
+    }
+
+    private static Executor afterHintOf(Throwable failure) {
+        return CompletableFuture.delayedExecutor(Problem.of(failure).retryAfterMs(), TimeUnit.MILLISECONDS);
     }
 }
