@@ -86,7 +86,7 @@ public final class RaftInbox {
                 && heard.getServerId().equals(PeerIds.of(voter).toString());
     }
 
-    boolean isInstallingSnapshot() {
+    public boolean isInstallingSnapshot() {
         return installsUnderWay.get() > 0;
     }
 
