@@ -20,7 +20,6 @@ import io.fedcat.server.peer.Verb;
 import io.fedcat.server.process.Usage;
 import io.fedcat.server.raft.RaftCandidacy;
 import io.fedcat.server.raft.RaftNode;
-import io.fedcat.server.recovery.HeadStart;
 import io.fedcat.server.recovery.Recovery;
 import io.fedcat.server.roster.Roster;
 import io.fedcat.server.watch.Watch;
@@ -64,8 +63,7 @@ final class Server {
         VoterRounds rounds = new VoterRounds(config.member(), confirmer, raft.machine(), raft.inbox()::learnCommit);
         Barrier barrier = new Barrier(peers.loop(), rounds, raft.machine());
         Roster roster = Roster.ofVoter(config, peers, disk::voters);
-        HeadStart headStart = new HeadStart(peers.loop(), () -> progress(gate, disk, raft));
-        ThisNode node = new ThisVoter(config, gate, disk, recovery, headStart, raft, rounds, roster);
+        ThisNode node = new ThisVoter(config, gate, disk, recovery, raft, rounds, roster);
         Feed feed = new Feed(peers, barrier, raft.machine(), tail, node::requireServing);
         Lookout lookout = new Lookout(config, peers, disk, new RaftCandidacy(raft, gate, config.member()));
         Proposer proposer = new Proposer(config, raft);
@@ -122,15 +120,6 @@ final class Server {
                 disk.term(),
                 disk.position());
         return new Server(directory, raft, api);
-    }
-
-    private static HeadStart.Progress progress(Gate gate, DiskState disk, RaftNode raft) {
-        long stored = disk.position().index();
-        return new HeadStart.Progress(
-                Math.max(stored, gate.floor().index()),
-                stored,
-                raft.machine().appliedIndex(),
-                raft.inbox().isInstallingSnapshot());
     }
 
     /** It goes on voting while it drains, and nothing is closed: the disk must be right after a kill anyway. */

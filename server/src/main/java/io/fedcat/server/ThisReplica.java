@@ -33,12 +33,6 @@ record ThisReplica(NodeConfig config, Machine machine, Subscription subscription
         return subscription.hasCaughtUp();
     }
 
-    /** No client is sent to a replica before it has caught up. */
-    @Override
-    public CompletableFuture<Void> readyToListen() {
-        return CompletableFuture.completedFuture(null);
-    }
-
     @Override
     public void requireServing() {
         if (!isCleared()) {

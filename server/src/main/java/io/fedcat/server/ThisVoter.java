@@ -8,7 +8,6 @@ import io.fedcat.server.disk.DiskState;
 import io.fedcat.server.gate.Gate;
 import io.fedcat.server.http.ThisNode;
 import io.fedcat.server.raft.RaftNode;
-import io.fedcat.server.recovery.HeadStart;
 import io.fedcat.server.recovery.Recovery;
 import io.fedcat.server.roster.Roster;
 import java.util.concurrent.CompletableFuture;
@@ -19,7 +18,6 @@ record ThisVoter(
         Gate gate,
         DiskState disk,
         Recovery recovery,
-        HeadStart headStart,
         RaftNode raft,
         VoterRounds rounds,
         Roster roster)
@@ -38,12 +36,6 @@ record ThisVoter(
                 raft.machine().catalog().version(),
                 disk.firstIndex(),
                 disk.position().index());
-    }
-
-    /** An outsider is sent no entries until an operator has added it. */
-    @Override
-    public CompletableFuture<Void> readyToListen() {
-        return recovery.isOutsider() ? CompletableFuture.completedFuture(null) : headStart.over();
     }
 
     @Override

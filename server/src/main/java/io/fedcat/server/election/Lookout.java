@@ -50,11 +50,6 @@ public final class Lookout {
     /** Counted in looks and not in time, so that a node's own pause is not held against the leader. */
     private int silentLooks;
 
-    /** The last leader, if it was silent when it was replaced and has been since. */
-    private @Nullable Member deposed;
-
-    private int deposedSilentLooks;
-
     /** For how many looks this node could have served in place of a leader that replays. */
     private int readyLooks;
 
@@ -81,11 +76,10 @@ public final class Lookout {
         tolerance.fade();
         tolerance.paused((double) (now - lastLookNanos) / lookNanos - 1);
         lastLookNanos = now;
-        deposedSilentLooks = Math.min(deposedSilentLooks + 1, Tolerance.LOOKS_PER_ELECTION_TIMEOUT);
         if (term != disk.term()) {
             term = disk.term();
             tolerance.electionHeld();
-            depose();
+            trust(null);
         }
         if (candidacy.role() == NodeStatus.Role.LEADER
                 || !candidacy.isFit()
@@ -123,13 +117,9 @@ public final class Lookout {
     }
 
     private void hear(Member voter, Stance stance) {
-        if (voter.equals(deposed)) {
-            tolerance.misjudged(deposedSilentLooks);
-            deposed = null;
-        }
         if (stance.isLeader() && stance.term() >= term) {
             if (voter.equals(leader)) {
-                tolerance.outlasted(silentLooks);
+                tolerance.paused(silentLooks);
             }
             trust(voter);
             relieveIfReplaying(stance);
@@ -174,21 +164,10 @@ public final class Lookout {
 
     private void standIfHeir() {
         if (doubts() && stance().isHeirAmong(heard.values(), disk.voters().size())) {
-            LOG.info(
-                    "A majority has lost sight of the leader of term {}, silent for {} ms, so this node stands",
-                    term,
-                    NANOSECONDS.toMillis(silentLooks * lookNanos));
+            LOG.info("A majority has lost sight of the leader of term {}, so this node stands", term);
             candidacy.stand(term);
-            depose();
+            trust(null);
         }
-    }
-
-    private void depose() {
-        if (leader != null && !leaderHungUp) {
-            deposed = leader;
-            deposedSilentLooks = silentLooks;
-        }
-        trust(null);
     }
 
     private void trust(@Nullable Member newLeader) {

@@ -12,40 +12,16 @@ final class Tolerance {
     /** At the default election timeout, a pause counts half after three and a half seconds. */
     private static final double FADING = 0.998;
 
-    /** A silence that cost a needless election counts half after six minutes. */
-    private static final double SLOW_FADING = 0.99998;
-
-    /** Readers are served sooner by an election than by waiting out a longer silence. */
-    private static final int LONGEST_WORTH_WAITING = 20;
-
-    private static final double MARGIN = 1.5;
-
     private double longestPause;
-    private double longestMisjudged;
 
     double looks() {
-        return Math.max(Math.max(LEAST, 2 * longestPause), MARGIN * longestMisjudged);
-    }
-
-    /** Notes the whole silence of a leader that was replaced, and then turned out to be alive. */
-    void misjudged(int looks) {
-        if (looks <= LONGEST_WORTH_WAITING) {
-            longestMisjudged = Math.max(longestMisjudged, looks);
-        }
+        return Math.max(LEAST, 2 * longestPause);
     }
 
     /** Notes a pause that ended by itself. One beyond the election timeout was a fault, and says nothing of the usual. */
     void paused(double looks) {
         if (looks <= LOOKS_PER_ELECTION_TIMEOUT) {
             longestPause = Math.max(longestPause, looks);
-        }
-    }
-
-    /** Notes a silence of the leader that was waited out. One like a misjudged one keeps the memory of that fresh. */
-    void outlasted(int looks) {
-        paused(looks);
-        if (looks >= LEAST && looks <= MARGIN * longestMisjudged) {
-            misjudged(looks);
         }
     }
 
@@ -56,6 +32,5 @@ final class Tolerance {
 
     void fade() {
         longestPause *= FADING;
-        longestMisjudged *= SLOW_FADING;
     }
 }

@@ -72,7 +72,7 @@ final class ApiLoop extends VerticleBase {
                 .setTcpKeepAlive(true)
                 .setHttp2ClearTextEnabled(false)
                 .setHandle100ContinueAutomatically(true);
-        HttpServer prepared = entrance.server(vertx, options)
+        return entrance.server(vertx, options)
                 .requestHandler(router)
                 .invalidRequestHandler(Exchange::rejectInvalid)
                 // Clients hang up all the time, and their retries are the remedy.
@@ -81,9 +81,8 @@ final class ApiLoop extends VerticleBase {
                     shared.doorway.connected(connection);
                     Pipelining.limit(connection);
                     entrance.connected(connection.exceptionHandler(unused -> {}));
-                });
-        return Future.fromCompletionStage(services.node().readyToListen(), context)
-                .compose(ready -> prepared.listen(shared.config.member().httpPort(), shared.config.bindAddress()))
+                })
+                .listen(shared.config.member().httpPort(), shared.config.bindAddress())
                 .onSuccess(listening -> server = listening);
     }
 

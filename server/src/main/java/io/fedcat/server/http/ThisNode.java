@@ -10,9 +10,6 @@ public interface ThisNode {
     /** Whether it has caught up since it started. */
     boolean isCleared();
 
-    /** Completes when the node should begin to listen for clients. */
-    CompletableFuture<Void> readyToListen();
-
     /** Turns a client's request away, unless this node has caught up and belongs to the cluster. */
     void requireServing();
 

@@ -86,7 +86,7 @@ public final class RaftInbox {
                 && heard.getServerId().equals(PeerIds.of(voter).toString());
     }
 
-    public boolean isInstallingSnapshot() {
+    boolean isInstallingSnapshot() {
         return installsUnderWay.get() > 0;
     }
 

@@ -24,7 +24,6 @@ import org.slf4j.LoggerFactory;
 public final class Recovery {
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
     private static final long PAUSE_MS = 25;
-    private static final long LONGEST_TIMEOUT_MS = 8000;
 
     /** Any ordinary start waits this long, so it is not worth a warning. */
     private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -37,10 +36,6 @@ public final class Recovery {
     private final Confirmer confirmer;
 
     private volatile Survey last;
-
-    /** Every voter must answer two rounds in a row. A starved one may never do that within a timeout that stays short. */
-    private long timeoutMs = Report.TIMEOUT_MS;
-
     private long warnAtNanos = System.nanoTime() + QUIET_NANOS;
 
     public Recovery(NodeConfig config, Network peers, Gate gate, DiskState disk, Confirmer confirmer) {
@@ -131,18 +126,14 @@ public final class Recovery {
         if (gate.isCleared()) {
             return;
         }
-        long beganNanos = System.nanoTime();
         Map<Member, Report> answers = new HashMap<>();
         CompletableFuture<?>[] queries = Stream.of(last.voters(), disk.voters(), config.peers())
                 .flatMap(List::stream)
                 .distinct()
                 .filter(node -> !node.name().equals(config.member().name()))
-                .map(node -> Report.ask(peers, node, timeoutMs).thenAccept(report -> answers.put(node, report)))
+                .map(node -> Report.ask(peers, node).thenAccept(report -> answers.put(node, report)))
                 .toArray(CompletableFuture<?>[]::new);
         CompletableFuture.allOf(queries).whenComplete((unused, someFailure) -> {
-            if (System.nanoTime() - beganNanos >= MILLISECONDS.toNanos(timeoutMs)) {
-                timeoutMs = Math.min(LONGEST_TIMEOUT_MS, 2 * timeoutMs);
-            }
             peers.loop().schedule(this::round, PAUSE_MS, MILLISECONDS);
             finish(new Survey(config.member(), config.peers(), report(), answers));
         });

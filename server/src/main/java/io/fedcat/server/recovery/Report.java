@@ -22,14 +22,10 @@ record Report(long startId, long term, Position stored, Position inUse, List<Mem
     static final Comparator<Report> BY_KNOWLEDGE = Comparator.comparing(Report::stored)
             .thenComparing(report -> report.voters().size());
 
-    static final long TIMEOUT_MS = 1000;
+    private static final long TIMEOUT_MS = 1000;
 
     static CompletableFuture<Report> ask(Network peers, Member node) {
-        return ask(peers, node, TIMEOUT_MS);
-    }
-
-    static CompletableFuture<Report> ask(Network peers, Member node, long timeoutMs) {
-        return peers.call(node, Verb.REPORT, new byte[0], timeoutMs).thenApply(Report::decode);
+        return peers.call(node, Verb.REPORT, new byte[0], TIMEOUT_MS).thenApply(Report::decode);
     }
 
     private static Report decode(byte[] bytes) {
