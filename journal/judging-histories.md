@@ -109,3 +109,9 @@ took so long. The harness's relays between the nodes were starved too. No run ga
 
 So recovery slows with the share of the processor, and we left that as a limit. What must not happen is that the backlog keeps
 the nodes down once the famine ends. `reboot-all-starved` checks that.
+
+Reading the code later gave a guess at the long silence. A rebooted voter needs an answer from each other voter in two
+rounds in a row, within a second each, and a timeout also drops the connection. A starved voter may seldom manage that.
+`6f8e0da` doubles the timeout after each such round, up to 8 s. It passes a test that plays a slow voter, but we did not
+try it on starved nodes, and removed it. It has a price: one frozen voter makes each round last 8 s, and `vouch` goes by the
+last round, so it could overlook a disk that has just come back.

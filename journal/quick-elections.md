@@ -61,3 +61,27 @@ stream open, and asks on it after 20 ms, or six times its usual wait if that is 
 [second-tuning.md](second-tuning.md) compares this with giving up on the slow node.
 
 The price is a second connection for each busy client. Three nodes that may open 20,000 files each hold about 29,000 of them.
+
+## Needless elections
+
+On stalling VMs a leader was replaced four times in 15 minutes, on a beat of two minutes. The tolerance fades in seconds, so
+it never learnt that beat. We tried remembering, for minutes, a silence of up to 200 ms after which the deposed leader
+answered again, and waiting half as long again from then on (`e1eb9d5`).
+
+The leader was paused for 120 ms six times, 20 s apart, and then twice for 3 s. One run each, side by side on a very busy
+machine, at 3,000 cuts/s:
+
+| | As it is | Remembering |
+|---|---|---|
+| At 40 commits/s: elections for the six stalls | 6 | 1 |
+| Cut p99 and p99.9, ms | 22, 72 | 22, 81 |
+| No commit in the two real freezes, ms | 143, 116 | 246, 206 |
+| At 1,900 commits/s: elections for the six stalls | 3 | 0, after one in the warm-up |
+| Cut p99 and p99.9, ms | 65, 147 | 72, 186 |
+
+It spares elections, but no client gained by that: an election takes about as long as the rest of such a stall. And a real
+failover became 100 ms slower. **We removed it.** We did not try it at the Fleet's rate of hand-offs, which a new leader is
+slow to allow. Where that matters, raise `election_timeout_ms`.
+
+We also wrote a leader that tells its followers how long its collector has lately stopped it. It would slow every failover of
+a large catalog in the same way, so we did not measure it.

@@ -52,3 +52,24 @@ Logging is also set up beside the configuration now, in the last two rows. In on
 of which one second is the fault.
 
 A voter that must replay still serves its own clients only after 6.4 to 7.0 s. If all must, so long is the outage.
+
+## Restarting in a crowd
+
+Nodes of one core that restarted during an overload had taken 14 to 44 s to recover from it. A voter that replays can serve
+nothing, but it spends time on turning clients away. So we tried keeping its HTTP port closed until it had nearly applied its
+log, for 30 s at most (`86659f5`).
+
+`fedcat bench workloads/swamp-faults.json --node-cores 1`, on a shared machine, before clients learnt to shed an overload.
+Each figure is one run: the seconds from the burst's end to a second with no failed cut. All runs were void, and no answer was wrong.
+
+| Each node has | Port open | Port closed |
+|---|---|---|
+| a core | 3, 4 | 5; and 24 beside two other benchmarks |
+| half a core, beside a busy loop | 15; and 11 beside other work | 10, 9 |
+| a core of a machine with three times too much work | 40, with generators that were seconds late | 12 |
+
+By the nodes' logs the replay did end sooner: in 11 s instead of 15 or 16 on a core, and in 12 instead of 22 on half of one.
+But clients gained little, and nothing on a whole core. And `/healthz`, `/metrics` and `vouch` were out of reach meanwhile,
+so a supervisor with a short probe could have killed the node at every start. **We removed it.**
+
+We had taken the long recoveries for the nodes' own. Here they came only when other work shared the cores.
