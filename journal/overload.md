@@ -1,7 +1,7 @@
 # Overload
 
-All figures are measured, in single runs on 18 cores of a shared machine, with three nodes of **one** core. † marks a void run, whose
-generator was late. No answer was wrong in any. `harness/compare DIR flood swamp` repeats the two workloads.
+All figures are measured, in single runs on 12 to 18 cores of a shared machine, with three nodes of **one** core. † marks a void run, whose
+generator was late. No answer was wrong in any. `harness/compare DIR flood swamp apart-capacity apart-twice` repeats the workloads.
 
 ## The problem
 
@@ -14,7 +14,7 @@ In `flood.json` four cuts in five come from a new client, and the rate goes from
 connection and queued it for the event loop. After 100 ms each client connected to a second node, and then a third. In one run the
 nodes ran out of open files, no commit was saved for 4 s, and there was an election.
 
-Now `Newcomers` counts the connections that no loop has got to, and past a limit the listener's own thread answers
+So the listener counts the connections that no loop has got to, and past a limit its own thread answers
 `503 overloaded` with `Retry-After`. It parses nothing, and takes about 40 µs. Clients that are connected come first.
 
 | While 20,000 are offered | Served a second, once settled | Commit p99, ms | Well again after |
@@ -61,9 +61,64 @@ So at 1.8 times their peak the nodes keep 77% of it, which **misses** 80%. Cuts 
 There is a price. The old code served more at first, we take it because starved commits and rounds left it the whole core. An overload of a few
 seconds used to fail no cut, and now fails some.
 
+## Telling the caller
+
+After those two steps the nodes refused quickly, but callers did not hear of it. A client tried until the cut's time was up, so a served cut
+waited 4 s, and any other 5 s. Failing a cut at the first refusal would be as wrong, since a failover or a cold start fills a queue too.
+Only time tells them apart.
+
+So since `455659e` a refusal says how old the overload is. `Overload` governs both queues, in place of the limits above. In 5 s it shortens the queue, and raises the
+hint from 200 to 1,000 ms. A client asks other nodes before it pauses. Once its pauses on the longest hint add up to half its timeout, it
+**rests** after each refusal, and fails cuts without sending them. [operating.md](../docs/operating.md#when-a-node-is-offered-too-much) has the rules.
+
+The machine was too busy for a generator at full rate. So we chose the rules on nodes that were made to spin for 100 µs a cut, with 1,000 clients.
+Their capacity was 18,340† cuts a second at a p99 of 500 ms, and they were offered 40,000 for 14 to 25 s. These are the seconds after the onset.
+
+| The client gives up | Served a second | Their p99 | Refused, p99 |
+|---|---|---|---|
+| When the cut's time is up, as it was† | 17,000 | up to 5 s | about 5 s, as time-outs |
+| At the first longest hint; a quiet second ends the overload† | 15,000 | 0.3 to 1.6 s | 0.07 to 0.4 s |
+| The same, but it takes three quiet seconds† | 15,700 | 0.3 to 0.4 s | up to 0.2 s |
+| Only once one call has waited 1.5 s† | 18,500 | 1.9 to 3.3 s | 0.2 to 1.9 s |
+| **Once its pauses add up to half its timeout**† | 19,000 | 0.3 to 0.4 s | up to 0.2 s |
+
+- In the second row, we take it, all clients rested at once. A node took the quiet for the end, and the long waits began again.
+- The third row settles soonest, in 7 s against 10. But cold nodes can give the longest hint too, and it ignores a caller who has asked for a long timeout.
+- In the fourth, some clients were never refused twice in a row, and went on waiting.
+- The machine's load moved between 60 and 110, so the differences in what was served mean little. The losers differ by a few lines, and were not committed.
+
+On real nodes the served rate then swung between 100,000 and 200,000†. A full queue sheds more clients than it must, and they stayed away for up to 2 s.
+So a client that was being served now first rests a quarter of that, and the queue may be 200 ms long, not 150. That run shared its cores,
+so we do not know how much of the gain is theirs.
+
+### Twice the capacity
+
+`apart.json` has 3,000 clients ask for cold cuts of 2,000 tables, beside 700 commits a second. Its capacity is searched up to a p99 of **500 ms**,
+since at 10 ms it would be a fraction of what the nodes can do, and easy to keep.
+
+| Capacity | Offered | Served | Their p50 / p99, ms | Refused, p50 / p99, ms | Commit p99, ms |
+|---|---|---|---|---|---|
+| 246,754, from an earlier search | 460,000 | 218,868, or 89% | 283 / 522 | 0.05 / 219 | 22 |
+| 207,494 | 414,988† | 243,377, or 117% | 289 / 473 | 0.08 / 217 | 24 |
+
+Every cut that was not served had a hint, and no commit was refused. In the second run we also read the logs: there was no election. Its search shared
+the machine with torture, and so came out low. **Both are timed after the onset**, 20 and 28 s into the overload. In the onset callers wait up to 5 s,
+and in some seconds a quarter of the capacity was served, or far less.
+
+A generator that cannot keep up shows a collapse that is its own. With 20 GiB of heap it stood still for 4 s at a time, and next to nothing was served. It needs about 40 GiB.
+
+### Transients
+
+On nodes of 2 cores, `tidewater-failover` failed no cut, and nothing was turned away. Then 9,000 clients, with 850 new ones a second, met two killed leaders
+4 s apart, a killed follower and a paused leader. In two runs the nodes turned 205 and 2,609 away, no cut failed, and the longest waits were 373 and 164 ms.
+
 ## What remains
 
-- **Nodes of one core do not always keep their leader.** There were elections in about half of these runs, before and after, in the warm-up as well as
+- **The onset takes 10 to 20 s.** A client sends its oldest cuts first, so much of what is served then comes too late.
+- **Cold nodes of one core still fail cuts** when thousands of clients begin at once, as they did before. A cold start that outlasts a client's patience is taken for an overload.
+- Only a client that lives long learns to give up. One that is made for a single cut waits seconds, so we claim nothing new for the flood.
+  With TLS a refused connection gets an alert, which cannot say that the overload has lasted.
+- A request holds at most 128 tables. So a few clients that each ask for very much may queue in themselves, and time out with no refusal. We did not try that.
+- Movers' cuts are refused like any others. The p99 of the hand-off lag was 4 s.
+- **Nodes of one core do not always keep their leader.** There were elections in about half of the runs of `flood` and `swamp`, in the warm-up as well as
   under overload. We take it that a pause on a full core outlasts [the followers' patience](quick-elections.md).
-- With TLS a refused connection is just closed, since the hint would cost a handshake. Its client then retries within 100 ms. We did not measure that.
-- A refused cut goes back to the same node. A client leaves an overloaded node only when its probe finds a quicker one.
