@@ -74,10 +74,11 @@ class CrowdIT {
         CompletableFuture<Outcome<Receipt.Committed>> commit;
         try (EventLoops unused = EventLoops.hold(node)) {
             while (flood.size() < FLOOD) {
-                flood.add(newcomer(node));
+                // Reads at the head of the queue could run out of patience while a slow node takes in the rest.
+                flood.add(newcomer(node, flood.size() < BURST ? "/v1/node" : "/v1/clock"));
             }
             Checks.eventually("one is turned away").until(() -> {
-                flood.add(newcomer(node));
+                flood.add(newcomer(node, "/v1/clock"));
                 return flood.get(flood.size() - 2).getInputStream().available() > 0;
             });
             commit = events.send(events.publish(writer, 0, 1, 2));
@@ -96,12 +97,11 @@ class CrowdIT {
         testbed.client(node).cut(events.name()).join();
     }
 
-    /** It asks for what needs no round. A read that waits for one may be refused for taking too long. */
-    private Socket newcomer(LocalNode node) throws IOException {
+    private Socket newcomer(LocalNode node, String path) throws IOException {
         Socket socket =
                 testbed.closing(new Socket(node.url().getHost(), node.url().getPort()));
         socket.setSoTimeout((int) Checks.PATIENCE.toMillis());
-        socket.getOutputStream().write("GET /v1/node HTTP/1.0\r\nHost: node\r\n\r\n".getBytes(UTF_8));
+        socket.getOutputStream().write(("GET " + path + " HTTP/1.0\r\nHost: node\r\n\r\n").getBytes(UTF_8));
         return socket;
     }
 }
