@@ -40,8 +40,8 @@ public final class Lobby {
     private final Overload overload =
             new Overload(LONGEST_WAIT_AT_FIRST_NANOS, LONGEST_WAIT_ONCE_LASTING_NANOS, System.nanoTime());
 
-    /** Whether a slice has ended with reads unserved that had passed the barrier. Another is then due. */
-    private boolean behind;
+    /** How many slices in a row have ended with reads unserved that had passed the barrier. Another is then due. */
+    private long fullSlices;
 
     private long sliceEndedAtNanos;
 
@@ -68,7 +68,9 @@ public final class Lobby {
      * @throws CatalogException {@code overloaded}, with a hint
      */
     public void requireRoom() {
-        if (behind && !overload.admits((long) (waiting.size() * nanosPerSlice / readsPerSlice), System.nanoTime())) {
+        // A single full slice may have been a pause, and says nothing of the pace.
+        if (fullSlices >= SLICES_AVERAGED
+                && !overload.admits((long) (waiting.size() * nanosPerSlice / readsPerSlice), System.nanoTime())) {
             throw new CatalogException(new Problem(
                     ErrorCode.OVERLOADED,
                     "this node is asked for more cuts than it can serve",
@@ -90,7 +92,7 @@ public final class Lobby {
     }
 
     private void admit() {
-        if (!behind) {
+        if (fullSlices == 0) {
             serveSlice();
         }
     }
@@ -100,9 +102,9 @@ public final class Lobby {
         long passed = barrier.passed();
         Catalog fresh = barrier.fresh().catalog();
         long startNanos = System.nanoTime();
-        long sinceNanos = behind ? sliceEndedAtNanos : startNanos;
+        long sinceNanos = fullSlices > 0 ? sliceEndedAtNanos : startNanos;
         int served = 0;
-        behind = false;
+        boolean behind = false;
         while (!behind && !waiting.isEmpty() && waiting.getFirst().ticket <= passed) {
             Waiting request = waiting.removeFirst();
             served++;
@@ -113,6 +115,7 @@ public final class Lobby {
             }
             behind = System.nanoTime() - startNanos > SLICE_NANOS;
         }
+        fullSlices = behind ? fullSlices + 1 : 0;
         if (behind) {
             noteFullSlice(sinceNanos, served);
             // Unlike a task that is merely queued, this waits until the loop has read its sockets.
@@ -132,7 +135,7 @@ public final class Lobby {
     private void sweep() {
         long now = System.nanoTime();
         while (!waiting.isEmpty() && now - waiting.getFirst().sinceNanos > Barrier.PATIENCE_NANOS) {
-            CatalogException why = behind
+            CatalogException why = fullSlices > 0
                     ? overloaded()
                     : ErrorCode.UNAVAILABLE.exception(
                             "this node cannot reach a majority of the voters, or has fallen behind them");

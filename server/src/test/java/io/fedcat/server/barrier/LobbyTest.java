@@ -85,7 +85,9 @@ class LobbyTest {
                 await().pollDelay(600, MILLISECONDS).until(() -> true);
                 loop.execute(() -> refusedAfterPause.complete(isRefusedAtOnce()));
             });
-            enter(catalog -> {});
+            for (int i = 0; i < READS; i++) {
+                enter(catalog -> {});
+            }
         });
 
         assertThat(refusedAfterPause.get()).isFalse();
