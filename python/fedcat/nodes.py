@@ -74,7 +74,8 @@ class Nodes:
                 failure = f"{address}: {answer.get('message')}"
                 if answer.get("code") == "overloaded":
                     hints.append(answer.get("retry_after_ms", 0) / 1000 or UNHINTED_PAUSE)
-            if len(hints) >= min(ENOUGH_REFUSALS, len(addresses)):
+            # Writers are few, and their claims would lapse during a pause.
+            if body is None and len(hints) >= min(ENOUGH_REFUSALS, len(addresses)):
                 time.sleep(max(0, min(min(hints) * random.uniform(1, 2), deadline - time.monotonic())))
                 hints.clear()
             elif turn % len(addresses) == 0:
