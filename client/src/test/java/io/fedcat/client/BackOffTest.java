@@ -2,7 +2,7 @@ package io.fedcat.client;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.net.httpserver.HttpServer;
 import io.fedcat.model.codec.Json;
@@ -15,45 +15,50 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
 class BackOffTest {
+    private final List<Long> triesAtMs = new CopyOnWriteArrayList<>();
+
     @Test
     void aReaderThatIsTurnedAwayWaitsASecondOrMoreBeforeItConnectsAgain() throws IOException {
-        AtomicInteger tries = new AtomicInteger();
-        byte[] problem = Json.write(new Problem(ErrorCode.OVERLOADED, "no room"));
-        HttpServer door = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-        door.createContext("/", exchange -> {
-            tries.incrementAndGet();
-            exchange.getResponseHeaders().add("content-type", "application/json");
-            exchange.sendResponseHeaders(503, problem.length);
-            exchange.getResponseBody().write(problem);
-            exchange.close();
-        });
-        door.start();
-        ClientOptions options = ClientOptions.parse(
-                        "http://127.0.0.1:" + door.getAddress().getPort())
-                .withTimeout(Duration.ofSeconds(4));
+        Problem end = endOfCut(Duration.ofSeconds(4), tries -> new Problem(ErrorCode.OVERLOADED, "no room"));
 
-        try (FedcatClient client = FedcatClient.connect(options)) {
-            assertThatThrownBy(client.cut(TableName.parse("any.table"))::join).hasMessageContaining("no room");
-        } finally {
-            door.stop(0);
-        }
-        assertThat(tries).hasValueBetween(1, 3);
+        assertThat(end.message()).contains("no room");
+        assertThat(triesAtMs).hasSizeBetween(1, 3);
     }
 
     /** Pauses that grew by themselves would outlast the cut, though the node was ready again. */
     @Test
     void aReaderComesBackAsSoonAsItIsAskedToHoweverOften() throws IOException {
-        List<Long> triesAtMs = new CopyOnWriteArrayList<>();
+        Problem end = endOfCut(
+                Duration.ofSeconds(25),
+                tries -> tries <= 8
+                        ? new Problem(ErrorCode.OVERLOADED, "no room", 100)
+                        : new Problem(ErrorCode.FORBIDDEN, "the last word"));
+
+        assertThat(end.message()).contains("the last word");
+        assertThat(triesAtMs.get(8) - triesAtMs.get(0)).isGreaterThanOrEqualTo(800);
+    }
+
+    @Test
+    void anEarlyRefusalDoesNotHideThatTheCatalogIsDown() throws IOException {
+        Problem end = endOfCut(
+                Duration.ofSeconds(6),
+                tries -> tries == 1
+                        ? new Problem(ErrorCode.OVERLOADED, "no room", 100)
+                        : new Problem(ErrorCode.UNAVAILABLE, "no majority"));
+
+        assertThat(end.code()).isEqualTo(ErrorCode.UNAVAILABLE);
+    }
+
+    /** @param answer what the only node says, given how often it has been tried */
+    private Problem endOfCut(Duration timeout, IntFunction<Problem> answer) throws IOException {
         HttpServer door = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         door.createContext("/", exchange -> {
             triesAtMs.add(NANOSECONDS.toMillis(System.nanoTime()));
-            Problem problem = triesAtMs.size() <= 8
-                    ? new Problem(ErrorCode.OVERLOADED, "no room", 100)
-                    : new Problem(ErrorCode.FORBIDDEN, "the last word");
+            Problem problem = answer.apply(triesAtMs.size());
             byte[] body = Json.write(problem);
             exchange.getResponseHeaders().add("content-type", "application/json");
             exchange.sendResponseHeaders(problem.code().httpStatus(), body.length);
@@ -63,13 +68,11 @@ class BackOffTest {
         door.start();
         ClientOptions options = ClientOptions.parse(
                         "http://127.0.0.1:" + door.getAddress().getPort())
-                .withTimeout(Duration.ofSeconds(25));
-
+                .withTimeout(timeout);
         try (FedcatClient client = FedcatClient.connect(options)) {
-            assertThatThrownBy(client.cut(TableName.parse("any.table"))::join).hasMessageContaining("the last word");
+            return Problem.of(catchThrowable(client.cut(TableName.parse("any.table"))::join));
         } finally {
             door.stop(0);
         }
-        assertThat(triesAtMs.get(8) - triesAtMs.get(0)).isGreaterThanOrEqualTo(800);
     }
 }

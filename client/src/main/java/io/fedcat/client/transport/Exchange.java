@@ -51,7 +51,7 @@ final class Exchange {
 
     private int refusalsSincePause;
 
-    /** Of those refusals, the one with the shortest hint. */
+    /** Of those refusals, the one with the shortest hint, unless a failure of another kind has come since. */
     private @Nullable Problem mildestRefusal;
 
     private String lastFailure = "no node answered";
@@ -132,10 +132,12 @@ final class Exchange {
         Problem problem = failure == null ? reply.problem() : Problem.of(failure);
         lastFailure = node.url() + ": " + (failure == null ? problem.message() : failure.getMessage());
         failures++;
+        // Writers are few, and their claims would lapse during a pause.
+        boolean refused = problem.code() == ErrorCode.OVERLOADED && !call.isWrite();
+        mildestRefusal = refused ? mildestRefusal : null;
         if (call.node() != null) {
             giveUp();
-        } else if (problem.code() == ErrorCode.OVERLOADED && !call.isWrite()) {
-            // Writers are few, and their claims would lapse meanwhile.
+        } else if (refused) {
             backOff(problem, failure == null && call.isCut() ? REFUSALS_ON_STREAMS : REFUSALS_OF_CONNECTIONS);
         } else if (failures < nodes.count()) {
             advance();
