@@ -1,8 +1,6 @@
 package io.fedcat.client;
 
-import io.fedcat.model.error.ErrorCode;
-import java.io.IOException;
-import java.nio.file.Files;
+import io.fedcat.client.transport.SecretFiles;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
@@ -47,14 +45,7 @@ public record Credentials(
     /** The file is read each time, so whatever renews a JWT need only replace it. */
     public Credentials showingFile(Path file) {
         return new Credentials(
-                () -> {
-                    try {
-                        return Optional.of(Files.readString(file).strip());
-                    } catch (IOException e) {
-                        throw ErrorCode.UNAUTHENTICATED.exception("expected a credential in %s; found %s", file, e);
-                    }
-                },
-                authority);
+                () -> Optional.of(SecretFiles.read(file, "a credential").strip()), authority);
     }
 
     public Credentials trusting(Path authorityFile) {

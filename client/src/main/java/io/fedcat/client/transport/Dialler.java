@@ -13,11 +13,7 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.RequestOptions;
 import io.vertx.core.net.ClientSSLOptions;
 import io.vertx.core.net.PemTrustOptions;
-import java.io.IOException;
 import java.net.URI;
-import java.nio.file.AccessDeniedException;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Optional;
@@ -52,12 +48,10 @@ public record Dialler(
         if (authority != null) {
             try {
                 // Read each time, so that a client that runs for months follows a change of authority.
-                tls.setTrustOptions(new PemTrustOptions().addCertValue(Buffer.buffer(Files.readAllBytes(authority))));
-            } catch (IOException e) {
-                // Other failures may pass, such as having too many files open.
-                boolean misconfigured = e instanceof NoSuchFileException || e instanceof AccessDeniedException;
-                ErrorCode code = misconfigured ? ErrorCode.UNAUTHENTICATED : ErrorCode.UNAVAILABLE;
-                return Future.failedFuture(code.exception("expected certificates in %s; found %s", authority, e));
+                tls.setTrustOptions(
+                        new PemTrustOptions().addCertValue(Buffer.buffer(SecretFiles.read(authority, "certificates"))));
+            } catch (CatalogException e) {
+                return Future.failedFuture(e);
             }
         }
         return secure.get().connect(options.setSsl(true).setSslOptions(tls)).recover(Dialler::explain);
