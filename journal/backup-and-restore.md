@@ -18,7 +18,7 @@ carries token 70 belongs to whoever holds token 70. Table ids name directories i
 | The operator names the jump, as etcd's does | The same, unless they keep a record |
 | Go on from the microseconds since 1970 | Built. No catalog gives out a million numbers a second, so each restore begins above all before it |
 
-This is the one place where a wall clock decides something. A clock from before the backup is refused. The numbers stay
+This is the one place where a wall clock decides something. A clock that would give out the backup's own numbers again is refused. The numbers stay
 exact in JavaScript until the year 2255, and take eight bytes on the wire instead of three or four.
 
 The catalog clock jumps likewise, to the milliseconds. So every old request id is `forgotten`, which is the truth: it may
@@ -50,6 +50,13 @@ that it refuses: "lane 0 has committed revision 7, so it refuses to go on from 2
 case, so it stays, and lifting the quarantine now rewinds each lane. The rewind carries a token between the old catalog's and
 the new one's, so a repeated or late one does nothing. Reading that code showed a second trap. A column that was added after
 the backup would be collected as unused, and adding it again would then fail every scan. The rewind forgets such fields.
+
+## Whose clock is wrong?
+
+At first a restore also refused a clock from before the time in the backup's label. An independent check took a backup from a node
+whose clock was 15 minutes ahead, and a machine with the right time could not restore it. Worse, the message told its operator to set
+that clock, which would have endangered the next restore. Two clocks that differ do not say which is wrong, so the command now warns, and
+goes on. The price is that a slow clock on the restoring machine is no longer always stopped.
 
 ## Keys that were revoked
 

@@ -27,7 +27,7 @@ public final class Backup {
     private static final String FORMAT = "fedcat backup, with the parts of " + CatalogSnapshot.FORMAT;
 
     /**
-     * @param takenAtMs by the wall clock of the node that wrote it
+     * @param takenAtMs by the wall clock of the node that wrote it, which may have been wrong, and so decides nothing
      * @param clockMs the catalog clock
      */
     public record Label(String cluster, long takenAtMs, long version, long lastToken, long clockMs, long retentionMs) {}
@@ -83,11 +83,10 @@ public final class Backup {
      */
     public Catalog restore(long nowMs) {
         long first = 1000 * nowMs;
-        if (nowMs < Math.max(label.takenAtMs, label.clockMs)
-                || first <= Math.max(label.version, Math.max(label.lastToken, tables.lastId()))) {
+        if (nowMs < label.clockMs || first <= Math.max(label.version, Math.max(label.lastToken, tables.lastId()))) {
             throw new IllegalArgumentException(
-                    "expected a time after the backup, which was taken %d ms after 1970; found %d. Set this machine's clock"
-                            .formatted(label.takenAtMs, nowMs));
+                    "expected a time that gives higher numbers than the backup's, whose clock reads %d ms; found %d ms after 1970. Set this machine's clock"
+                            .formatted(label.clockMs, nowMs));
         }
         return new Catalog(new State(
                 nowMs,

@@ -20,6 +20,7 @@ import io.fedcat.model.table.TableName;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
@@ -110,10 +111,22 @@ class BackupTest {
     }
 
     @Test
-    void aClockFromBeforeTheBackupIsRefused() throws IOException {
+    void aClockThatWouldGiveOutTheBackupsNumbersAgainIsRefused() throws IOException {
+        restore(backUp(TAKEN), 0);
         byte[] backup = backUp(TAKEN);
 
         assertThatThrownBy(() -> restore(backup, -1)).hasMessageContaining("Set this machine's clock");
+        assertThatThrownBy(() -> restore(backup, 0)).hasMessageContaining("Set this machine's clock");
+    }
+
+    @Test
+    void aBackupFromANodeWhoseClockWasAheadCanBeRestored() throws IOException {
+        Table then = f.table();
+
+        restore(backUp(TAKEN.plus(Duration.ofDays(365))), 1);
+
+        assertThat(f.table()).isEqualTo(then);
+        assertThat(f.catalog.version()).isEqualTo(1000 * TAKEN.plusSeconds(1).toEpochMilli());
     }
 
     @Test

@@ -60,9 +60,11 @@ public final class BackupCommand extends CatalogCommand {
                             description = "What becomes of its access keys. Needed if it has any.")
                     Restoring.@Nullable Keys keys)
             throws IOException {
+        Backup backup = BackupFile.read(file);
         if (keys == null) {
-            requireNoKeys(BackupFile.read(file));
+            requireNoKeys(backup);
         }
+        warnIfFromTheFuture(backup.label());
         NodeConfig config = ConfigFile.read(configFile);
         long version = Restoring.found(config, file, keys == null ? Restoring.Keys.KEEP : keys);
         print(
@@ -107,6 +109,17 @@ public final class BackupCommand extends CatalogCommand {
                     boolean unusedYes) {
         new Quarantine(catalog()).lift(table);
         print(Map.of("table", table), "Lifted the quarantine of " + table);
+    }
+
+    /** Only the operator can tell which clock is wrong. A refusal would make a sound backup useless. */
+    private void warnIfFromTheFuture(Backup.Label label) {
+        Instant taken = Instant.ofEpochMilli(label.takenAtMs());
+        Instant now = Instant.now();
+        if (taken.isAfter(now)) {
+            note(("the backup says that it was taken at %s, and this machine says that it is now %s. If this"
+                            + " machine is wrong, do not start the node: set the clock, empty data_dir and restore again.")
+                    .formatted(taken, now));
+        }
     }
 
     private static void requireNoKeys(Backup backup) {
