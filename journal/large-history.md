@@ -45,6 +45,9 @@ The cut is the same size (the random snapshot id can move it by a byte or two), 
 its 30 seconds. That table has only its file store, with everything folded.
 Each manifest that waits for a fold adds its path, about 60 characters.
 
+[stores.md](../docs/stores.md#a-long-history) has the newest run. One just before it, at 62e6a90 and a load of about 6, gave 315 and 316 bytes in binary,
+and slowest folds of 592 and 245 ms.
+
 ## What does grow
 
 Listing, choosing files to compact and collecting all read every manifest. For the folder and the collector that is a few seconds

@@ -56,6 +56,14 @@ work kept the machine's load between 18 and 112.
 
 No commit was refused. Two single runs under different loads cannot show what the checksum costs, only that hand-offs still keep up.
 
+## Beside heavy other work
+
+At 7756620, on 16 cores of a machine with a load of about 100, the uneven run fell behind. An event stayed in the log for 84 s, and
+the movers caught up in the third minute. At a load of 11 to 25 the longest stay was 55 s. The workers took 2.6 cores in both.
+
+At 7ca8048, on 8 cores at a load of 100 to 129, it was 47 s, and they took 1.8 cores. No change between the two aimed at that. A machine's
+load does not say how much of it falls on the cores of a run, so we take the difference for luck.
+
 ## Into the row store
 
 With eight movers from the log to SQLite, 200,000 events a second kept up for two minutes, on 2.3 cores for the movers. The
