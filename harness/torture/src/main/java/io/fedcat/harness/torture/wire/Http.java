@@ -118,20 +118,21 @@ public final class Http implements AutoCloseable {
     /** On a connection of its own, which the node may close unanswered. */
     CompletableFuture<Reply> getAsNewcomer(String caller, Node node, String uri) {
         RequestOptions request = new RequestOptions().setURI(uri).putHeader("connection", "close");
-        return send(
-                caller,
-                node,
-                request,
-                Buffer.buffer(),
-                signed -> client.connect(new HttpConnectOptions()
-                                .setHost(node.url().getHost())
-                                .setPort(node.url().getPort())
-                                .setSsl(node.isSecured())
-                                .setConnectTimeout(TIMEOUT_MS))
-                        .compose(connection -> {
-                            connection.exceptionHandler(broken -> {});
-                            return connection.request(signed);
-                        }));
+        return send(caller, node, request, Buffer.buffer(), signed -> openAlone(node, signed));
+    }
+
+    private Future<HttpClientRequest> openAlone(Node node, RequestOptions request) {
+        return client.connect(new HttpConnectOptions()
+                        .setHost(node.url().getHost())
+                        .setPort(node.url().getPort())
+                        .setSsl(node.isSecured())
+                        .setConnectTimeout(TIMEOUT_MS))
+                .compose(connection -> {
+                    connection.exceptionHandler(broken -> {});
+                    return connection.request(request);
+                })
+                // Only the pool heeds the request's own timeout, and a machine that loses power closes no connection.
+                .map(open -> open.idleTimeout(TIMEOUT_MS));
     }
 
     private CompletableFuture<Reply> send(
