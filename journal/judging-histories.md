@@ -88,6 +88,20 @@ Planting a bug takes reading the code, so each new check was made to fail from o
 
 `RestoreTest` has the histories that reuse a token or a table id.
 
+A second review found that no fault run met unique fields, cold binary cuts, bad input or an overload with TLS, that none demanded 9.3, and that
+nothing looked at the syncs of directories. Its checks come on request, so the usual load is what it was.
+
+| What was done | Reported under |
+|---|---|
+| One of the vandal's commits was sound. | 1.4, 3.1, 8.2 |
+| The rebooted voter kept its witness. | 5.1, 9.3 |
+| On VMs, a partition was said to last 4 s longer than it did. | 5.1 |
+| Only a minority's syncs were slow. | `SyncsLongIT`, which also takes each kind of sync out of its own trace |
+| The limits of columns and pins were understated. | `LimitsIT` |
+
+`AddedColumnsTest` has cuts with a wrong mark or key. The check of `Retry-After` was not made to fail, and neither were `crowd`, `stall-then-kill` and `far-replica`,
+which only set the stage for older checks. We had expected `reboot-without-one` to catch the planted bug in which an old disk votes. In one short run it did not.
+
 ## Starved nodes
 
 One run (`rush`, seed 209) did not recover from `reboot-all` in 90 seconds. It had shared its cores with a build of far higher
