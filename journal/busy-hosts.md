@@ -2,7 +2,7 @@
 
 ## The problem
 
-For the release we ran the Fleet, its peak and the curve again, at `7756620`. Nearly every wait was three times what it had been,
+We ran the Fleet, its peak and the curve [again, at `7756620`](larger-runs.md). Nearly every wait was three times what it had been,
 and nearly every run was void. Was that the code or the machines? † marks a void run. Each figure is from one run.
 
 | | `37c806d`, calmer hosts | `7756620` |

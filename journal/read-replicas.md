@@ -103,7 +103,7 @@ voters and replicas within a third of each other's processor, and we tried no ot
 
 Our first search for capacity used Tidewater's one table, and reported 1,130,165 cuts a second from three nodes. A client
 merges its overlapping cuts, so with waits of 20 ms most of those never reached a node. `scaling.json` spreads the cuts over
-60 tables, so that a node encodes nearly every one. [docs/scaling.md](../docs/scaling.md) has the results.
+60 tables, so that a node encodes nearly every one. [larger-runs.md](larger-runs.md#the-curve) has the results.
 
 That curve was limited by the generators, so we made the nodes small. Nodes of one core collapsed. With two cores, 1,500
 clients each and a limit of 200 ms, merging let the rate double while the wait hardly moved. With 3,000 clients each and

@@ -42,7 +42,7 @@ main job. The gain of huge pages alone is within the noise; we kept them because
 ## What it cost a large catalog
 
 Neither sweep had a large catalog under more commits than it can take. The release's runs did: at the Fleet's peak the leader
-[stood still for 17% of the time](../docs/scaling.md#what-limits-it), where it had been 5%. So we compared the two settings at `7756620`, in the order A B B A.
+[stood still for 17% of the time](larger-runs.md#what-limited-it), where it had been 5%. So we compared the two settings at `7756620`, in the order A B B A.
 The load was `fleet-peak.json` with 2,000 clients and 30,000 cuts a second, for 15 s after 20, which overloads three nodes of 4 cores.
 
 | | The default | `-XX:MaxGCPauseMillis=10 -XX:NewSize=192m` |
