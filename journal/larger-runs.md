@@ -46,7 +46,7 @@ of the corrections came too late for their row, and the history was only half fu
 2. **Round trips.** The ceiling makes one. A cut from a replica makes [three in a row](a-replicas-wait.md): to the replica, to its
    voter, and to the leader. So it needs three machines to be running.
 3. **At the peak, the leader's collector.** The leader stood still for 17% of the time, on a calm host, and other nodes for 5 to 8%. Under the
-   Fleet it was 1%. Our goal of 4 ms for a pause shrank the young generation. That has been [mended since](what-a-pause-is-made-of.md).
+   Fleet it was 1%. Our goal of 4 ms for a pause shrank the young generation. The settings have [changed since](what-a-pause-is-made-of.md).
 4. **Stalls, probably of the tunnels.** All four elections fell on a beat of two minutes. Followers wait for their leader as little as 50 ms.
 
 ## The curve

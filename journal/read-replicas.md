@@ -85,6 +85,8 @@ a slow pull only if no other voter answered meanwhile. Otherwise a frozen voter'
 | Before, from the fifth second on | 110 to 220 | 110 to 220 |
 | After | 36, as on a wide link | 1.1 each |
 
+On VMs again, at `7ca8048`, the three voters together sent their peers 8.0 Mbit/s beside such a replica, and 6.6 without.
+
 `SubscriptionTest` plays the link. There the old code also never made good an outage of 5 s on a link twice as wide as the
 commits needed, since the copies filled it.
 
