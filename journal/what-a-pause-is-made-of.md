@@ -51,6 +51,15 @@ A node that stands still for over 1% of the time has a p99 of one pause. Beside 
 copying: their commits are state, which every node must keep for ten minutes. Only tables in separate processes, or history
 outside the heap, would spare the quiet ones.
 
+## It was not all
+
+On another machine, which had just run hours of tests, `corrections` had a p99 of 21.4 ms, where the older code had had 4.0 elsewhere. Unique fields made no
+difference (20.5). `-XX:+AlwaysPreTouch` made it **1.4**. So first touches still stall a node there, though we did not find which. The young generation's
+pages, which `OldPages` leaves alone, are a suspect, and so is a lock that its own call holds. A run of the older code, `7756620`, on that machine
+was cut short; its last line of progress showed 20.9 ms, so we doubt that the stall is new.
+
+The next thing to try is a small first heap that is touched in full.
+
 ## Wrong guesses
 
 - That entries were too large, or too few under way, for the highest rate of hand-offs. Entries of 96 requests gave 53,826 / 52,206 a second, and
