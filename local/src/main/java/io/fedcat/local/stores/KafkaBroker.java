@@ -1,9 +1,7 @@
 package io.fedcat.local.stores;
 
-import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.joining;
 
-import io.fedcat.local.LocalClusterException;
-import io.fedcat.local.Patience;
 import io.fedcat.local.net.Port;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,20 +9,30 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.common.KafkaFuture;
-import org.apache.kafka.common.TopicPartition;
 
-/** Kafka as one process that is both broker and controller. */
+/** One Kafka process that is both broker and controller. It runs alone, or as a member of a {@link KafkaCluster}. */
 public final class KafkaBroker extends StoreServer {
     private static final String CLUSTER_ID = "fedcat-local-cluster-A";
 
-    private final Port controller = Port.reserveAny();
+    private final int id;
+    private final List<Port> controllers;
+    private final Map<String, String> config;
 
     public KafkaBroker(Path dir) {
-        super("Kafka", dir);
+        this(dir, Map.of());
+    }
+
+    /** @param config broker properties, which override the defaults */
+    public KafkaBroker(Path dir, Map<String, String> config) {
+        this("Kafka", dir, 0, List.of(Port.reserveAny()), config);
+    }
+
+    /** @param controllers the controller port of every member, by id. This broker releases its own when it is closed. */
+    KafkaBroker(String name, Path dir, int id, List<Port> controllers, Map<String, String> config) {
+        super(name, dir);
+        this.id = id;
+        this.controllers = controllers;
+        this.config = config;
     }
 
     @Override
@@ -32,50 +40,23 @@ public final class KafkaBroker extends StoreServer {
         return "kafka://" + address();
     }
 
+    public KafkaTopics topics() {
+        return new KafkaTopics(address(), controllers.size());
+    }
+
     /** Creates a topic, and returns its location once the broker serves every partition. */
     public String createTopic(String name, int partitions, Map<String, String> config) {
-        try (Admin admin = Admin.create(Map.of("bootstrap.servers", address()))) {
-            // An error is judged below: a request that was sent again finds that the topic exists.
-            succeeds(admin.createTopics(List.of(new NewTopic(name, partitions, (short) 1).configs(config)))
-                    .all());
-            Map<TopicPartition, OffsetSpec> ends = IntStream.range(0, partitions)
-                    .boxed()
-                    .collect(toMap(partition -> new TopicPartition(name, partition), partition -> OffsetSpec.latest()));
-            if (!Patience.until(
-                    Patience.LONG, () -> succeeds(admin.listOffsets(ends).all()))) {
-                throw new LocalClusterException("Kafka does not serve the new topic " + name);
-            }
-        }
-        return location() + "/" + name;
+        return topics().create(name, partitions, config);
     }
 
     @Override
     List<String> install() throws IOException {
         String classPath = Artifacts.classPath("kafka", dir);
-        String config = Files.writeString(dir.resolve("server.properties"), """
-                        process.roles=broker,controller
-                        node.id=1
-                        listeners=PLAINTEXT://%1$s,CONTROLLER://%2$s
-                        controller.listener.names=CONTROLLER
-                        controller.quorum.voters=1@%2$s
-                        log.dirs=%3$s
-                        auto.create.topics.enable=false
-                        offsets.topic.replication.factor=1
-                        transaction.state.log.replication.factor=1
-                        transaction.state.log.min.isr=1
-                        transaction.state.log.num.partitions=1
-                        # Each partition's indexes are made at their full size.
-                        log.index.size.max.bytes=262144
-                        log.cleaner.dedupe.buffer.size=8388608
-                        # A broker that was killed cannot register again until its session has ended.
-                        broker.heartbeat.interval.ms=1000
-                        broker.session.timeout.ms=4000
-                        """.formatted(
-                                address(), Port.HOST + ":" + controller.number(), dir.resolve("data")))
+        String file = Files.writeString(dir.resolve("server.properties"), properties())
                 .toString();
-        List<String> format = java(classPath, "kafka.tools.StorageTool", "format", "-t", CLUSTER_ID, "-c", config);
+        List<String> format = java(classPath, "kafka.tools.StorageTool", "format", "-t", CLUSTER_ID, "-c", file);
         run("Formatting Kafka's storage", new ProcessBuilder(format), dir.resolve("format.log"));
-        return java(classPath, "kafka.Kafka", config);
+        return java(classPath, "kafka.Kafka", file);
     }
 
     @Override
@@ -86,13 +67,43 @@ public final class KafkaBroker extends StoreServer {
     @Override
     public synchronized void close() {
         super.close();
-        controller.close();
+        controllers.get(id).close();
     }
 
-    private static boolean succeeds(KafkaFuture<?> call) {
-        return call.toCompletionStage()
-                .handle((result, failure) -> failure == null)
-                .toCompletableFuture()
-                .join();
+    private String properties() {
+        int members = controllers.size();
+        String voters = IntStream.range(0, members)
+                .mapToObj(member -> member + "@" + controller(member))
+                .collect(joining(","));
+        String defaults =
+                """
+                process.roles=broker,controller
+                node.id=%1$d
+                listeners=PLAINTEXT://%2$s,CONTROLLER://%3$s
+                controller.listener.names=CONTROLLER
+                controller.quorum.voters=%4$s
+                log.dirs=%5$s
+                auto.create.topics.enable=false
+                default.replication.factor=%6$d
+                min.insync.replicas=%7$d
+                offsets.topic.replication.factor=%6$d
+                transaction.state.log.replication.factor=%6$d
+                transaction.state.log.min.isr=%7$d
+                transaction.state.log.num.partitions=1
+                # Each partition's indexes are made at their full size.
+                log.index.size.max.bytes=262144
+                log.cleaner.dedupe.buffer.size=8388608
+                # A broker that was killed cannot register again until its session has ended.
+                broker.heartbeat.interval.ms=1000
+                broker.session.timeout.ms=4000
+                """.formatted(id, address(), controller(id), voters, dir.resolve("data"), members, members / 2 + 1);
+        // In a properties file, the last value of a key counts.
+        return config.entrySet().stream()
+                .map(entry -> entry.getKey() + "=" + entry.getValue() + "\n")
+                .collect(joining("", defaults, ""));
+    }
+
+    private String controller(int member) {
+        return Port.HOST + ":" + controllers.get(member).number();
     }
 }
