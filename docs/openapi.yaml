@@ -767,6 +767,7 @@ components:
         changed_at: {$ref: "#/components/schemas/Version"}
         schema: {$ref: "#/components/schemas/Schema"}
         sources: {type: array, items: {$ref: "#/components/schemas/Source"}}
+        catalog_id: {$ref: "#/components/schemas/CatalogId"}
     Table:
       type: object
       required: [name, id, changed_at, schema, sources]
@@ -776,6 +777,7 @@ components:
         changed_at: {$ref: "#/components/schemas/Version", description: The version at which the table last changed.}
         schema: {$ref: "#/components/schemas/Schema"}
         sources: {type: array, items: {$ref: "#/components/schemas/Source"}}
+        catalog_id: {$ref: "#/components/schemas/CatalogId"}
     Schema:
       type: object
       required: [id, columns]
@@ -853,7 +855,7 @@ components:
       type: object
       required: [path, rows, schema_id]
       properties:
-        path: {type: string, description: "Relative to the source's location, and within it."}
+        path: {type: string, description: "A bare name is in the table's own metadata directory. Any other path is relative to the source's location, and within it."}
         rows: {$ref: "#/components/schemas/Number"}
         schema_id: {$ref: "#/components/schemas/SchemaId", description: The schema that its files were written under.}
 
@@ -1218,6 +1220,11 @@ components:
         live_tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}
         stores: {type: array, items: {$ref: "#/components/schemas/RetainedStore"}}
         departed: {type: array, items: {$ref: "#/components/schemas/DepartedSource"}}
+        catalog_id: {$ref: "#/components/schemas/CatalogId"}
+    CatalogId:
+      description: Drawn at random by a new cluster, and kept by a restore. Stores keep each catalog's data under its id.
+      type: string
+      pattern: "^[0-9a-f]{16}$"
     DepartedSource:
       description: A source that was detached or dropped, and that no version from the horizon on has. It is listed for a week.
       type: object

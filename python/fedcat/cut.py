@@ -35,6 +35,7 @@ class Table:
     schema_id: int
     columns: list[dict]
     sources: dict[str, Source]
+    catalog_id: str | None = None
 
 
 @dataclass(frozen=True)
@@ -68,4 +69,5 @@ def _table_of(body: dict) -> Table:
         )
         for each in body["sources"]
     }
-    return Table(body["name"], body["id"], body["changed_at"], body["schema"]["id"], body["schema"]["columns"], sources)
+    return Table(body["name"], body["id"], body["changed_at"], body["schema"]["id"], body["schema"]["columns"], sources,
+                 body.get("catalog_id"))

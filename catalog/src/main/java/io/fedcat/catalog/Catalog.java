@@ -20,6 +20,7 @@ import io.fedcat.model.report.SchemaHistory;
 import io.fedcat.model.report.TableList;
 import io.fedcat.model.retention.Pin;
 import io.fedcat.model.retention.Retention;
+import io.fedcat.model.table.CatalogId;
 import io.fedcat.model.table.Cut;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
@@ -58,6 +59,9 @@ public final class Catalog {
         if (command instanceof Command.EndPins end) {
             return new Step(new Catalog(now.with(now.pins().endBelow(end.belowVersion()))), null, List.of());
         }
+        if (command instanceof Command.Identify identify) {
+            return new Step(new Catalog(now.with(now.tables().identified(identify.id()))), null, List.of());
+        }
         Command.Submit submit = (Command.Submit) command;
         Rights rights;
         try {
@@ -77,6 +81,10 @@ public final class Catalog {
                 new Catalog(decision.state().with(outcomes)),
                 new Answer.Decided(decision.outcome()),
                 decision.changed());
+    }
+
+    public CatalogId id() {
+        return state.tables().catalogId();
     }
 
     public long version() {
@@ -178,7 +186,13 @@ public final class Catalog {
         List<Long> liveTokens =
                 state.claims().on(name).stream().map(Claim::token).toList();
         return new Retention(
-                version(), state.horizon().version(), state.claims().lastToken(), liveTokens, use.stores(), departed);
+                version(),
+                state.horizon().version(),
+                state.claims().lastToken(),
+                liveTokens,
+                use.stores(),
+                departed,
+                id());
     }
 
     /** A page of the quarantined tables follows {@code after}. */

@@ -22,7 +22,7 @@ import java.io.OutputStream;
 
 /** A whole catalog as a stream of bytes. Equal catalogs give equal bytes, so replicas can be compared by them. */
 public final class CatalogSnapshot {
-    static final String FORMAT = "fedcat catalog snapshot, format 6";
+    static final String FORMAT = "fedcat catalog snapshot, format 7";
 
     private CatalogSnapshot() {}
 

@@ -3,6 +3,7 @@ package io.fedcat.catalog;
 import io.fedcat.model.access.Identity;
 import io.fedcat.model.request.Request;
 import io.fedcat.model.request.RequestId;
+import io.fedcat.model.table.CatalogId;
 
 /** What the replicated log holds, one or many to an entry. Time is an input: replicas read it from here and from nowhere else. */
 public sealed interface Command {
@@ -16,6 +17,9 @@ public sealed interface Command {
      * @param retentionMs how long the leader wants a served cut to stay readable. It can only raise what is in force.
      */
     record Tick(long stampMs, long appliedVersion, long retentionMs) implements Command {}
+
+    /** Gives a new catalog its id. Only the first of these commands has an effect. */
+    record Identify(long stampMs, CatalogId id) implements Command {}
 
     /** Ends the named pins of the versions below this one, whose history has grown too large to keep. */
     record EndPins(long stampMs, long belowVersion) implements Command {}

@@ -86,6 +86,10 @@ record State(
                 restores);
     }
 
+    State with(Tables newTables) {
+        return new State(clockMs, newTables, versions, claims, pins, horizon, outcomes, access, restores);
+    }
+
     State with(Claims newClaims) {
         return new State(clockMs, tables, versions, newClaims, pins, horizon, outcomes, access, restores);
     }

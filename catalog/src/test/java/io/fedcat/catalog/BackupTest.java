@@ -15,6 +15,7 @@ import io.fedcat.model.request.LiftQuarantine;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.RequestId;
 import io.fedcat.model.request.TakePin;
+import io.fedcat.model.table.CatalogId;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import java.io.ByteArrayInputStream;
@@ -52,6 +53,21 @@ class BackupTest {
                 .hasSize(1);
         f.outwaitRetention();
         assertThat(f.horizon()).isEqualTo(version);
+    }
+
+    @Test
+    void theCatalogKeepsItsFirstIdThroughSnapshotsAndRestores() throws IOException {
+        CatalogId id = CatalogId.random();
+        f.apply(new Command.Identify(f.now(), id));
+        f.catalog = Snapshots.restore(Snapshots.of(f.catalog));
+
+        restore(backUp(TAKEN), 1);
+        f.apply(new Command.Identify(f.now(), CatalogId.random()));
+        lift();
+        useNumbers();
+
+        assertThat(f.catalog.id()).isEqualTo(id);
+        assertThat(f.catalog.retention(EVENTS).catalogId()).isEqualTo(id);
     }
 
     @Test

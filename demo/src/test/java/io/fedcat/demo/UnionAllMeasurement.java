@@ -103,8 +103,7 @@ class UnionAllMeasurement {
         private long doubled;
 
         Result plus(Stores stores, Table table, String source) {
-            Table alone = new Table(
-                    table.name(), table.id(), table.changedAt(), table.schema(), List.of(table.source(source)));
+            Table alone = table.with(table.changedAt(), table.schema(), List.of(table.source(source)));
             try (RowReader rows = TableScan.of(alone).rows(stores)) {
                 for (Row row = rows.next(); row != null; row = rows.next()) {
                     int id = Math.toIntExact((Long) requireNonNull(row.get(0)));

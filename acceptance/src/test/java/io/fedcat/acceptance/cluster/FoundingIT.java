@@ -9,6 +9,7 @@ import io.fedcat.acceptance.support.Testbed;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.local.LocalNode;
 import io.fedcat.model.cluster.NodeStatus;
+import io.fedcat.model.table.CatalogId;
 import io.fedcat.server.disk.DataDirectory;
 import io.fedcat.server.process.ConfigFile;
 import java.io.IOException;
@@ -38,6 +39,27 @@ class FoundingIT {
         }
 
         assertServesNothing(cluster.nodes().toArray(LocalNode[]::new));
+    }
+
+    @Test
+    void aClusterThatIsFoundedAgainFromTheSameConfigurationHasAnotherCatalogId() throws IOException {
+        LocalCluster cluster = testbed.cluster(1);
+        LocalNode node = cluster.node(0);
+        Events events = Events.create(testbed.client(cluster), Events.NAME, 1);
+        CatalogId first = events.now().catalogId();
+        node.kill();
+        cluster.start();
+        events.save(events.addColumn("note"));
+        assertThat(events.now().catalogId()).isEqualTo(first).isNotEqualTo(CatalogId.NONE);
+
+        node.kill();
+        node.wipe();
+        node.forgetWitness();
+        DataDirectory.found(ConfigFile.read(node.configFile()));
+        cluster.start();
+
+        assertThat(Events.create(testbed.client(cluster), Events.NAME, 1).now().catalogId())
+                .isNotIn(first, CatalogId.NONE);
     }
 
     @Test

@@ -33,7 +33,12 @@ final class Definitions {
         ColumnEditor editor = new ColumnEditor(List.of(), 0);
         create.columns().forEach(column -> editor.add(column.name(), column.type(), column.key()));
         Table table = new Table(
-                create.table(), draft.newTableId(), 0, new Schema(draft.version(), editor.build()), List.of());
+                create.table(),
+                draft.newTableId(),
+                0,
+                new Schema(draft.version(), editor.build()),
+                List.of(),
+                draft.catalogId());
         for (SourceSpec spec : create.sources()) {
             table = attached(table, spec, draft.version());
         }
@@ -151,6 +156,6 @@ final class Definitions {
     /** The table under a new schema. */
     static Table redefined(Table table, long version, List<Column> columns, List<Source> sources) {
         Limits.atMost("sources", sources.size(), Limits.SOURCES_PER_TABLE);
-        return new Table(table.name(), table.id(), table.changedAt(), new Schema(version, columns), sources);
+        return table.with(table.changedAt(), new Schema(version, columns), sources);
     }
 }

@@ -7,6 +7,7 @@ import io.fedcat.catalog.tables.TableState;
 import io.fedcat.catalog.tables.Tables;
 import io.fedcat.model.Limits;
 import io.fedcat.model.claim.Claim;
+import io.fedcat.model.table.CatalogId;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import java.util.ArrayList;
@@ -86,6 +87,10 @@ final class Draft {
         touch(name).after = null;
     }
 
+    CatalogId catalogId() {
+        return base.catalogId();
+    }
+
     long newTableId() {
         return ++lastTableId;
     }
@@ -134,6 +139,6 @@ final class Draft {
 
     private TableState stamped(TableState state) {
         Table table = state.table();
-        return state.with(new Table(table.name(), table.id(), version, table.schema(), table.sources()));
+        return state.with(table.with(version, table.schema(), table.sources()));
     }
 }

@@ -4,8 +4,10 @@ import io.fedcat.catalog.collections.ShardedMap;
 import io.fedcat.catalog.error.BrokenInvariant;
 import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
+import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.table.CatalogId;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import java.io.IOException;
@@ -16,11 +18,12 @@ import org.pcollections.TreePSet;
 /** The tables by name. A dropped table leaves a tombstone, which leads to its history, until the horizon passes it. */
 public final class Tables {
     public static final Tables EMPTY =
-            new Tables(ShardedMap.empty(), TreePSet.empty(), Tombstones.NONE, Departures.NONE, 0);
+            new Tables(CatalogId.NONE, ShardedMap.empty(), TreePSet.empty(), Tombstones.NONE, Departures.NONE, 0);
 
     /** The lowest of all identifiers. */
     private static final String FIRST_NAME = "A";
 
+    private final CatalogId catalogId;
     private final ShardedMap<TableName, TableState> live;
     private final TreePSet<TableName> names;
     private final Tombstones dropped;
@@ -28,16 +31,28 @@ public final class Tables {
     private final long lastId;
 
     private Tables(
+            CatalogId catalogId,
             ShardedMap<TableName, TableState> live,
             TreePSet<TableName> names,
             Tombstones dropped,
             Departures departures,
             long lastId) {
+        this.catalogId = catalogId;
         this.live = live;
         this.names = names;
         this.dropped = dropped;
         this.departures = departures;
         this.lastId = lastId;
+    }
+
+    /** The id that every table of this catalog is created with. */
+    public CatalogId catalogId() {
+        return catalogId;
+    }
+
+    /** Gives the catalog an id, unless it has one. */
+    public Tables identified(CatalogId id) {
+        return catalogId.equals(CatalogId.NONE) ? new Tables(id, live, names, dropped, departures, lastId) : this;
     }
 
     public @Nullable TableState find(TableName name) {
@@ -101,6 +116,7 @@ public final class Tables {
 
     public Tables changed(TableState state) {
         return new Tables(
+                catalogId,
                 live.plus(state.table().name(), state),
                 names,
                 dropped,
@@ -110,11 +126,12 @@ public final class Tables {
 
     public Tables created(TableState state) {
         TableName name = state.table().name();
-        return new Tables(live, names.plus(name), dropped.minus(name), departures, lastId).changed(state);
+        return new Tables(catalogId, live, names.plus(name), dropped.minus(name), departures, lastId).changed(state);
     }
 
     public Tables dropped(TableName name, long version) {
-        return new Tables(live.minus(name), names.minus(name), dropped.plus(name, version), departures, lastId);
+        return new Tables(
+                catalogId, live.minus(name), names.minus(name), dropped.plus(name, version), departures, lastId);
     }
 
     public Departures departures() {
@@ -122,26 +139,29 @@ public final class Tables {
     }
 
     public Tables with(Departures more) {
-        return new Tables(live, names, dropped, more, lastId);
+        return new Tables(catalogId, live, names, dropped, more, lastId);
     }
 
     public Tables withIdsAfter(long id) {
-        return new Tables(live, names, dropped, departures, id);
+        return new Tables(catalogId, live, names, dropped, departures, id);
     }
 
     public Tables forgetOld(long horizon, long clockMs) {
-        return new Tables(live, names, dropped.forgetBelow(horizon), departures.forgetOld(horizon, clockMs), lastId);
+        return new Tables(
+                catalogId, live, names, dropped.forgetBelow(horizon), departures.forgetOld(horizon, clockMs), lastId);
     }
 
     public void write(FrameWriter out) throws IOException {
-        out.item().number(lastId);
+        out.item().number(catalogId.bits()).number(lastId);
         out.items(names, (item, name) -> get(name).write(item));
         dropped.write(out);
         departures.write(out);
     }
 
     public static Tables read(FrameReader in) throws IOException {
-        long lastId = in.item().number();
+        ByteReader head = in.item();
+        CatalogId catalogId = new CatalogId(head.number());
+        long lastId = head.number();
         Tables read = EMPTY;
         for (TableState state : in.items(TableState::read)) {
             state.verify();
@@ -151,6 +171,6 @@ public final class Tables {
                     state.table().name());
             read = read.created(state);
         }
-        return new Tables(read.live, read.names, Tombstones.read(in), Departures.read(in), lastId);
+        return new Tables(catalogId, read.live, read.names, Tombstones.read(in), Departures.read(in), lastId);
     }
 }

@@ -40,6 +40,6 @@ public final class BoundsDelta {
             Source was = sources[next - 1];
             sources[next - 1] = was.with(TableDelta.readBounds(in, was.bounds()));
         }
-        return new Table(base.name(), base.id(), changedAt, base.schema(), List.of(sources));
+        return base.with(changedAt, base.schema(), List.of(sources));
     }
 }

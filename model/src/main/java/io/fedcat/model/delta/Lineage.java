@@ -94,9 +94,7 @@ public final class Lineage {
     }
 
     private List<Earlier> schemasBefore(Table next) {
-        Table layout = new Table(
-                table.name(),
-                table.id(),
+        Table layout = table.with(
                 table.changedAt(),
                 table.schema(),
                 TableDelta.withoutBounds(table).sources());

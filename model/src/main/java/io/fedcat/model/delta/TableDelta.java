@@ -7,6 +7,7 @@ import io.fedcat.model.codec.ListDelta;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.Schema;
 import io.fedcat.model.table.Bounds;
+import io.fedcat.model.table.CatalogId;
 import io.fedcat.model.table.Field;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.LaneBounds;
@@ -49,11 +50,12 @@ public final class TableDelta {
     public static Table withoutBounds(Table table) {
         Source[] sources = table.sources().toArray(new Source[0]);
         Arrays.setAll(sources, i -> sources[i].with(noBounds(sources[i].kind())));
-        return new Table(table.name(), table.id(), 0, table.schema(), List.of(sources));
+        return table.with(0, table.schema(), List.of(sources));
     }
 
     public static void write(ByteWriter out, Table base, Table target) {
-        out.number(target.id())
+        out.number(target.catalogId().bits() ^ base.catalogId().bits())
+                .number(target.id())
                 .number(target.changedAt())
                 .number(target.schema().id());
         ListDelta.write(out, base.schema().columns(), target.schema().columns(), Column.PACKING);
@@ -82,6 +84,10 @@ public final class TableDelta {
     }
 
     public static Table read(ByteReader in, Table base) {
+        long otherBits = in.number();
+        CatalogId catalogId = otherBits == 0
+                ? base.catalogId()
+                : new CatalogId(base.catalogId().bits() ^ otherBits);
         long id = in.number();
         long changedAt = in.number();
         Schema schema = new Schema(
@@ -97,7 +103,7 @@ public final class TableDelta {
                     : MarkChain.NONE;
             sources[i] = new Source(old.name(), old.kind(), old.location(), old.fieldOffset(), mapping, bounds, marks);
         }
-        return new Table(base.name(), id, changedAt, schema, List.of(sources));
+        return new Table(base.name(), id, changedAt, schema, List.of(sources), catalogId);
     }
 
     private static boolean isSameStore(Source a, Source b) {

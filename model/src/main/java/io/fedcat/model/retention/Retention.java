@@ -1,6 +1,7 @@
 package io.fedcat.model.retention;
 
 import io.fedcat.model.codec.Omittable;
+import io.fedcat.model.table.CatalogId;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.SourceKind;
@@ -13,6 +14,7 @@ import java.util.List;
  * @param lastToken the highest token issued so far
  * @param liveTokens those of the live claims on the table
  * @param departed the sources that tables of this name had before the horizon, and whose data nobody needs
+ * @param catalogId of the catalog that gave it out. It says nothing about the data of any other.
  */
 public record Retention(
         long version,
@@ -20,7 +22,8 @@ public record Retention(
         long lastToken,
         List<Long> liveTokens,
         List<Store> stores,
-        @Omittable List<Departed> departed) {
+        @Omittable List<Departed> departed,
+        @Omittable CatalogId catalogId) {
     public Retention {
         liveTokens = List.copyOf(liveTokens);
         stores = List.copyOf(stores);

@@ -1,5 +1,6 @@
 package io.fedcat.model.table;
 
+import io.fedcat.model.codec.Omittable;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Schema;
 import java.util.Arrays;
@@ -11,10 +12,27 @@ import java.util.Optional;
  *
  * @param id never reused, even when the name is
  * @param changedAt the version at which the table last changed
+ * @param catalogId of the catalog that holds the table. Together with {@code id} it names the table's data in a store.
  */
-public record Table(TableName name, long id, long changedAt, Schema schema, List<Source> sources) {
+public record Table(
+        TableName name,
+        long id,
+        long changedAt,
+        Schema schema,
+        List<Source> sources,
+        @Omittable CatalogId catalogId) {
     public Table {
         sources = List.copyOf(sources);
+    }
+
+    /** A table of no catalog, as a test or a checker's model builds it. No store can be opened for it. */
+    public Table(TableName name, long id, long changedAt, Schema schema, List<Source> sources) {
+        this(name, id, changedAt, schema, sources, CatalogId.NONE);
+    }
+
+    /** Another version of this table. */
+    public Table with(long newChangedAt, Schema newSchema, List<Source> newSources) {
+        return new Table(name, id, newChangedAt, newSchema, newSources, catalogId);
     }
 
     public Optional<Source> find(String sourceName) {
@@ -37,6 +55,6 @@ public record Table(TableName name, long id, long changedAt, Schema schema, List
     public Table with(Source replacement) {
         Source[] replaced = new Source[sources.size()];
         Arrays.setAll(replaced, i -> sources.get(i).name().equals(replacement.name()) ? replacement : sources.get(i));
-        return new Table(name, id, changedAt, schema, List.of(replaced));
+        return with(changedAt, schema, List.of(replaced));
     }
 }

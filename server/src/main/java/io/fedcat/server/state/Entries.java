@@ -5,17 +5,19 @@ import io.fedcat.model.access.Identity;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.request.Submission;
+import io.fedcat.model.table.CatalogId;
 import java.nio.ByteBuffer;
 import java.util.List;
 
 /** Commands as a log entry: a format, a kind and a stamp, then one of the leader's own or many clients' requests. */
 public final class Entries {
-    private static final int FORMAT = 3;
+    private static final int FORMAT = 4;
     private static final int USUAL_REQUEST_BYTES = 200;
 
     private static final int SUBMIT = 0;
     private static final int TICK = 1;
     private static final int END_PINS = 2;
+    private static final int IDENTIFY = 3;
 
     private Entries() {}
 
@@ -28,6 +30,12 @@ public final class Entries {
 
     public static byte[] endPins(Command.EndPins end) {
         return header(end.stampMs(), END_PINS, 0).number(end.belowVersion()).toArray();
+    }
+
+    public static byte[] identify(Command.Identify identify) {
+        return header(identify.stampMs(), IDENTIFY, 0)
+                .number(identify.id().bits())
+                .toArray();
     }
 
     public static byte[] submit(long stampMs, List<Sent> requests) {
@@ -48,11 +56,12 @@ public final class Entries {
             throw new IllegalStateException(
                     "Expected a log entry of format " + FORMAT + "; found " + format + ". Upgrade this node.");
         }
-        int kind = in.upTo(END_PINS);
+        int kind = in.upTo(IDENTIFY);
         long stampMs = in.number();
         return switch (kind) {
             case TICK -> List.of(new Command.Tick(stampMs, in.number(), in.number()));
             case END_PINS -> List.of(new Command.EndPins(stampMs, in.number()));
+            case IDENTIFY -> List.of(new Command.Identify(stampMs, new CatalogId(in.number())));
             default -> in.list(each -> new Sent(Identity.read(each), Submission.decode(each.bytes())).stamped(stampMs));
         };
     }

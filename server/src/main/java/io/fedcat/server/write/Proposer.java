@@ -9,6 +9,7 @@ import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.request.Submission;
 import io.fedcat.model.retention.Pin;
+import io.fedcat.model.table.CatalogId;
 import io.fedcat.server.process.OldHeap;
 import io.fedcat.server.raft.RaftNode;
 import io.fedcat.server.state.Entries;
@@ -56,6 +57,22 @@ public final class Proposer {
 
     /** Completes once the request is applied and revealed. */
     CompletableFuture<Result> submit(Identity sender, Submission submission) {
+        return machine.catalog().id().equals(CatalogId.NONE)
+                ? identify().thenCompose(identified -> enqueue(sender, submission))
+                : enqueue(sender, submission);
+    }
+
+    /** Draws the id of a new catalog. The first requests wait for it, so that no table is created without an id. */
+    private CompletableFuture<?> identify() {
+        Leadership leadership = machine.leadership();
+        if (leadership == null) {
+            return CompletableFuture.failedFuture(Leadership.lost());
+        }
+        Command.Identify identify = new Command.Identify(leadership.stampMs(), CatalogId.random());
+        return raft.propose(leadership, List.of(identify), Entries.identify(identify));
+    }
+
+    private CompletableFuture<Result> enqueue(Identity sender, Submission submission) {
         long bytes = submission.bytes().length + Headroom.growth(submission.request());
         try {
             headroom.admit(submission.request(), bytes);

@@ -1,6 +1,7 @@
 package io.fedcat.stores;
 
 import io.fedcat.model.retention.Retention;
+import io.fedcat.model.table.CatalogId;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
@@ -50,8 +51,9 @@ public final class Stores implements AutoCloseable {
     }
 
     /** See {@link Store#vacate}. */
-    public long vacate(TableName table, Retention.Departed source) {
-        return opened.computeIfAbsent(Tenancy.of(table, source), this::open).vacate(source);
+    public long vacate(CatalogId catalogId, TableName table, Retention.Departed source) {
+        return opened.computeIfAbsent(Tenancy.of(catalogId, table, source), this::open)
+                .vacate(source);
     }
 
     /**

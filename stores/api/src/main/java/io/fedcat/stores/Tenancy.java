@@ -1,11 +1,13 @@
 package io.fedcat.stores;
 
 import io.fedcat.model.retention.Retention;
+import io.fedcat.model.table.CatalogId;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
+import io.fedcat.stores.error.StoreException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
@@ -14,17 +16,43 @@ import java.util.function.Function;
  * One table's use of one store. The catalog lets any number of tables name a location, so a store is always opened for
  * a tenancy, and keeps what each one needs safe from the others.
  */
-public record Tenancy(TableName table, long tableId, String source, SourceKind kind, Location location) {
+public record Tenancy(
+        CatalogId catalogId, TableName table, long tableId, String source, SourceKind kind, Location location) {
+    public Tenancy {
+        if (catalogId.equals(CatalogId.NONE)) {
+            throw new StoreException(
+                    "expected %s to have a catalog id; found none. Take the table from a cut".formatted(table));
+        }
+    }
+
     public static Tenancy of(Table table, Source source) {
-        return new Tenancy(table.name(), table.id(), source.name(), source.kind(), new Location(source.location()));
+        return new Tenancy(
+                table.catalogId(),
+                table.name(),
+                table.id(),
+                source.name(),
+                source.kind(),
+                new Location(source.location()));
     }
 
-    public static Tenancy of(TableName table, Retention.Departed source) {
-        return new Tenancy(table, source.tableId(), source.source(), source.kind(), new Location(source.location()));
+    public static Tenancy of(CatalogId catalogId, TableName table, Retention.Departed source) {
+        return new Tenancy(
+                catalogId, table, source.tableId(), source.source(), source.kind(), new Location(source.location()));
     }
 
-    /** The entries of {@code retention} that are about this store, under any spelling of its location. */
+    /** The name of the directory that holds this source's data. No other source of any catalog has the same name. */
+    public String directoryName() {
+        return catalogId + "-" + tableId + "-" + source;
+    }
+
+    /**
+     * The entries of {@code retention} that are about this store, under any spelling of its location. Another catalog's
+     * retention has none.
+     */
     public List<Retention.Store> retainedBy(Retention retention) {
+        if (!retention.catalogId().equals(catalogId)) {
+            return List.of();
+        }
         return retention.stores().stream()
                 .filter(store -> store.kind() == kind && isAt(new Location(store.location())))
                 .toList();

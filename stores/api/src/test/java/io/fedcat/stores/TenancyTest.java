@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.fedcat.model.retention.Retention;
+import io.fedcat.model.table.CatalogId;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.TableName;
@@ -20,7 +21,8 @@ class TenancyTest {
     void keepsWhatIsRetainedUnderAnySpellingOfTheLocation(@TempDir Path directory) throws IOException {
         Path log = Files.createDirectory(directory.resolve("log"));
         Path link = Files.createSymbolicLink(directory.resolve("link"), log);
-        Tenancy tenancy = new Tenancy(TableName.parse("a.b"), 1, "log", SourceKind.LOG, new Location(log.toString()));
+        Tenancy tenancy = new Tenancy(
+                CatalogId.random(), TableName.parse("a.b"), 1, "log", SourceKind.LOG, new Location(log.toString()));
         List<Retention.Store> stores = List.of(
                 retained(log + "/", 9, 9),
                 retained("file://" + log, 5, 9, 7),
@@ -29,7 +31,9 @@ class TenancyTest {
                 retained("relative", 0, 0, 0),
                 retained("kafka://broker/log", 0, 0, 0));
 
-        assertThat(tenancy.lowest(new Retention(1, 1, 0, List.of(), stores, List.of()), Retention.Store::start))
+        assertThat(tenancy.lowest(
+                        new Retention(1, 1, 0, List.of(), stores, List.of(), tenancy.catalogId()),
+                        Retention.Store::start))
                 .isEqualTo(LaneVector.of(5, 6, 7));
     }
 

@@ -49,7 +49,10 @@ public final class Collector extends Worker {
         for (Retention.Departed source : retention.departed()) {
             if (!vacated.contains(source)
                     && !isLogStillRead(source, retention)
-                    && free(source.source(), retention, () -> context.stores().vacate(context.table(), source))) {
+                    && free(
+                            source.source(),
+                            retention,
+                            () -> context.stores().vacate(retention.catalogId(), context.table(), source))) {
                 vacated.add(source);
             }
         }
@@ -59,7 +62,9 @@ public final class Collector extends Worker {
     /** A table has one hold on a log, under however many spellings it is attached. */
     private boolean isLogStillRead(Retention.Departed source, Retention retention) {
         return source.kind() == SourceKind.LOG
-                && !Tenancy.of(context.table(), source).retainedBy(retention).isEmpty();
+                && !Tenancy.of(retention.catalogId(), context.table(), source)
+                        .retainedBy(retention)
+                        .isEmpty();
     }
 
     /** Returns whether the store did it. */

@@ -2,6 +2,7 @@ package io.fedcat.stores.hold;
 
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.codec.Omittable;
+import io.fedcat.model.table.CatalogId;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.TableName;
 import java.util.Collection;
@@ -22,22 +23,31 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Holds {
     private final Board board;
+    private final CatalogId catalogId;
 
     /**
      * A hold, or the floor.
      *
+     * @param catalogId absent in the floor. Tables of two catalogs may have one name, and their versions do not compare.
      * @param table absent in the floor
      * @param version a hold speaks for every use of the log by a table of that name up to this version
      * @param start by lane. One that it lacks is 0.
      */
     record Note(
-            @Omittable @Nullable TableName table, @Omittable long version, LaneVector start) {
+            @Omittable CatalogId catalogId,
+            @Omittable @Nullable TableName table,
+            @Omittable long version,
+            LaneVector start) {
         boolean isFloor() {
             return table == null;
         }
 
-        boolean isCoveredBy(TableName name, long laterVersion) {
-            return name.equals(table) && version <= laterVersion;
+        boolean isOf(CatalogId catalog, TableName name) {
+            return catalog.equals(catalogId) && name.equals(table);
+        }
+
+        boolean isCoveredBy(CatalogId catalog, TableName name, long laterVersion) {
+            return isOf(catalog, name) && version <= laterVersion;
         }
 
         long at(int lane) {
@@ -45,7 +55,9 @@ public final class Holds {
         }
     }
 
-    public Holds(Board board) {
+    /** @param catalogId of the catalog whose tables take and move holds through this object. Every catalog's holds are heeded. */
+    public Holds(Board board, CatalogId catalogId) {
+        this.catalogId = catalogId;
         this.board = board;
     }
 
@@ -56,9 +68,9 @@ public final class Holds {
      * @return for each lane, the position below which a collector may have trimmed, or may be about to
      */
     public LaneVector take(TableName table, long schemaId, int lanes) {
-        if (read(note -> table.equals(note.table()) && note.version() >= schemaId)
+        if (read(note -> note.isOf(catalogId, table) && note.version() >= schemaId)
                 .isEmpty()) {
-            post(new Note(table, schemaId, LaneVector.EMPTY));
+            post(new Note(catalogId, table, schemaId, LaneVector.EMPTY));
         }
         return highest(read(Note::isFloor).values(), lanes);
     }
@@ -69,7 +81,7 @@ public final class Holds {
      * @param version of the retention
      */
     public void move(TableName table, long version, LaneVector start) {
-        replace(read(note -> note.isCoveredBy(table, version)), new Note(table, version, start));
+        replace(read(note -> note.isCoveredBy(catalogId, table, version)), new Note(catalogId, table, version, start));
     }
 
     /** For each lane, the position below which a collector that has moved its hold to {@code start} may now trim. */
@@ -82,14 +94,14 @@ public final class Holds {
         for (int lane = 0; lane < unheld.size(); lane++) {
             raised.set(lane, Math.max(raised.get(lane), unheld.get(lane)));
         }
-        replace(floors, new Note(null, 0, raised.build()));
+        replace(floors, new Note(CatalogId.NONE, null, 0, raised.build()));
         // A table that came too early to see that floor has posted its hold by now.
         return unheld(unheld);
     }
 
     /** Ends a table's holds up to {@code version}, once the horizon has passed every use of the log until then. */
     public void release(TableName table, long version) {
-        board.remove(read(note -> note.isCoveredBy(table, version)).keySet());
+        board.remove(read(note -> note.isCoveredBy(catalogId, table, version)).keySet());
     }
 
     private LaneVector unheld(LaneVector limit) {

@@ -2,6 +2,7 @@ package io.fedcat.stores.hold;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fedcat.model.table.CatalogId;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.TableName;
 import java.util.Collection;
@@ -18,7 +19,7 @@ class HoldsTest {
     private static final TableName AUDIT = TableName.parse("test.audit");
 
     private final Interrupted board = new Interrupted();
-    private final Holds holds = new Holds(board);
+    private final Holds holds = new Holds(board, CatalogId.random());
 
     /** More than a collector takes, so that the last ones come after it has decided. */
     static IntStream steps() {

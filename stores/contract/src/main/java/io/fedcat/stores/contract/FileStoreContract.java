@@ -183,6 +183,17 @@ public abstract class FileStoreContract extends StoreContract {
     }
 
     @Test
+    void anotherCatalogWithTheSameTableIdFreesNoneOfATablesFiles() {
+        FileBounds bounds = bounds(null, write(1, rows(0, 3)));
+        Fixture staging = events.inAnotherCatalog();
+
+        assertThat(open(staging).collect(staging.retaining(9, List.of()))).isZero();
+        assertThat(open(staging).vacate(staging.departed(9))).isZero();
+        assertThat(files.collect(staging.retaining(9, List.of()))).isZero();
+        assertThat(scan(bounds, events.all())).hasSize(3);
+    }
+
+    @Test
     void vacatingSparesTheFilesOfASourceThatWasAttachedAgain() {
         FileBounds before = compacted(bounds(null, write(1, rows(0, 3)), write(2, rows(3, 6))));
         FileBounds again = bounds(null, write(6, rows(0, 3)));

@@ -4,6 +4,7 @@ import io.fedcat.model.retention.Retention;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.Schema;
+import io.fedcat.model.table.CatalogId;
 import io.fedcat.model.table.Field;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.LaneBounds;
@@ -25,11 +26,14 @@ import java.util.stream.Stream;
 public record Fixture(Table table) {
     public static final String SOURCE = "store";
 
+    private static final CatalogId CATALOG = new CatalogId(0x0123456789abcdefL);
+
     /** A table with the key {@code id}, a long, and the string {@code note}. */
     public static Fixture of(SourceKind kind, String location) {
         Source source = new Source(
                 SOURCE, kind, location, 0, List.of(), kind == SourceKind.FILES ? FileBounds.NONE : LaneBounds.NONE);
-        Table table = new Table(TableName.parse("test.events"), 1, 1, new Schema(1, List.of()), List.of(source));
+        Table table =
+                new Table(TableName.parse("test.events"), 1, 1, new Schema(1, List.of()), List.of(source), CATALOG);
         return new Fixture(table)
                 .add(new Column(1, "id", ColumnType.parse("long"), true))
                 .add(2, "note", "string");
@@ -50,7 +54,14 @@ public record Fixture(Table table) {
 
     /** Another table at the same location. */
     public Fixture as(String name, long id) {
-        return new Fixture(new Table(TableName.parse(name), id, table.changedAt(), table.schema(), table.sources()));
+        return new Fixture(new Table(
+                TableName.parse(name), id, table.changedAt(), table.schema(), table.sources(), table.catalogId()));
+    }
+
+    /** A table with the same name, id and location in a catalog that was founded separately. */
+    public Fixture inAnotherCatalog() {
+        return new Fixture(new Table(
+                table.name(), table.id(), table.changedAt(), table.schema(), table.sources(), CatalogId.random()));
     }
 
     public Fixture add(int id, String name, String type) {
@@ -115,7 +126,13 @@ public record Fixture(Table table) {
         Retention.Store store = new Retention.Store(
                 source().kind(), source().location(), start, revision, fields, snapshots, manifests);
         return new Retention(
-                table.schema().id(), table.schema().id(), lastToken, liveTokens, List.of(store), List.of());
+                table.schema().id(),
+                table.schema().id(),
+                lastToken,
+                liveTokens,
+                List.of(store),
+                List.of(),
+                table.catalogId());
     }
 
     /** The source as the next commit would leave it, were that to drop the table. */
@@ -136,7 +153,7 @@ public record Fixture(Table table) {
     private Fixture with(List<Column> columns, List<Field> mapping) {
         Source source = source().with(mapping, source().marks());
         Schema schema = new Schema(nextSchemaId(), columns);
-        return new Fixture(new Table(table.name(), table.id(), schema.id(), schema, List.of(source)));
+        return new Fixture(table.with(schema.id(), schema, List.of(source)));
     }
 
     private long nextSchemaId() {

@@ -183,6 +183,19 @@ public abstract class LogStoreContract extends StoreContract {
     }
 
     @Test
+    void anotherCatalogsTableOfTheSameNameNeitherMovesNorEndsAHold() {
+        Fixture staging = events.inAnotherCatalog();
+        join(events);
+        join(staging);
+        log.append(0, ids(0, 10));
+
+        assertThat(open(staging).collect(startingAt(staging, 10))).isZero();
+        open(staging).vacate(staging.departed(0));
+        assertThat(open(staging).collect(startingAt(staging, 10))).isZero();
+        assertThat(log.read(LaneRange.of(0, 0, 10), events.all()).toList()).hasSize(10);
+    }
+
+    @Test
     void vacatingEndsTheHoldAndLeavesTheRecords() {
         Fixture audit = events.as("test.audit", 2);
         join(audit);

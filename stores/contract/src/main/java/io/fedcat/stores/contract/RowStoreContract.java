@@ -214,6 +214,17 @@ public abstract class RowStoreContract extends StoreContract {
     }
 
     @Test
+    void anotherCatalogWithTheSameTableIdHasRowsOfItsOwn() {
+        stage(2, 0, 0, rows(0, 3, "production"));
+        Fixture staging = events.inAnotherCatalog();
+
+        open(staging).stage(new Revision(9, 1, 0, 0, 0, rows(0, 3, "staging"), List.of()), staging.all());
+        assertThat(read(0, 3, 1)).isEqualTo(rows(0, 3, "production"));
+        open(staging).vacate(staging.departed(9));
+        assertThat(read(0, 3, 1)).isEqualTo(rows(0, 3, "production"));
+    }
+
+    @Test
     void vacatingFreesOneTablesRowsAndNoOthers() {
         Fixture audit = events.as("test.audit", 11);
         open(audit).stage(new Revision(1, 1, 0, 0, 0, rows(0, 2, "other"), List.of()), audit.all());

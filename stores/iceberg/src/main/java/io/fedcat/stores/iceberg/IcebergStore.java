@@ -68,7 +68,7 @@ final class IcebergStore implements FileStore {
         } catch (IOException | RuntimeException e) {
             throw new StoreException("could not write " + file.location(), e);
         }
-        return new Manifest(layout.relative(file.location()), rows, columns.schemaId());
+        return new Manifest(Layout.nameOf(file.location()), rows, columns.schemaId());
     }
 
     @Override
@@ -158,7 +158,7 @@ final class IcebergStore implements FileStore {
 
     private Stream<Listing> loose(FileBounds bounds) {
         return bounds.manifests().stream()
-                .map(manifest -> Listing.loose(io, layout.resolve(manifest.path()), manifest.rows()));
+                .map(manifest -> Listing.loose(io, layout.resolveManifest(manifest.path()), manifest.rows()));
     }
 
     private NextSnapshot next(long token, Projection columns, @Nullable StoredSnapshot base) {

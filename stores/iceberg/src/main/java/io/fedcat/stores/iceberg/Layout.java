@@ -14,8 +14,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Where a table's files go: {@code <location>/fedcat/<table id>-<source>/}. Table ids are never reused, so no other
- * table, and no owner of an attached one, has a file there.
+ * Where a table's files go: {@code <location>/fedcat/<catalog id>-<table id>-<source>/}. A catalog never reuses
+ * a table id, so no other table has a file there.
  */
 final class Layout {
     private static final SecureRandom RANDOM = new SecureRandom();
@@ -27,7 +27,7 @@ final class Layout {
 
     Layout(Tenancy tenancy) {
         this.location = rootOf(tenancy.location());
-        this.home = location + "/fedcat/" + tenancy.tableId() + "-" + tenancy.source();
+        this.home = location + "/fedcat/" + tenancy.directoryName();
         // An object store has no directories.
         this.created = !tenancy.location().isLocal();
     }
@@ -74,9 +74,14 @@ final class Layout {
         return path.startsWith(home + "/");
     }
 
-    /** A path as the catalog holds it, which is short because every cut carries it. */
+    /** A snapshot's path as the catalog holds it. */
     String relative(String path) {
         return path.substring(location.length() + 1);
+    }
+
+    /** The catalog holds only the name of a mover's manifest, since a cut may list thousands. */
+    String resolveManifest(String path) {
+        return path.contains("/") ? resolve(path) : home + "/metadata/" + path;
     }
 
     String resolve(String path) {

@@ -43,7 +43,8 @@ final class Orphans {
         }
         for (Retention.Store store : retained) {
             store.snapshots().forEach(this::spare);
-            store.manifests().forEach(path -> spare(Listing.loose(io, layout.resolve(path), Layout.rowsOf(path))));
+            store.manifests()
+                    .forEach(path -> spare(Listing.loose(io, layout.resolveManifest(path), Layout.rowsOf(path))));
         }
         suspects.values().forEach(orphan -> io.deleteFile(orphan.location()));
         return suspects.values().stream().mapToLong(FileInfo::size).sum();

@@ -148,7 +148,7 @@ class IcebergStoreTest {
                 .listings()
                 .get(0);
         for (String manifest :
-                List.of(folded.manifest().path(), bounds.manifests().get(0).path())) {
+                List.of(folded.manifest().path(), pathOf(bounds.manifests().get(0)))) {
             Path avro = directory.resolve(manifest);
             int entries = endOfAvroHeader(Files.readAllBytes(avro));
             try (RandomAccessFile bytes = new RandomAccessFile(avro.toFile(), "rw")) {
@@ -164,7 +164,7 @@ class IcebergStoreTest {
     @Test
     void theCollectorDeletesNothingWhileARetainedManifestIsCutShort() throws IOException {
         Manifest manifest = write(rows(0, 3));
-        Path file = directory.resolve(manifest.path());
+        Path file = Path.of(pathOf(manifest));
         byte[] whole = Files.readAllBytes(file);
         Files.write(file, Arrays.copyOf(whole, endOfAvroHeader(whole)));
         List<Path> before = files();
@@ -206,6 +206,10 @@ class IcebergStoreTest {
             end++;
         }
         return Math.min(end, file.length - 1);
+    }
+
+    private String pathOf(Manifest manifest) {
+        return new Layout(Tenancy.of(events.table(), events.source())).resolveManifest(manifest.path());
     }
 
     private Manifest write(List<Row> rows) {

@@ -17,7 +17,7 @@ public final class SqliteProvider implements RowStore.Provider {
 
     @Override
     public RowStore open(Tenancy tenancy, StoreSettings settings) {
-        Path home = tenancy.location().path().resolve(tenancy.tableId() + "-" + tenancy.source());
+        Path home = tenancy.location().path().resolve(tenancy.directoryName());
         return new JdbcRowStore(tenancy, new SqliteDialect(), setUp -> new SqliteDatabase(home, setUp));
     }
 }

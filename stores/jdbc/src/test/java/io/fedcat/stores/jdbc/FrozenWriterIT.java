@@ -33,7 +33,7 @@ class FrozenWriterIT {
         List<Row> committed = new ArrayList<>();
         try (Stores stores = new Stores()) {
             RowStore store = stores.rows(events.table(), events.source());
-            for (long base = 0; !Files.exists(directory.resolve("1-store/lane-0/3.db")); base++) {
+            for (long base = 0; !Files.exists(directory.resolve("0123456789abcdef-1-store/lane-0/3.db")); base++) {
                 try (ChildProcess stale =
                         new ChildProcess(directory, Writer.class, directory.toString(), Long.toString(base))) {
                     stale.readLine();

@@ -103,7 +103,8 @@ class PostgresLongIT extends RowStoreContract {
         Map<String, String> wrong = Map.of("user", "fedcat", "password", "hunter2");
         try (Stores stores = new Stores(new StoreSettings(Map.of(server.location(), wrong)))) {
             assertThatExceptionOfType(StoreException.class)
-                    .isThrownBy(() -> stores.vacate(events.table().name(), events.departed(0)))
+                    .isThrownBy(() -> stores.vacate(
+                            events.table().catalogId(), events.table().name(), events.departed(0)))
                     .withMessageContaining("password authentication failed")
                     .withMessageNotContaining("hunter2");
         }

@@ -32,7 +32,7 @@ final class KafkaLog implements LogStore {
         this.trims = trims;
         this.clients = clients;
         this.topic = new Topic(clients, topicName);
-        this.holds = new Holds(new TopicBoard(topic));
+        this.holds = new Holds(new TopicBoard(topic), tenancy.catalogId());
         this.schemas = new AvroSchemas(clients.settings());
     }
 

@@ -32,7 +32,7 @@ final class LocalLog implements LogStore {
         this.tenancy = tenancy;
         this.directory = tenancy.location().path();
         this.segmentBytes = segmentBytes;
-        this.holds = new Holds(new DirectoryBoard(directory.resolve("holds")));
+        this.holds = new Holds(new DirectoryBoard(directory.resolve("holds")), tenancy.catalogId());
     }
 
     @Override

@@ -17,6 +17,7 @@ import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.Publish;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.schema.Schema;
+import io.fedcat.model.table.CatalogId;
 import io.fedcat.model.table.Field;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.LaneBounds;
@@ -162,7 +163,8 @@ class CheckingTest {
                 1,
                 List.of(),
                 List.of(new Retention.Store(kind, "", start, LaneVector.EMPTY, List.of(), List.of(), List.of())),
-                List.of());
+                List.of(),
+                CatalogId.NONE);
     }
 
     private Publish publish(int lane) {

@@ -23,6 +23,7 @@ import io.fedcat.model.request.Receipt;
 import io.fedcat.model.request.TakePin;
 import io.fedcat.model.retention.Pin;
 import io.fedcat.model.retention.Retention;
+import io.fedcat.model.table.CatalogId;
 import io.fedcat.model.table.Field;
 import io.fedcat.model.table.LaneBounds;
 import java.util.Arrays;
@@ -195,7 +196,7 @@ class PinsAndRowsTest {
                             List.of());
                 })
                 .toList();
-        return new Retention(2, 0, 1, List.of(1L), stores, List.of());
+        return new Retention(2, 0, 1, List.of(1L), stores, List.of(), CatalogId.NONE);
     }
 
     private void scan(long version, List<List<?>> rows) {

@@ -1,5 +1,6 @@
 package io.fedcat.stores.jdbc.postgres;
 
+import io.fedcat.model.Limits;
 import io.fedcat.stores.Address;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Tenancy;
@@ -16,10 +17,11 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.LongSupplier;
 
-/** A PostgreSQL database with a schema for each lane: {@code fedcat_<table id>_<source>_<lane>}. It touches no other. */
+/** A PostgreSQL database with a schema for each lane: {@code fedcat_<catalog id>_<table id>_<source>_<lane>}. It touches no other. */
 public final class PostgresDatabase implements Database {
     private static final String UNDEFINED_TABLE = "42P01";
-    private static final int MOST_SOURCE_CHARACTERS = 30;
+    /** PostgreSQL cuts a longer name short without an error, which would put two lanes in one schema. */
+    private static final int MAX_IDENTIFIER_BYTES = 63;
 
     private final Sessions sessions;
     private final String prefix;
@@ -28,7 +30,7 @@ public final class PostgresDatabase implements Database {
     /** @param setUp creates a lane's tables */
     public PostgresDatabase(Tenancy tenancy, StoreSettings settings, Update setUp) {
         this.sessions = new Sessions(Address.of(tenancy.location(), Set.of()), settings.at(tenancy.location()));
-        this.prefix = "fedcat_" + tenancy.tableId() + "_" + shortened(tenancy.source()) + "_";
+        this.prefix = schemaPrefix(tenancy);
         this.setUp = setUp;
     }
 
@@ -130,13 +132,18 @@ public final class PostgresDatabase implements Database {
         }
     }
 
+    /** What comes before the lane in the name of a schema. */
+    static String schemaPrefix(Tenancy tenancy) {
+        String table = "fedcat_" + tenancy.catalogId() + "_" + tenancy.tableId() + "_";
+        String lastLane = "_" + (Limits.LANES_PER_SOURCE - 1);
+        return table + shortened(tenancy.source(), MAX_IDENTIFIER_BYTES - table.length() - lastLane.length()) + "_";
+    }
+
     /** A long name gives way to its digest, after a digit, with which no name begins. */
-    private static String shortened(String source) {
+    private static String shortened(String source, int room) {
         String digest = UUID.nameUUIDFromBytes(source.getBytes(StandardCharsets.UTF_8))
                 .toString()
                 .replace("-", "");
-        return source.length() <= MOST_SOURCE_CHARACTERS
-                ? source
-                : "0" + digest.substring(0, MOST_SOURCE_CHARACTERS - 1);
+        return source.length() <= room ? source : "0" + digest.substring(0, room - 1);
     }
 }
