@@ -818,6 +818,12 @@ components:
         name: {type: string, description: "A key in a log's records, a row store's SQL column, or an Iceberg field id."}
         since: {$ref: "#/components/schemas/SchemaId", description: The schema that last set this field.}
         exposed: {type: boolean, description: Whether setting it may have changed what existing rows read as.}
+        float_below:
+          description: |
+            Only in a log, for a column that was widened from float to double: each lane's `end` at that moment. A number
+            in a record below that position is rounded to a float first, unless it is too large for one.
+          type: array
+          items: {type: integer, format: int64}
     Mark:
       description: |
         Where an added column begins in each lane of a log: at the sum of its `rise` and those of all the marks before it.

@@ -33,7 +33,8 @@ lanes, not their product.
   a copy made as floats has rounded them away. We first exposed the column only in logs. Row stores followed, because a
   writer that keeps an old schema can read doubles published since. We were sure of files, until the row-by-row model remapped
   a float column onto a field that had held doubles, and widened it. It had passed over 40,000 sequences before that one.
-  Now this widening exposes the column in every source, which is also the simpler rule.
+  Now this widening exposes the column in every source, which is also the simpler rule. It still let the widening itself change
+  the log's values; see [widened-floats.md](widened-floats.md).
 - **That a fold need only mind added columns.** Under an old schema it could also narrow a file written after a widening.
   A fold is now refused if any input is newer than its schema. One that works from a single cut never meets that.
 - **That an exposed field always shows that a source was replaced.** In a table without a key, every such field can be dropped.

@@ -10,6 +10,7 @@ import static io.fedcat.model.error.ErrorCode.BAD_MAPPING;
 import static io.fedcat.model.error.ErrorCode.SCHEMA_CHANGED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fedcat.model.Limits;
 import io.fedcat.model.change.AddLanes;
 import io.fedcat.model.change.Alter;
 import io.fedcat.model.change.AttachSource;
@@ -22,7 +23,9 @@ import io.fedcat.model.change.HandOff;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.Commit;
+import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Field;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.MarkChain;
@@ -196,6 +199,46 @@ class SchemaChangeTest {
         f.save(f.alter(widen("weight", "double")));
 
         inFlight.forEach(change -> f.refuse(SCHEMA_CHANGED, change));
+    }
+
+    @Test
+    void aLogMarksTheRecordsOfAWidenedFloatUntilTheyHaveLeft() {
+        f.save(f.alter(widen("weight", "double")));
+        f.publish("log", 0, 20);
+        f.save(f.copy("log", 0, 9));
+        f.save(f.alter(add("note")));
+
+        assertThat(floatMarks()).singleElement().satisfies(field -> {
+            assertThat(field.wasFloatAt(0, 9)).isTrue();
+            assertThat(field.wasFloatAt(0, 10)).isFalse();
+        });
+
+        f.save(f.copy("log", 0, 10));
+        HandOff beforePruning = f.copy("log", 0, 20);
+        f.save(f.alter(new SchemaEdit.Drop("note")));
+
+        assertThat(floatMarks()).isEmpty();
+        f.save(beforePruning);
+    }
+
+    @Test
+    void floatMarksCannotGrowWithoutLimit() {
+        Fixture wide = new Fixture(Limits.LANES_PER_SOURCE);
+        wide.publish("log", 0, 1);
+        for (String name : List.of("a", "b", "c", "d")) {
+            wide.save(wide.alter(new SchemaEdit.Add(name, ColumnType.parse("float")), widen(name, "double")));
+        }
+
+        wide.refuse(ErrorCode.TOO_LARGE, wide.alter(widen("weight", "double")), "have left that log");
+        wide.save(wide.copy("log", 0, 1));
+        wide.save(wide.alter(widen("weight", "double")));
+    }
+
+    private List<Field> floatMarks() {
+        return f.table().sources().stream()
+                .flatMap(source -> source.mapping().stream())
+                .filter(field -> field.floatBelow().size() > 0)
+                .toList();
     }
 
     @Test

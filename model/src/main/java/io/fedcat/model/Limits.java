@@ -17,6 +17,9 @@ public final class Limits {
     public static final int LANES_PER_SOURCE = 65_536;
     public static final int COLUMNS_PER_TABLE = 32_768;
     public static final int MANIFESTS_PER_SOURCE = 4096;
+    /** The lanes of a log, times its float columns that were widened and still have records from before that. */
+    public static final int FLOAT_MARKS_PER_LOG = 4 * LANES_PER_SOURCE;
+
     public static final int TABLES_PER_CUT = 128;
     public static final int CLAIMED_RUNS = 1_000_000;
     public static final int PINS = 10_000;

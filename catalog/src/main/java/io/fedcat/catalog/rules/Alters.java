@@ -64,7 +64,7 @@ final class Alters {
         if (edit instanceof SchemaEdit.Widen widen) {
             columns.widen(column, widen.type());
             if (column.type().kind() == ColumnType.Kind.FLOAT) {
-                mappings.values().forEach(mapping -> mapping.exposeDigits(column));
+                mappings.values().forEach(mapping -> mapping.widenFloat(column));
             }
             return "widen " + column.name() + " to " + widen.type();
         }

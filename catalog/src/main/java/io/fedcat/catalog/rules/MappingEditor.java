@@ -2,9 +2,11 @@ package io.fedcat.catalog.rules;
 
 import io.fedcat.catalog.tables.Fields;
 import io.fedcat.catalog.tables.Marks;
+import io.fedcat.model.Limits;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.table.Field;
+import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.MarkChain;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
@@ -30,6 +32,9 @@ final class MappingEditor {
 
     private final Set<Integer> unmarked = new TreeSet<>();
 
+    /** How many positions the fields' float marks hold. A mark that this alter drops or remaps still counts. */
+    private long floatMarks;
+
     /** @param version the id of the schema that is being made */
     MappingEditor(Source source, Marks marks, long version) {
         this.marks = marks;
@@ -38,6 +43,7 @@ final class MappingEditor {
         this.byColumn = new ListEditor<>(Field.PACKING, source.mapping(), Field::column, field -> key(field.name()));
         if (source.kind() == SourceKind.LOG) {
             this.marks = marks.notPassedBy(source.lanes().start());
+            Fields.withFloatMarks(source.mapping()).forEach(this::keepFloatMarkIfNeeded);
         }
     }
 
@@ -74,12 +80,22 @@ final class MappingEditor {
     }
 
     /**
-     * Notes that a float has become a double. The field may hold more digits already, or get them later, and a copy made
-     * as floats would round them away without failing.
+     * Notes that a float has become a double. A log's published records stay floats, whatever digits they hold. Later
+     * rows may have more digits, which a copy made as floats would round away without failing, so the field is exposed.
      */
-    void exposeDigits(Column column) {
+    void widenFloat(Column column) {
         Field field = byColumn.find(column.id()).orElseThrow();
-        byColumn.put(new Field(field.column(), field.name(), version, true));
+        boolean hasRecords = source.kind() == SourceKind.LOG
+                && !source.lanes().start().equals(source.lanes().end());
+        LaneVector floatBelow = hasRecords ? source.lanes().end() : LaneVector.EMPTY;
+        floatMarks += floatBelow.size();
+        if (floatMarks > Limits.FLOAT_MARKS_PER_LOG) {
+            throw ErrorCode.TOO_LARGE.exception(
+                    "expected at most %d lanes times widened float columns in '%s'; found more with '%s'. Widen it once"
+                            + " the records from before the other widenings have left that log",
+                    Limits.FLOAT_MARKS_PER_LOG, source.name(), column.name());
+        }
+        byColumn.put(new Field(field.column(), field.name(), version, true, floatBelow));
     }
 
     void drop(Column column) {
@@ -101,6 +117,14 @@ final class MappingEditor {
                         .plus(marked, source.lanes().end())
                 : MarkChain.NONE;
         return source.with(byColumn.build(), shown);
+    }
+
+    private void keepFloatMarkIfNeeded(Field field) {
+        if (source.lanes().start().hasReached(field.floatBelow())) {
+            byColumn.put(new Field(field.column(), field.name(), field.since(), field.exposed()));
+        } else {
+            floatMarks += field.floatBelow().size();
+        }
     }
 
     private void unmark(Column column) {

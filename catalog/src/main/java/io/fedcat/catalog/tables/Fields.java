@@ -12,18 +12,24 @@ public final class Fields {
     private static final long FIELD_BYTES = 100;
     private static final Function<List<Field>, Summary> SUMMARY = Summary::of;
 
-    private record Summary(long oldest, long newest, long nameLength, NameHashes names) {
+    private record Summary(long oldest, long newest, long nameLength, long floatMarks, NameHashes names) {
         static Summary of(List<Field> fields) {
             long oldest = Long.MAX_VALUE;
             long newest = 0;
             long nameLength = 0;
+            long floatMarks = 0;
             for (Field field : fields) {
                 oldest = Math.min(oldest, field.since());
                 newest = Math.max(newest, field.since());
                 nameLength += field.name().length();
+                floatMarks += field.floatBelow().size();
             }
             return new Summary(
-                    oldest, newest, nameLength, new NameHashes(fields.stream().map(Field::name)));
+                    oldest,
+                    newest,
+                    nameLength,
+                    floatMarks,
+                    new NameHashes(fields.stream().map(Field::name)));
         }
     }
 
@@ -37,6 +43,11 @@ public final class Fields {
         return where(mapping, summary -> summary.oldest <= schemaId).anyMatch(field -> field.since() <= schemaId);
     }
 
+    public static Stream<Field> withFloatMarks(List<Field> mapping) {
+        return where(mapping, summary -> summary.floatMarks > 0)
+                .filter(field -> field.floatBelow().size() > 0);
+    }
+
     /** The fields of this name in any case, among a few others. */
     public static Stream<Field> perhapsNamed(List<Field> mapping, String name) {
         int hash = NameHashes.of(name);
@@ -48,7 +59,7 @@ public final class Fields {
         return FIELD_BYTES * mapping.size()
                 + PackedList.of(Field.PACKING, mapping)
                         .summaries(SUMMARY)
-                        .mapToLong(Summary::nameLength)
+                        .mapToLong(summary -> summary.nameLength + Long.BYTES * summary.floatMarks)
                         .sum();
     }
 

@@ -182,12 +182,12 @@ final class Editors {
         }
     }
 
-    /** Values stop being rounded: those in a log, and those in a field that a remap found. Nulls stay null. */
+    /** No value changes, except where a remap had put the column on a field of doubles outside a log. */
     private void showAllDigits(Truth truth, Column column, Table after) {
         for (Source source : after.sources()) {
             world.exposed(source);
             for (Field field : source.mapping()) {
-                if (field.column() == column.id()) {
+                if (field.column() == column.id() && source.kind() != SourceKind.LOG) {
                     world.stores.visible(source).stream()
                             .filter(row -> truth.row(row.origin()).values().containsKey(column.id()))
                             .forEach(row -> truth.update(

@@ -1,6 +1,7 @@
 package io.fedcat.catalog.simulation;
 
 import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.Schema;
 import io.fedcat.model.table.Field;
 import io.fedcat.model.table.Source;
@@ -54,7 +55,8 @@ record StoredRow(String origin, int lane, long position, Map<String, Double> fie
             Column column = schema.columns().get(i);
             Field field = source.mapping().get(i);
             if (source.kind() != SourceKind.LOG || position >= firstPositions.getOrDefault(column.id(), 0L)) {
-                values.compute(column.id(), (id, old) -> Row.fit(column.type(), fields.get(field.name())));
+                ColumnType type = field.wasFloatAt(lane, position) ? ColumnType.parse("float") : column.type();
+                values.compute(column.id(), (id, old) -> Row.fit(type, fields.get(field.name())));
             }
         }
         return new Row(origin, values);

@@ -52,8 +52,9 @@ public sealed interface SchemaEdit {
     }
 
     /**
-     * Gives a column a wider type. From float to double it exposes the column in every source, since any may
-     * hold digits that a copy made as floats has rounded away.
+     * Gives a column a wider type. No row changes its value: a float becomes the double that equals it exactly, also in
+     * the records that a log has published so far. From float to double it exposes the column in every source, since a
+     * copy made as floats would round the digits of later rows away.
      */
     record Widen(String column, ColumnType type) implements SchemaEdit {
         public Widen {

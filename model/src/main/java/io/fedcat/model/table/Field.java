@@ -1,5 +1,6 @@
 package io.fedcat.model.table;
 
+import io.fedcat.model.codec.Omittable;
 import io.fedcat.model.codec.Packing;
 
 /**
@@ -11,7 +12,25 @@ import io.fedcat.model.codec.Packing;
  * @param since the id of the schema that last set this field
  * @param exposed whether setting it may have changed what rows already in the source read as. A remap does, and so
  *     does attaching the source; adding a column does not.
+ * @param floatBelow empty, except in a log whose column was widened from float to double. There it is each lane's
+ *     {@code end} at that moment. Queries have seen the records below it as floats, and movers may have copied them as
+ *     floats, so readers go on rounding them. It is removed by an alter once those records have left the log.
  */
-public record Field(int column, String name, long since, boolean exposed) {
+public record Field(
+        int column,
+        String name,
+        long since,
+        boolean exposed,
+        @Omittable LaneVector floatBelow) {
     public static final Packing<Field> PACKING = new FieldPacking();
+
+    /** A field whose records are all read as their column's type. */
+    public Field(int column, String name, long since, boolean exposed) {
+        this(column, name, since, exposed, LaneVector.EMPTY);
+    }
+
+    /** Whether the record at a position of a log was published while the column was a float. */
+    public boolean wasFloatAt(int lane, long position) {
+        return lane < floatBelow.size() && position < floatBelow.get(lane);
+    }
 }

@@ -5,14 +5,29 @@ import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.codec.Packing;
 
 final class FieldPacking implements Packing<Field> {
+    private static final int EXPOSED = 1;
+    private static final int HAS_FLOAT_MARK = 2;
+    private static final int ALL_FLAGS = EXPOSED | HAS_FLOAT_MARK;
+
     @Override
     public void write(ByteWriter out, Field field) {
-        out.number(field.column()).text(field.name()).number(field.since()).flag(field.exposed());
+        boolean marked = field.floatBelow().size() > 0;
+        out.number(field.column()).text(field.name()).number(field.since());
+        out.number((field.exposed() ? EXPOSED : 0) | (marked ? HAS_FLOAT_MARK : 0));
+        if (marked) {
+            VectorDelta.write(out, LaneVector.EMPTY, field.floatBelow());
+        }
     }
 
     @Override
     public Field read(ByteReader in) {
-        return new Field(in.upTo(Integer.MAX_VALUE), in.text(), in.number(), in.flag());
+        int column = in.upTo(Integer.MAX_VALUE);
+        String name = in.text();
+        long since = in.number();
+        int flags = in.upTo(ALL_FLAGS);
+        LaneVector floatBelow =
+                (flags & HAS_FLOAT_MARK) == 0 ? LaneVector.EMPTY : VectorDelta.read(in, LaneVector.EMPTY);
+        return new Field(column, name, since, (flags & EXPOSED) != 0, floatBelow);
     }
 
     @Override
@@ -20,6 +35,8 @@ final class FieldPacking implements Packing<Field> {
         in.upTo(Integer.MAX_VALUE);
         in.skipText();
         in.number();
-        in.flag();
+        if ((in.upTo(ALL_FLAGS) & HAS_FLOAT_MARK) != 0) {
+            VectorDelta.check(in);
+        }
     }
 }

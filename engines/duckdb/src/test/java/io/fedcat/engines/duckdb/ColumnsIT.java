@@ -106,6 +106,38 @@ class ColumnsIT {
     }
 
     @Test
+    void aFloatKeepsItsValueInEveryStoreWhenItIsWidened() {
+        TestTable table = spread("t.floats", Map.of("w", "0.1"), "w float");
+        table.produce("{\"id\": 3, \"w\": 0.123456789012}");
+
+        table.alter(new SchemaEdit.Widen("w", ColumnType.parse("double")));
+        table.produce("{\"id\": 4, \"w\": 0.1}");
+
+        assertReadsTheSameAllTheWay(
+                table,
+                "SELECT w, count(*) FROM t.floats GROUP BY w ORDER BY w",
+                List.of(row(0.1, 1L), row((double) 0.1f, 3L), row((double) 0.12345679f, 1L)));
+    }
+
+    @Test
+    void wideningMakesRecordsReadableThatWereTooLargeForTheirColumns() {
+        TestTable table = CATALOG.create("t.large", "i int", "f float", "d decimal(4,2)");
+        table.produce("{\"id\": 1, \"i\": 4294967296, \"f\": 1e300, \"d\": 100.25}");
+        for (String column : List.of("i", "f", "d")) {
+            assertThatThrownBy(() -> CATALOG.query("SELECT " + column + " FROM t.large"))
+                    .isInstanceOf(MisfitException.class);
+        }
+
+        table.alter(
+                new SchemaEdit.Widen("i", ColumnType.parse("long")),
+                new SchemaEdit.Widen("f", ColumnType.parse("double")),
+                new SchemaEdit.Widen("d", ColumnType.parse("decimal(5,2)")));
+
+        assertReadsTheSameAllTheWay(
+                table, "SELECT i, f, d FROM t.large", List.of(row(1L << 32, 1e300, new BigDecimal("100.25"))));
+    }
+
+    @Test
     void aRemappedColumnIsReadFromItsNewField() {
         TestTable table = CATALOG.create("t.remapped", "port string");
         table.produce("{\"id\": 1, \"port\": \"Santos\", \"harbour\": \"Busan\"}");

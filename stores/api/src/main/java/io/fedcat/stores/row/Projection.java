@@ -1,6 +1,7 @@
 package io.fedcat.stores.row;
 
 import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Field;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * the table's through {@link #fit}, for movers and queries alike. That is why a hand-off can change no row.
  */
 public final class Projection {
+    private static final ColumnType FLOAT = ColumnType.of(ColumnType.Kind.FLOAT);
+
     private final long schemaId;
     private final String source;
     private final SourceKind kind;
@@ -87,10 +90,23 @@ public final class Projection {
                 throw misfit(lane, position, "expected a value for the key '%s'; found none".formatted(column.name()));
             }
             try {
-                values[i] = stored == null ? null : Values.fit(stored, column.type());
+                if (stored != null && fields.get(i).wasFloatAt(lane, position)) {
+                    values[i] = widenedFloat(stored, column.type());
+                } else {
+                    values[i] = stored == null ? null : Values.fit(stored, column.type());
+                }
             } catch (IllegalArgumentException e) {
                 throw misfit(lane, position, "in column '%s', %s".formatted(column.name(), e.getMessage()));
             }
+        }
+    }
+
+    /** A number that is too large for a float was never readable as a float, so it keeps all its digits. */
+    private static Object widenedFloat(Object stored, ColumnType wider) {
+        try {
+            return ((Float) Values.fit(stored, FLOAT)).doubleValue();
+        } catch (IllegalArgumentException notAFloat) {
+            return Values.fit(stored, wider);
         }
     }
 
