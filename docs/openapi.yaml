@@ -841,7 +841,8 @@ components:
         type: {const: lanes}
         start: {$ref: "#/components/schemas/LaneVector"}
         end: {$ref: "#/components/schemas/LaneVector"}
-        revision: {$ref: "#/components/schemas/LaneVector", description: A row store's lanes are read as of these.}
+        revision: {$ref: "#/components/schemas/LaneVector", description: "A row store's lanes are read as of these. In a log, the epoch of each lane's last published position, counted from 1, or 0 if unknown."}
+        identity: {$ref: "#/components/schemas/Text", description: Of the log that the positions belong to. A reader must compare it with the log's own.}
     FileBounds:
       description: Of a file store. It shows the rows of the snapshot, plus those of the manifests added since.
       type: object
@@ -889,6 +890,7 @@ components:
         - $ref: "#/components/schemas/DropTable"
         - $ref: "#/components/schemas/AttachSource"
         - $ref: "#/components/schemas/DetachSource"
+        - $ref: "#/components/schemas/RelocateSource"
         - $ref: "#/components/schemas/AddLanes"
     LaneRanges: {type: array, minItems: 1, maxItems: 65536, items: {$ref: "#/components/schemas/LaneRange"}}
     LaneRange:
@@ -899,7 +901,7 @@ components:
         lane: {$ref: "#/components/schemas/Lane"}
         from: {$ref: "#/components/schemas/Number"}
         to: {$ref: "#/components/schemas/Number"}
-        revision: {$ref: "#/components/schemas/Number", description: "In a row store, the revision that was extended or copied."}
+        revision: {$ref: "#/components/schemas/Number", description: "In a row store, the revision that was extended or copied. In the publish of a log, the epoch of the last position."}
     Publish:
       description: Raises each lane's `end`, and in a row store its revision by one. It needs a write claim on the lanes.
       type: object
@@ -911,6 +913,7 @@ components:
         token: {$ref: "#/components/schemas/Token"}
         schema_id: {$ref: "#/components/schemas/SchemaId", description: What a row store's rows were written under. A log ignores it.}
         ranges: {$ref: "#/components/schemas/LaneRanges"}
+        identity: {$ref: "#/components/schemas/Text", description: "Of the log. The first one is recorded, and another is refused (`wrong_log`). Without it the ranges' epochs are ignored."}
     Correct:
       description: Shows updates and deletions in one row-store lane, by raising its revision by one. It needs a write claim.
       type: object
@@ -1081,6 +1084,7 @@ components:
         start: {$ref: "#/components/schemas/LaneVector", description: "Each lane's first position, if not 0."}
         snapshot: {$ref: "#/components/schemas/ExistingSnapshot"}
         field_offset: {type: integer, minimum: 0, maximum: 1073741824}
+        identity: {$ref: "#/components/schemas/Text", description: "Of a log, if it is known. Otherwise the first publish records it."}
         mapping:
           description: The field of every column, by the column's name. Without it the catalog names the fields.
           type: object
@@ -1101,7 +1105,9 @@ components:
         table: {$ref: "#/components/schemas/TableName"}
         schema_id: *currentSchema
     AttachSource:
-      description: Adds a source. A row store needs a name that no row store of this table has had (`source_exists`).
+      description: >-
+        Adds a source. A row store needs a name that no row store of this table has had, and a log that the table has
+        had before must start at or after what it handed off (`source_exists`).
       type: object
       required: [type, table, schema_id, source]
       properties:
@@ -1109,6 +1115,7 @@ components:
         table: {$ref: "#/components/schemas/TableName"}
         schema_id: *currentSchema
         source: {$ref: "#/components/schemas/SourceSpec"}
+        allow_overlap: {type: boolean, description: States that the positions which the table took from this log now hold other records.}
     DetachSource:
       description: Removes a source that shows no rows, and ends its claims.
       type: object
@@ -1118,6 +1125,19 @@ components:
         table: {$ref: "#/components/schemas/TableName"}
         schema_id: *currentSchema
         source: {$ref: "#/components/schemas/Identifier"}
+        discard: {type: boolean, description: "Lets a log go although it shows rows, which then leave the table."}
+    RelocateSource:
+      description: >-
+        Gives a source another location that leads to the same data, and keeps its bounds. It ends the source's claims,
+        and for a file store all of the table's.
+      type: object
+      required: [type, table, schema_id, source, location]
+      properties:
+        type: {const: relocate_source}
+        table: {$ref: "#/components/schemas/TableName"}
+        schema_id: *currentSchema
+        source: {$ref: "#/components/schemas/Identifier"}
+        location: {$ref: "#/components/schemas/Text", description: It must hold no credentials.}
     AddLanes:
       description: Appends empty lanes to a log or row store. No claim covers them yet.
       type: object
@@ -1253,6 +1273,7 @@ components:
         fields: {type: array, items: {type: string}}
         snapshots: {type: array, items: {$ref: "#/components/schemas/Snapshot"}}
         manifests: {type: array, items: {type: string}}
+        attached_at: {$ref: "#/components/schemas/LaneVector", description: "Where each lane of a log that the table has now was attached. The records below were never the table's."}
 
     # ---- Listing and history
     TableList:
@@ -1525,6 +1546,7 @@ components:
         - {const: pin_exists, description: "409."}
         - {const: wrong_source_kind, description: 409. The change does not apply to that kind of source.}
         - {const: source_not_empty, description: 409. Only a source that shows no rows can be detached.}
+        - {const: wrong_log, description: "409. The log is not the one whose identity the table has recorded, or cannot be shown to be."}
         - {const: claim_held, description: 409. Another live claim of the same kind covers one of the lanes.}
         - {const: claim_ended, description: "409. The claim was taken over, released or has expired, or was never granted."}
         - {const: claim_mismatch, description: "409. The claim is live, but for another table, source, kind or lane."}

@@ -177,7 +177,7 @@ public final class Catalog {
 
     public Retention retention(TableName name) {
         state.restores().requireNotQuarantined(name);
-        StoreUse use = new StoreUse();
+        StoreUse use = new StoreUse(state.tables().find(name));
         List<Retention.Departed> departed =
                 state.tables().departures().behind(state.horizon().version(), name);
         if (departed.isEmpty() || state.tables().hasHistory(name)) {

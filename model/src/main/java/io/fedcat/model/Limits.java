@@ -14,6 +14,7 @@ public final class Limits {
     public static final int DEFINED_BYTES_PER_COMMIT = 64 << 20;
     public static final int SOURCES_PER_TABLE = 16;
     public static final int ROW_STORES_EVER = 256;
+    public static final int LOGS_EVER = 256;
     public static final int LANES_PER_SOURCE = 65_536;
     public static final int COLUMNS_PER_TABLE = 32_768;
     public static final int MANIFESTS_PER_SOURCE = 4096;

@@ -33,6 +33,7 @@ import io.fedcat.model.change.DropTable;
 import io.fedcat.model.change.Fold;
 import io.fedcat.model.change.HandOff;
 import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.change.RelocateSource;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.change.Seal;
 import io.fedcat.model.change.SourceSpec;
@@ -140,6 +141,7 @@ class OpenApiIT {
         attach(events, new SourceSpec("old", SourceKind.FILES, "/old", 0, LaneVector.EMPTY, snapshot, 9, mapping));
         attach(events, SourceSpec.log("spare", "/spare", 1).startingAt(LaneVector.of(7)));
         commit(new AddLanes(TABLE, events.now().schema().id(), "spare", 1, LaneVector.of(9)));
+        commit(new RelocateSource(TABLE, events.now().schema().id(), "spare", "/elsewhere"));
         commit(new DetachSource(TABLE, events.now().schema().id(), "spare"));
     }
 

@@ -1,5 +1,6 @@
 package io.fedcat.catalog.retention;
 
+import io.fedcat.catalog.tables.TableState;
 import io.fedcat.model.codec.PackedList;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.Field;
@@ -16,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Adds up what some versions of a table use of each store. Give it neighbouring versions in turn: they share most. */
 public final class StoreUse {
@@ -23,15 +25,45 @@ public final class StoreUse {
 
     private final Map<Place, Use> uses = new LinkedHashMap<>();
 
+    private final @Nullable TableState newest;
+
+    /** @param newest the table as it is now, or null if it was dropped */
+    public StoreUse(@Nullable TableState newest) {
+        this.newest = newest;
+    }
+
     public void add(Table table) {
         for (Source source : table.sources()) {
             uses.computeIfAbsent(new Place(source.kind(), source.location()), Use::new)
                     .add(source);
+            if (newest != null && newest.table().id() == table.id()) {
+                // A collector opens a relocated store at its new location, and must keep there what older versions
+                // need.
+                newest.table()
+                        .find(source.name())
+                        .filter(now ->
+                                now.kind() == source.kind() && !now.location().equals(source.location()))
+                        .ifPresent(now -> uses.computeIfAbsent(new Place(now.kind(), now.location()), Use::new)
+                                .add(source));
+            }
         }
     }
 
     public List<Retention.Store> stores() {
-        return uses.values().stream().map(Use::toStore).toList();
+        return uses.values().stream()
+                .map(use -> use.toStore(attachedAt(use.place)))
+                .toList();
+    }
+
+    private LaneVector attachedAt(Place place) {
+        if (newest == null || place.kind != SourceKind.LOG) {
+            return LaneVector.EMPTY;
+        }
+        return newest.table().sources().stream()
+                .filter(source -> place.equals(new Place(source.kind(), source.location())))
+                .findAny()
+                .map(newest.intake()::attachedAt)
+                .orElse(LaneVector.EMPTY);
     }
 
     /** The lower of the two in each lane. It is built on {@code next}, to share its chunks with the one after that. */
@@ -83,7 +115,7 @@ public final class StoreUse {
             }
         }
 
-        Retention.Store toStore() {
+        Retention.Store toStore(LaneVector attachedAt) {
             return new Retention.Store(
                     place.kind,
                     place.location,
@@ -91,7 +123,8 @@ public final class StoreUse {
                     revision,
                     List.copyOf(fields),
                     List.copyOf(snapshots),
-                    List.copyOf(manifests));
+                    List.copyOf(manifests),
+                    attachedAt);
         }
     }
 }

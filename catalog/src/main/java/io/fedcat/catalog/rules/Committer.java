@@ -14,6 +14,7 @@ import io.fedcat.model.change.DropTable;
 import io.fedcat.model.change.Fold;
 import io.fedcat.model.change.HandOff;
 import io.fedcat.model.change.Publish;
+import io.fedcat.model.change.RelocateSource;
 import io.fedcat.model.change.Seal;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.report.History;
@@ -76,6 +77,8 @@ public final class Committer {
             return Definitions.attach(draft, attach);
         } else if (change instanceof DetachSource detach) {
             return Definitions.detach(draft, detach);
+        } else if (change instanceof RelocateSource relocate) {
+            return Definitions.relocate(draft, relocate);
         }
         return Definitions.addLanes(draft, (AddLanes) change);
     }

@@ -9,6 +9,7 @@ import io.fedcat.model.change.AttachSource;
 import io.fedcat.model.change.CreateTable;
 import io.fedcat.model.change.DetachSource;
 import io.fedcat.model.change.DropTable;
+import io.fedcat.model.change.RelocateSource;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.report.History;
@@ -42,7 +43,11 @@ final class Definitions {
         for (SourceSpec spec : create.sources()) {
             table = attached(table, spec, draft.version());
         }
-        define(draft, TableState.of(table, editor.lastId()));
+        TableState state = TableState.of(table, editor.lastId());
+        for (Source source : table.sources()) {
+            state = withNewLanes(state, source, 0);
+        }
+        define(draft, state);
         return new History.Note(
                 "create_table",
                 0,
@@ -64,7 +69,18 @@ final class Definitions {
         if (attach.source().kind() == SourceKind.ROWS) {
             requireUnusedRowStoreName(state, attach.source().name());
         }
-        define(draft, state.with(attached(state.table(), attach.source(), draft.version())));
+        state = state.with(attached(state.table(), attach.source(), draft.version()));
+        Source source = state.table().source(attach.source().name());
+        if (source.kind() == SourceKind.LOG) {
+            // Checked here, so that detaching is never refused.
+            long logs = state.table().sources().stream()
+                    .filter(each -> each.kind() == SourceKind.LOG)
+                    .count();
+            Limits.atMost(
+                    "logs in the life of a table", state.intake().detached().size() + logs, Limits.LOGS_EVER);
+            state = attach.allowOverlap() ? LogOverlap.allow(state, source) : state;
+        }
+        define(draft, withNewLanes(state, source, 0));
         return new History.Note(
                 "attach_source",
                 0,
@@ -79,7 +95,9 @@ final class Definitions {
         boolean empty = source.bounds() instanceof LaneBounds lanes
                 ? lanes.start().equals(lanes.end())
                 : source.bounds().equals(FileBounds.NONE);
-        if (!empty) {
+        if (detach.discard()) {
+            Continuity.requireKind(source, SourceKind.LOG);
+        } else if (!empty) {
             throw ErrorCode.SOURCE_NOT_EMPTY.exception(
                     "expected '%s' to show no rows; found that it does. Hand them off first", source.name());
         }
@@ -89,9 +107,58 @@ final class Definitions {
         TableState rest = state.with(
                         redefined(table, draft.version(), table.schema().columns(), others))
                 .withMarks(source.name(), Marks.NONE);
-        define(draft, source.kind() == SourceKind.ROWS ? rest.withoutRowStore(source.name()) : rest);
+        define(
+                draft,
+                switch (source.kind()) {
+                    case LOG -> rest.with(rest.intake().without(source));
+                    case ROWS -> rest.withoutRowStore(source.name());
+                    case FILES -> rest;
+                });
         draft.endClaims(table.name(), claim -> claim.source().equals(source.name()));
-        return new History.Note("detach_source", 0, source.name());
+        return new History.Note("detach_source", 0, source.name() + (empty ? "" : ", discarding its rows"));
+    }
+
+    static History.Note relocate(Draft draft, RelocateSource relocate) {
+        TableState state = draft.get(relocate.table());
+        Table table = state.table();
+        SchemaFit.requireReplaceable(table, relocate.schemaId(), draft.version());
+        Source before = table.source(relocate.source());
+        Source after = before.at(relocate.location());
+        for (Source other : table.sources()) {
+            if (other.kind() == after.kind() && other.location().equals(after.location())) {
+                throw ErrorCode.SOURCE_EXISTS.exception(
+                        "expected a location that no source has; found that %s has '%s' at '%s'",
+                        table.name(), other.name(), other.location());
+            }
+        }
+        if (after.kind() == SourceKind.LOG) {
+            requireRecognizable(state, before, after);
+            LogOverlap.requireNone(state, after);
+        }
+        define(
+                draft,
+                state.with(redefined(
+                        table,
+                        draft.version(),
+                        table.schema().columns(),
+                        table.with(after).sources())));
+        // A mover writes to a file store under a claim on another source.
+        draft.endClaims(
+                table.name(),
+                claim -> after.kind() == SourceKind.FILES || claim.source().equals(after.name()));
+        return new History.Note("relocate_source", 0, after.name() + ", to " + after.location());
+    }
+
+    /** Without an identity, readers could not tell that a new location leads to another log with as many records. */
+    private static void requireRecognizable(TableState state, Source before, Source after) {
+        if (before.lanes().identity() == null
+                && !before.lanes().end().equals(state.intake().attachedAt(before))
+                && !LogOverlap.withoutOptions(before.location()).equals(LogOverlap.withoutOptions(after.location()))) {
+            throw ErrorCode.WRONG_LOG.exception(
+                    "expected '%s' to have an identity, by which it can be recognized at another location; found none."
+                            + " Run 'fedcat publisher --once' first, which records it",
+                    before.name());
+        }
     }
 
     static History.Note addLanes(Draft draft, AddLanes add) {
@@ -105,11 +172,21 @@ final class Definitions {
                             "expected the first new lane of '%s' to be %d; found %d",
                             source.name(), count, add.firstLane());
         }
-        draft.put(state.with(Sources.withLanes(source, add.start())));
+        Source wider = Sources.withLanes(source, add.start());
+        draft.put(withNewLanes(state.with(wider), wider, count));
         return new History.Note(
                 "add_lanes",
                 0,
                 source.name() + ", " + Summaries.count(add.start().size(), "lane") + " from " + count + " on");
+    }
+
+    /** Checks and notes where the lanes of a source begin, from {@code firstLane} on. Only a log needs that. */
+    private static TableState withNewLanes(TableState state, Source source, int firstLane) {
+        if (source.kind() != SourceKind.LOG) {
+            return state;
+        }
+        LogOverlap.requireNone(state, source);
+        return state.with(state.intake().withNewLanes(source, firstLane));
     }
 
     /** An alter is spared this check, which reads the whole table. */

@@ -71,7 +71,7 @@ final class HandOffs {
                 fit.requireNoNewValues(marks, lane, range.to());
             }
         }
-        return state.with(source.with(new LaneBounds(start.build(), bounds.end(), bounds.revision())));
+        return state.with(source.with(bounds.withStart(start.build())));
     }
 
     /** It needs no claim on the file store: manifests commute, so movers on different lanes never refuse each other. */

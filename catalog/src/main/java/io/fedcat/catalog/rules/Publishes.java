@@ -8,12 +8,14 @@ import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.Publish;
 import io.fedcat.model.claim.Claim;
 import io.fedcat.model.claim.ClaimKind;
+import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Makes new rows visible in a log or a row store. */
 final class Publishes {
@@ -22,7 +24,10 @@ final class Publishes {
     static Note apply(Draft draft, Publish publish) {
         TableState state = draft.get(publish.table());
         Source source = state.table().source(publish.source());
-        draft.put(extend(draft.claims(), state, source, publish.token(), publish.schemaId(), publish.ranges()));
+        state = extend(draft.claims(), state, source, publish.token(), publish.schemaId(), publish.ranges());
+        boolean hasEpochs =
+                source.kind() == SourceKind.LOG && source.lanes().revision().size() > 0;
+        draft.put(publish.identity() != null || hasEpochs ? withIdentityAndEpochs(state, publish) : state);
         return new Note.Published(publish.token(), Note.Stretch.of(source.name(), publish.ranges()));
     }
 
@@ -52,6 +57,38 @@ final class Publishes {
         if (rows) {
             SchemaFit.require(table, source, schemaId);
         }
-        return state.with(source.with(new LaneBounds(bounds.start(), end.build(), revision.build())));
+        return state.with(
+                source.with(new LaneBounds(bounds.start(), end.build(), revision.build(), bounds.identity())));
+    }
+
+    /** Records what readers will compare the log with. A publish without an identity leaves its lanes' epochs unknown. */
+    private static TableState withIdentityAndEpochs(TableState state, Publish publish) {
+        Source log = state.table().source(publish.source());
+        Continuity.requireKind(log, SourceKind.LOG);
+        LaneBounds bounds = log.lanes();
+        String recorded = bounds.identity();
+        String named = publish.identity();
+        if (recorded != null && named != null && !recorded.equals(named)) {
+            throw ErrorCode.WRONG_LOG.exception(
+                    "expected '%s' to be the log %s; found %s. It was created again, or its location is wrong",
+                    log.name(), recorded, named);
+        }
+        LaneVector.@Nullable Editor epochs = null;
+        for (LaneRange range : publish.ranges()) {
+            long epoch = named == null ? 0 : range.revision();
+            if (epoch != bounds.revisionOf(range.lane())) {
+                epochs = epochs == null ? bounds.revision().edit(bounds.count()) : epochs;
+                epochs.set(range.lane(), epoch);
+            }
+        }
+        Source after = log.with(new LaneBounds(
+                bounds.start(),
+                bounds.end(),
+                epochs == null ? bounds.revision() : epochs.build(),
+                recorded == null ? named : recorded));
+        if (recorded == null && named != null) {
+            LogOverlap.requireNone(state, after);
+        }
+        return state.with(after);
     }
 }

@@ -61,7 +61,8 @@ final class Sources {
         Source bare =
                 new Source(spec.name(), spec.kind(), spec.location(), spec.fieldOffset(), List.of(), LaneBounds.NONE);
         if (spec.kind() != SourceKind.FILES) {
-            return withLanes(bare, spec.start().size() == 0 ? LaneVector.zeros(spec.lanes()) : spec.start());
+            LaneBounds none = new LaneBounds(LaneVector.EMPTY, LaneVector.EMPTY, LaneVector.EMPTY, spec.identity());
+            return withLanes(bare.with(none), spec.start().size() == 0 ? LaneVector.zeros(spec.lanes()) : spec.start());
         }
         SourceSpec.ExistingSnapshot existing = spec.snapshot();
         if (existing != null && FileToken.of(existing.metadata()).isPresent()) {
@@ -81,9 +82,10 @@ final class Sources {
         int count = old.count() + positions.size();
         Limits.atMost("lanes", count, Limits.LANES_PER_SOURCE);
         LaneVector revision = old.revision()
-                .edit(source.kind() == SourceKind.ROWS ? count : 0)
+                .edit(source.kind() == SourceKind.ROWS || old.revision().size() > 0 ? count : 0)
                 .build();
-        return source.with(new LaneBounds(append(old.start(), positions), append(old.end(), positions), revision));
+        return source.with(
+                new LaneBounds(append(old.start(), positions), append(old.end(), positions), revision, old.identity()));
     }
 
     private static LaneVector append(LaneVector head, LaneVector tail) {

@@ -107,9 +107,10 @@ public final class Departures {
         return read;
     }
 
+    /** A commit changes a table's sources only once, so a source of the same name is the same source, perhaps relocated. */
     private static boolean keeps(Table table, Source source) {
         return table.find(source.name())
-                .filter(kept -> kept.kind() == source.kind() && kept.location().equals(source.location()))
+                .filter(kept -> kept.kind() == source.kind())
                 .isPresent();
     }
 

@@ -35,7 +35,8 @@ public record TableState(
         int lastColumnId,
         TreePMap<LaneId, RowLane> rowLanes,
         TreePSet<String> detachedRowStores,
-        TreePMap<String, Marks> marks) {
+        TreePMap<String, Marks> marks,
+        LogIntake intake) {
     private static final long LANE_BYTES = 3L * Long.BYTES;
     private static final Comparator<LaneId> LANE_ORDER =
             Comparator.comparing(LaneId::source).thenComparingInt(LaneId::lane);
@@ -43,7 +44,8 @@ public record TableState(
     public record LaneId(String source, int lane) {}
 
     public static TableState of(Table table, int lastColumnId) {
-        return new TableState(table, lastColumnId, TreePMap.empty(LANE_ORDER), TreePSet.empty(), TreePMap.empty());
+        return new TableState(
+                table, lastColumnId, TreePMap.empty(LANE_ORDER), TreePSet.empty(), TreePMap.empty(), LogIntake.NONE);
     }
 
     public TableState with(Table changed) {
@@ -51,11 +53,15 @@ public record TableState(
     }
 
     public TableState with(Table changed, int newLastColumnId) {
-        return new TableState(changed, newLastColumnId, rowLanes, detachedRowStores, marks);
+        return new TableState(changed, newLastColumnId, rowLanes, detachedRowStores, marks, intake);
     }
 
     public TableState with(Source changed) {
         return with(table.with(changed));
+    }
+
+    public TableState with(LogIntake changed) {
+        return new TableState(table, lastColumnId, rowLanes, detachedRowStores, marks, changed);
     }
 
     public RowLane rowLane(String source, int lane) {
@@ -69,7 +75,8 @@ public record TableState(
                 lastColumnId,
                 changed.equals(RowLane.UNTOUCHED) ? rowLanes.minus(id) : rowLanes.plus(id, changed),
                 detachedRowStores,
-                marks);
+                marks,
+                intake);
     }
 
     public Marks marks(String source) {
@@ -82,18 +89,20 @@ public record TableState(
                 lastColumnId,
                 rowLanes,
                 detachedRowStores,
-                changed.byFirstColumn().isEmpty() ? marks.minus(source) : marks.plus(source, changed));
+                changed.byFirstColumn().isEmpty() ? marks.minus(source) : marks.plus(source, changed),
+                intake);
     }
 
     public TableState withoutRowStore(String source) {
         Set<LaneId> lanes = rowLanes.subMap(new LaneId(source, 0), new LaneId(source, Limits.LANES_PER_SOURCE))
                 .keySet();
-        return new TableState(table, lastColumnId, rowLanes.minusAll(lanes), detachedRowStores.plus(source), marks);
+        return new TableState(
+                table, lastColumnId, rowLanes.minusAll(lanes), detachedRowStores.plus(source), marks, intake);
     }
 
     /** Roughly the memory that its mappings, marks and lanes take, when they share nothing. */
     public long estimatedBytes() {
-        long bytes = 0;
+        long bytes = intake.estimatedBytes();
         for (Source source : table.sources()) {
             bytes += Fields.estimatedBytes(source.mapping());
             bytes += Long.BYTES * marks(source.name()).positions()
@@ -113,7 +122,9 @@ public record TableState(
                     source.marks().isEmpty() || isMarkedInOrder(source, ids),
                     "marks only for a log's columns, in order");
             if (source.bounds() instanceof LaneBounds lanes) {
-                int revisions = source.kind() == SourceKind.ROWS ? lanes.count() : 0;
+                boolean noEpochs =
+                        source.kind() == SourceKind.LOG && lanes.revision().size() == 0;
+                int revisions = noEpochs ? 0 : lanes.count();
                 expect(
                         lanes.end().size() == lanes.count() && lanes.revision().size() == revisions,
                         "bounds for each lane");
@@ -144,6 +155,7 @@ public record TableState(
         rowLanes.forEach((id, lane) -> lane.write(out.text(id.source).number(id.lane)));
         out.number(marks.size());
         marks.forEach((source, own) -> own.write(out.text(source)));
+        intake.write(out);
     }
 
     static TableState read(ByteReader in) {
@@ -152,13 +164,14 @@ public record TableState(
                 in.upTo(Integer.MAX_VALUE),
                 TreePMap.empty(LANE_ORDER),
                 TreePSet.from(in.list(ByteReader::text)),
-                TreePMap.empty());
+                TreePMap.empty(),
+                LogIntake.NONE);
         for (long left = in.number(); left > 0; left--) {
             state = state.withRowLane(in.text(), Values.readLane(in), RowLane.read(in));
         }
         for (long left = in.number(); left > 0; left--) {
             state = state.withMarks(in.text(), Marks.read(in));
         }
-        return state;
+        return state.with(LogIntake.read(in));
     }
 }

@@ -74,7 +74,8 @@ final class Editors {
                         hasSameSchema(now, cut)
                                 && now.find(spec.name()).isEmpty()
                                 && !world.truth(cut.name()).detachedRowStores.contains(spec.name()),
-                        true),
+                        // A log that takes the name of a former log may not start below what that one handed off.
+                        !world.truth(cut.name()).detachedLogs.contains(spec.name())),
                 after -> {
                     if (snapshot != null) {
                         Row row = writers.newRow(dice, cut.schema());
@@ -102,6 +103,8 @@ final class Editors {
                             claim.table().equals(cut.name()) && claim.source().equals(source.name()));
                     if (source.kind() == SourceKind.ROWS) {
                         world.truth(cut.name()).detachedRowStores.add(source.name());
+                    } else if (source.kind() == SourceKind.LOG) {
+                        world.truth(cut.name()).detachedLogs.add(source.name());
                     }
                 });
     }
@@ -114,7 +117,7 @@ final class Editors {
                 now -> Work.Verdict.of(
                         hasSameSchema(now, cut)
                                 && now.source(source.name()).lanes().count() == count,
-                        true),
+                        !world.truth(cut.name()).detachedLogs.contains(source.name())),
                 after -> {});
     }
 

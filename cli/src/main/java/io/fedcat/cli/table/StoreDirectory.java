@@ -37,7 +37,8 @@ final class StoreDirectory {
                 source.start(),
                 source.snapshot(),
                 source.fieldOffset(),
-                source.mapping());
+                source.mapping(),
+                source.identity());
     }
 
     /** Whether the source is a log that is meant to be new, and is not. */

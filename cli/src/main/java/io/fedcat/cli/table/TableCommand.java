@@ -16,6 +16,7 @@ import io.fedcat.model.change.ColumnSpec;
 import io.fedcat.model.change.CreateTable;
 import io.fedcat.model.change.DetachSource;
 import io.fedcat.model.change.DropTable;
+import io.fedcat.model.change.RelocateSource;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.codec.Omittable;
 import io.fedcat.model.report.History;
@@ -96,14 +97,25 @@ public final class TableCommand extends CatalogCommand {
     }
 
     @Command(description = "Add a source to a table. The file holds one entry of a table's 'sources'.")
-    void attach(@Parameters(paramLabel = "TABLE") TableName name, @Mixin InputFile file, @Mixin StoreDirectory stores)
+    void attach(
+            @Parameters(paramLabel = "TABLE") TableName name,
+            @Mixin InputFile file,
+            @Mixin StoreDirectory stores,
+            @Option(
+                            names = "--allow-overlap",
+                            description =
+                                    "Let a log start below what the table took from it before, because it was truncated.")
+                    boolean allowOverlap)
             throws IOException {
         SourceSpec given = file.read(SourceSpec.class);
         if (stores.isUsedLog(given, this::clusterId)) {
             throw usedLog(given);
         }
         SourceSpec source = completed(stores.resolve(given, this::clusterId));
-        edit(name, table -> new AttachSource(name, table.schema().id(), source), "Attached " + source.name());
+        edit(
+                name,
+                table -> new AttachSource(name, table.schema().id(), source, allowOverlap),
+                "Attached " + source.name());
     }
 
     @Command(
@@ -132,8 +144,35 @@ public final class TableCommand extends CatalogCommand {
     }
 
     @Command(description = "Remove a source that shows no rows.")
-    void detach(@Parameters(paramLabel = "TABLE") TableName name, @Parameters(paramLabel = "SOURCE") String source) {
-        edit(name, table -> new DetachSource(name, table.schema().id(), source), "Detached " + source);
+    void detach(
+            @Parameters(paramLabel = "TABLE") TableName name,
+            @Parameters(paramLabel = "SOURCE") String source,
+            @Option(names = "--discard", description = "Remove a log although it shows rows. They leave the table.")
+                    boolean discard) {
+        edit(name, table -> new DetachSource(name, table.schema().id(), source, discard), "Detached " + source);
+    }
+
+    @Command(description = "Change a source's location or its options. The new location must lead to the same data.")
+    void relocate(
+            @Parameters(paramLabel = "TABLE") TableName name,
+            @Parameters(paramLabel = "SOURCE") String source,
+            @Parameters(paramLabel = "LOCATION") String given,
+            @Option(names = "--no-check", description = "Do not look for the source's data there first.")
+                    boolean unchecked) {
+        String location = StoreDirectory.isAbsolute(given)
+                ? given
+                : Path.of(given).toAbsolutePath().normalize().toString();
+        edit(
+                name,
+                table -> {
+                    RelocateSource change =
+                            new RelocateSource(name, table.schema().id(), source, location);
+                    if (!unchecked) {
+                        RelocationCheck.require(table, table.source(source).at(location));
+                    }
+                    return change;
+                },
+                "Relocated " + source);
     }
 
     @Command(name = "add-lanes", description = "Add empty lanes to a log or a row store.")

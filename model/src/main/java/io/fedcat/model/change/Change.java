@@ -21,6 +21,7 @@ import io.fedcat.model.table.TableName;
     @JsonSubTypes.Type(value = DropTable.class, name = "drop_table"),
     @JsonSubTypes.Type(value = AttachSource.class, name = "attach_source"),
     @JsonSubTypes.Type(value = DetachSource.class, name = "detach_source"),
+    @JsonSubTypes.Type(value = RelocateSource.class, name = "relocate_source"),
     @JsonSubTypes.Type(value = AddLanes.class, name = "add_lanes")
 })
 public sealed interface Change
@@ -34,6 +35,7 @@ public sealed interface Change
                 DropTable,
                 AttachSource,
                 DetachSource,
+                RelocateSource,
                 AddLanes {
     TableName table();
 }

@@ -4,12 +4,12 @@ import io.fedcat.model.Limits;
 import io.fedcat.model.codec.Omittable;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.Source;
-import io.fedcat.model.table.SourceKind;
 
 /**
  * The positions {@code [from, to)} of one lane.
  *
- * @param revision in a row store, the revision that was extended or copied. A log has none, and ignores it.
+ * @param revision in a row store, the revision that was extended or copied. In a log, the epoch of the lane's
+ *     last published position, or 0. See {@link LaneBounds}.
  */
 public record LaneRange(
         int lane, long from, long to, @Omittable long revision) {
@@ -28,8 +28,8 @@ public record LaneRange(
     /** All that a lane of a log or a row store shows. */
     public static LaneRange shownBy(Source source, int lane) {
         LaneBounds bounds = source.lanes();
-        long revision = source.kind() == SourceKind.ROWS ? bounds.revision().get(lane) : 0;
-        return new LaneRange(lane, bounds.start().get(lane), bounds.end().get(lane), revision);
+
+        return new LaneRange(lane, bounds.start().get(lane), bounds.end().get(lane), bounds.revisionOf(lane));
     }
 
     public long length() {

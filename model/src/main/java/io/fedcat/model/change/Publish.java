@@ -4,6 +4,7 @@ import io.fedcat.model.Limits;
 import io.fedcat.model.codec.Omittable;
 import io.fedcat.model.table.TableName;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes new rows visible: each lane's {@code end} goes from {@code from} to {@code to}. In a row store each range also
@@ -11,15 +12,27 @@ import java.util.List;
  *
  * @param token of a write claim on the lanes
  * @param schemaId the schema that a row store's rows were written under. A log ignores it.
+ * @param identity of the log in which the publisher found the ranges. The first publish that names one records it, and a
+ *     publish that names another is refused. With an identity, each range's revision becomes its lane's epoch.
  */
 public record Publish(
         TableName table,
         String source,
         long token,
         @Omittable long schemaId,
-        List<LaneRange> ranges) implements Change, Fenced {
+        List<LaneRange> ranges,
+        @Omittable @Nullable String identity)
+        implements Change, Fenced {
     public Publish {
         Limits.identifier("a source name", source);
         ranges = Limits.some("ranges", ranges, Limits.LANES_PER_SOURCE);
+        if (identity != null) {
+            Limits.text("a log's identity", identity);
+        }
+    }
+
+    /** A publish that names no identity. */
+    public Publish(TableName table, String source, long token, long schemaId, List<LaneRange> ranges) {
+        this(table, source, token, schemaId, ranges, null);
     }
 }

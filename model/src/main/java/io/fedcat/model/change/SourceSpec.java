@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param fieldOffset see {@link Source}
  * @param mapping the field of every column, by the column's name; empty for the {@link Source#freshField}s. A field
  *     that is, or could become, another column's fresh field in a row or file store is refused.
+ * @param identity of a log, if it is known. See {@link io.fedcat.model.table.LaneBounds}.
  */
 public record SourceSpec(
         String name,
@@ -32,7 +33,8 @@ public record SourceSpec(
         @Omittable LaneVector start,
         @Omittable @Nullable ExistingSnapshot snapshot,
         @Omittable int fieldOffset,
-        @Omittable Map<String, String> mapping) {
+        @Omittable Map<String, String> mapping,
+        @Omittable @Nullable String identity) {
     private static final int MOST_FIELD_OFFSET = 1 << 30;
     private static final Pattern CREDENTIAL = Pattern.compile(
             "://[^/:@]*:[^/]*@|[?&;][\\w.-]*(password|secret|token|signature|jaas)[\\w.-]*=", Pattern.CASE_INSENSITIVE);
@@ -46,13 +48,7 @@ public record SourceSpec(
 
     public SourceSpec {
         Limits.identifier("a source name", name);
-        Limits.text("a location", location);
-        if (CREDENTIAL.matcher(location).find()) {
-            throw ErrorCode.MALFORMED.exception(
-                    "expected the location of '%s' to hold no password or secret, since every cut shows it."
-                            + " Put those in the file that FEDCAT_STORES_FILE names",
-                    name);
-        }
+        requireLocation(name, location);
         boolean files = kind == SourceKind.FILES;
         Limits.atMost("lanes", lanes, Limits.LANES_PER_SOURCE);
         Limits.between("the lanes of '" + name + "'", lanes, files ? 0 : 1, files ? 0 : Limits.LANES_PER_SOURCE);
@@ -63,9 +59,28 @@ public record SourceSpec(
         if (snapshot != null && !files) {
             throw ErrorCode.MALFORMED.exception("expected a snapshot only on a file store; found one on %s", kind);
         }
+        if (identity != null) {
+            Limits.text("a log's identity", identity);
+            if (kind != SourceKind.LOG) {
+                throw ErrorCode.MALFORMED.exception("expected an identity only on a log; found one on %s", kind);
+            }
+        }
         Limits.between("a field offset", fieldOffset, 0, MOST_FIELD_OFFSET);
         mapping.values().forEach(field -> Limits.text("a field", field));
         mapping = Collections.unmodifiableSortedMap(new TreeMap<>(mapping));
+    }
+
+    /** A source with no identity. */
+    public SourceSpec(
+            String name,
+            SourceKind kind,
+            String location,
+            int lanes,
+            LaneVector start,
+            @Nullable ExistingSnapshot snapshot,
+            int fieldOffset,
+            Map<String, String> mapping) {
+        this(name, kind, location, lanes, start, snapshot, fieldOffset, mapping, null);
     }
 
     public static SourceSpec log(String name, String location, int lanes) {
@@ -81,6 +96,20 @@ public record SourceSpec(
     }
 
     public SourceSpec startingAt(LaneVector positions) {
-        return new SourceSpec(name, kind, location, lanes, positions, snapshot, fieldOffset, mapping);
+        return new SourceSpec(name, kind, location, lanes, positions, snapshot, fieldOffset, mapping, identity);
+    }
+
+    public SourceSpec identifiedAs(String logIdentity) {
+        return new SourceSpec(name, kind, location, lanes, start, snapshot, fieldOffset, mapping, logIdentity);
+    }
+
+    static void requireLocation(String name, String location) {
+        Limits.text("a location", location);
+        if (CREDENTIAL.matcher(location).find()) {
+            throw ErrorCode.MALFORMED.exception(
+                    "expected the location of '%s' to hold no password or secret, since every cut shows it."
+                            + " Put those in the file that FEDCAT_STORES_FILE names",
+                    name);
+        }
     }
 }

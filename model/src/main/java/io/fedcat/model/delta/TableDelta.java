@@ -38,6 +38,9 @@ public final class TableDelta {
     private static final int NO_SNAPSHOT = 0;
     private static final int SAME_SNAPSHOT = 1;
     private static final int NEW_SNAPSHOT = 2;
+    private static final int NO_IDENTITY = 0;
+    private static final int SAME_IDENTITY = 1;
+    private static final int NEW_IDENTITY = 2;
 
     private TableDelta() {}
 
@@ -130,6 +133,7 @@ public final class TableDelta {
             // With no earlier ends to go by, the starts are the nearest numbers that the reader has.
             VectorDelta.write(out, old.count() == 0 ? lanes.start() : old.end(), lanes.end());
             VectorDelta.write(out, old.revision(), lanes.revision());
+            writeIdentity(out, old.identity(), lanes.identity());
         } else {
             FileBounds old = (FileBounds) base;
             FileBounds files = (FileBounds) target;
@@ -142,7 +146,7 @@ public final class TableDelta {
         if (base instanceof LaneBounds old) {
             LaneVector start = VectorDelta.read(in, old.start());
             LaneVector end = VectorDelta.read(in, old.count() == 0 ? start : old.end());
-            return new LaneBounds(start, end, VectorDelta.read(in, old.revision()));
+            return new LaneBounds(start, end, VectorDelta.read(in, old.revision()), readIdentity(in, old.identity()));
         }
         FileBounds old = (FileBounds) base;
         return new FileBounds(
@@ -168,6 +172,24 @@ public final class TableDelta {
             case NO_SNAPSHOT -> null;
             case SAME_SNAPSHOT -> base;
             default -> new Snapshot(in.number(), in.text(), in.number());
+        };
+    }
+
+    private static void writeIdentity(ByteWriter out, @Nullable String base, @Nullable String identity) {
+        if (identity == null) {
+            out.number(NO_IDENTITY);
+        } else if (identity.equals(base)) {
+            out.number(SAME_IDENTITY);
+        } else {
+            out.number(NEW_IDENTITY).text(identity);
+        }
+    }
+
+    private static @Nullable String readIdentity(ByteReader in, @Nullable String base) {
+        return switch (in.upTo(NEW_IDENTITY)) {
+            case NO_IDENTITY -> null;
+            case SAME_IDENTITY -> base;
+            default -> in.text();
         };
     }
 }

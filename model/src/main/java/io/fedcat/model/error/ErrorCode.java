@@ -26,6 +26,7 @@ public enum ErrorCode {
     /** The change does not apply to that kind of source. */
     WRONG_SOURCE_KIND(409),
     SOURCE_NOT_EMPTY(409),
+    WRONG_LOG(409),
 
     /** Another live claim of the same kind covers one of the lanes. */
     CLAIM_HELD(409),

@@ -21,6 +21,7 @@ public final class CommitCodec {
     private static final int PUBLISH = 1;
     private static final int HAND_OFF = 2;
     private static final int FOLD = 3;
+    private static final int IDENTIFIED_PUBLISH = 4;
 
     private static final int NOWHERE = 0;
     private static final int TO_FILES = 1;
@@ -38,11 +39,15 @@ public final class CommitCodec {
 
     private static void writeChange(ByteWriter out, Change change) {
         if (change instanceof Publish publish) {
-            TableName.write(out.number(PUBLISH), publish.table())
+            String identity = publish.identity();
+            TableName.write(out.number(identity == null ? PUBLISH : IDENTIFIED_PUBLISH), publish.table())
                     .text(publish.source())
                     .number(publish.token())
                     .number(publish.schemaId())
                     .list(publish.ranges(), CommitCodec::writeRange);
+            if (identity != null) {
+                out.text(identity);
+            }
         } else if (change instanceof HandOff handOff) {
             TableName.write(out.number(HAND_OFF), handOff.table())
                     .text(handOff.source())
@@ -68,7 +73,7 @@ public final class CommitCodec {
     }
 
     private static Change readChange(ByteReader in) {
-        int form = in.upTo(FOLD);
+        int form = in.upTo(IDENTIFIED_PUBLISH);
         if (form == JSON) {
             return Json.read(in.bytes(), Change.class);
         }
@@ -78,6 +83,7 @@ public final class CommitCodec {
         long schemaId = in.number();
         return switch (form) {
             case PUBLISH -> new Publish(table, source, token, schemaId, readRanges(in));
+            case IDENTIFIED_PUBLISH -> new Publish(table, source, token, schemaId, readRanges(in), in.text());
             case HAND_OFF -> new HandOff(table, source, token, schemaId, readRanges(in), readDestination(in));
             default ->
                 new Fold(

@@ -45,6 +45,8 @@ public record Retention(
      * @param start each lane's lowest {@code start}; empty for a file store
      * @param revision each lane's lowest revision; empty but for a row store
      * @param fields the name of every field that is mapped
+     * @param attachedAt for a log that the table has now, the position at which each lane was attached. The table never
+     *     took the records below it. It is empty for any other store.
      */
     public record Store(
             SourceKind kind,
@@ -53,11 +55,24 @@ public record Retention(
             LaneVector revision,
             List<String> fields,
             List<Snapshot> snapshots,
-            List<String> manifests) {
+            List<String> manifests,
+            @Omittable LaneVector attachedAt) {
         public Store {
             fields = List.copyOf(fields);
             snapshots = List.copyOf(snapshots);
             manifests = List.copyOf(manifests);
+        }
+
+        /** A store that is not an attached log. */
+        public Store(
+                SourceKind kind,
+                String location,
+                LaneVector start,
+                LaneVector revision,
+                List<String> fields,
+                List<Snapshot> snapshots,
+                List<String> manifests) {
+            this(kind, location, start, revision, fields, snapshots, manifests, LaneVector.EMPTY);
         }
     }
 

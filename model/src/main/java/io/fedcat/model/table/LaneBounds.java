@@ -1,15 +1,37 @@
 package io.fedcat.model.table;
 
 import io.fedcat.model.codec.Omittable;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The bounds of a log or a row store: lane {@code i} shows the positions {@code [start[i], end[i])}.
  *
- * @param revision for a row store, the revision as of which each lane is read. Empty for a log.
+ * @param revision for a row store, the revision as of which each lane is read. For a log, the epoch in which each
+ *     lane's last published position was written, counted from 1, by which a reader can tell that the log was truncated.
+ *     It is 0 where that is unknown, and the vector is empty until an epoch is known.
+ * @param identity of the log that the positions belong to, such as a Kafka cluster's id and a topic's id. It is set once,
+ *     when the log is attached or first published, and every user of the log compares it with the log's own.
  */
 public record LaneBounds(
-        LaneVector start, LaneVector end, @Omittable LaneVector revision) implements Bounds {
+        LaneVector start,
+        LaneVector end,
+        @Omittable LaneVector revision,
+        @Omittable @Nullable String identity) implements Bounds {
     public static final LaneBounds NONE = new LaneBounds(LaneVector.EMPTY, LaneVector.EMPTY, LaneVector.EMPTY);
+
+    /** Bounds with no identity. */
+    public LaneBounds(LaneVector start, LaneVector end, LaneVector revision) {
+        this(start, end, revision, null);
+    }
+
+    public LaneBounds withStart(LaneVector newStart) {
+        return new LaneBounds(newStart, end, revision, identity);
+    }
+
+    /** A lane's revision or epoch. It is 0 in a log that has no epochs. */
+    public long revisionOf(int lane) {
+        return lane < revision.size() ? revision.get(lane) : 0;
+    }
 
     public int count() {
         return start.size();

@@ -66,4 +66,8 @@ public record Source(
     public Source with(List<Field> newMapping, MarkChain newMarks) {
         return new Source(name, kind, location, fieldOffset, newMapping, bounds, newMarks);
     }
+
+    public Source at(String newLocation) {
+        return new Source(name, kind, newLocation, fieldOffset, mapping, bounds, marks);
+    }
 }

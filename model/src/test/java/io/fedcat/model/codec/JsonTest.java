@@ -17,6 +17,7 @@ import io.fedcat.model.change.Fold;
 import io.fedcat.model.change.HandOff;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.Publish;
+import io.fedcat.model.change.RelocateSource;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.change.Seal;
 import io.fedcat.model.change.SourceSpec;
@@ -86,6 +87,7 @@ class JsonTest {
                                 Map.of("id", "7"))),
                 new AddLanes(TABLE, 1, "log", 2, LaneVector.zeros(3)),
                 new DetachSource(TABLE, 1, "old"),
+                new RelocateSource(TABLE, 1, "log", "kafka://b/events"),
                 new DropTable(TABLE, 1));
 
         assertThat(Json.read(Json.write(commit), Commit.class)).isEqualTo(commit);

@@ -39,7 +39,7 @@ function lanes({name, kind, bounds: {start, end, revision}}, claims, lagMs, acro
       largest(late) > 0 && [html('i.late', {}), 'not moved for a minute'], html('i.claim', {}), 'claimed by a mover',
       html('span', {}, 'square-root scale')]
     : [html('b', {}, `Lane ${lane}`), ` holds [${number(start[lane])}, ${number(end[lane])})`,
-      revision && ` at revision ${number(revision[lane])}`, ` · lag ${duration(lagMs[lane] ?? 0)}`,
+      kind === 'rows' && ` at revision ${number(revision[lane])}`, ` · lag ${duration(lagMs[lane] ?? 0)}`,
       claims.filter(claim => runs(claim).some(([first, last]) => first <= lane && lane <= last))
         .map(claim => ` · ${claim.kind}: ${claim.holder}, token ${claim.token}`)];
   return [

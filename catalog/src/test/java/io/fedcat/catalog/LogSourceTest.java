@@ -1,0 +1,178 @@
+package io.fedcat.catalog;
+
+import static io.fedcat.catalog.Fixture.EVENTS;
+import static io.fedcat.model.error.ErrorCode.CLAIM_ENDED;
+import static io.fedcat.model.error.ErrorCode.SOURCE_EXISTS;
+import static io.fedcat.model.error.ErrorCode.WRONG_LOG;
+import static io.fedcat.model.error.ErrorCode.WRONG_SOURCE_KIND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fedcat.model.change.AddLanes;
+import io.fedcat.model.change.AttachSource;
+import io.fedcat.model.change.DetachSource;
+import io.fedcat.model.change.HandOff;
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.change.Publish;
+import io.fedcat.model.change.RelocateSource;
+import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.claim.ClaimKind;
+import io.fedcat.model.retention.Retention;
+import io.fedcat.model.table.LaneVector;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** How a table tells its logs apart, takes no record twice, and follows a store to another location. */
+class LogSourceTest {
+    private static final String TOPIC = "kafka://a:9092/events";
+    private static final String ALIAS = "kafka://b:9092/events?trim=true";
+
+    private final Fixture f = new Fixture();
+
+    @Test
+    void aLogThatIsAttachedAgainMustStartAfterWhatTheTableTook() {
+        takeTenAndDetach();
+
+        f.refuse(SOURCE_EXISTS, attach(SourceSpec.log("topic", TOPIC, 2)), "lane 1", "start at 10");
+        f.refuse(SOURCE_EXISTS, attach(SourceSpec.log("renamed", ALIAS, 2).startingAt(LaneVector.of(0, 9))), "twice");
+        f.refuse(
+                SOURCE_EXISTS,
+                attach(SourceSpec.log("renamed", "kafka://c/other", 2).identifiedAs("one")),
+                "twice");
+        f.save(attach(SourceSpec.log("topic", TOPIC, 2).startingAt(LaneVector.of(0, 10))));
+    }
+
+    @Test
+    void theOverlapIsAlsoFoundInALaneOrAnIdentityThatComesLater() {
+        takeTenAndDetach();
+
+        f.save(attach(SourceSpec.log("narrow", TOPIC, 1)));
+        f.refuse(SOURCE_EXISTS, new AddLanes(EVENTS, f.schemaId(), "narrow", 1, LaneVector.of(0)), "twice");
+        f.save(new DetachSource(EVENTS, f.schemaId(), "narrow"));
+        f.refuse(SOURCE_EXISTS, publication("log", 0, 5, "one", 1), "twice");
+    }
+
+    @Test
+    void aLogThatStartsOverNeedsANewNameAndAnotherIdentityOrTheOperatorsWord() {
+        takeTenAndDetach();
+
+        f.refuse(SOURCE_EXISTS, attach(SourceSpec.log("topic", TOPIC, 2).identifiedAs("two")), "new name");
+        f.save(attach(SourceSpec.log("recreated", TOPIC, 2).identifiedAs("two")));
+        f.save(new AttachSource(
+                EVENTS, f.schemaId(), SourceSpec.log("truncated", ALIAS, 2).identifiedAs("one"), true));
+    }
+
+    @Test
+    void rowsThatWereDiscardedMayBeTakenAgain() {
+        f.publish("log", 0, 10);
+        f.save(f.copy("log", 0, 4));
+
+        f.refuse(WRONG_SOURCE_KIND, new DetachSource(EVENTS, f.schemaId(), "rows", true));
+        f.save(new DetachSource(EVENTS, f.schemaId(), "log", true));
+        f.refuse(SOURCE_EXISTS, attach(SourceSpec.log("again", "file:/log/", 1).startingAt(LaneVector.of(3))));
+        f.save(attach(SourceSpec.log("log", "/log", 1).startingAt(LaneVector.of(4))));
+    }
+
+    @Test
+    void oneLogCannotBeTwoSources() {
+        f.save(attach(SourceSpec.log("topic", TOPIC, 2).identifiedAs("one")));
+
+        f.refuse(SOURCE_EXISTS, attach(SourceSpec.log("twin", TOPIC + "?trim=true", 2)), "same log");
+        f.refuse(SOURCE_EXISTS, attach(SourceSpec.log("twin", ALIAS, 2).identifiedAs("one")), "same log");
+        f.save(attach(SourceSpec.log("twin", ALIAS, 2)));
+        f.refuse(SOURCE_EXISTS, publication("twin", 0, 5, "one", 1), "same log");
+    }
+
+    @Test
+    void theFirstPublishRecordsTheIdentityAndEachOneItsEpoch() {
+        f.publish("log", 1, 3);
+        f.save(publication("log", 0, 5, "one", 7));
+        f.save(f.copy("log", 0, 2));
+        f.save(new AddLanes(EVENTS, f.schemaId(), "log", 4, LaneVector.of(0)));
+        f.catalog = Snapshots.restore(Snapshots.of(f.catalog));
+
+        assertThat(f.lanes("log").identity()).isEqualTo("one");
+        assertThat(f.lanes("log").revision()).isEqualTo(LaneVector.of(7, 0, 0, 0, 0));
+        assertThat(LaneRange.shownBy(f.table().source("log"), 0)).isEqualTo(new LaneRange(0, 2, 5, 7));
+        f.refuse(WRONG_LOG, publication("log", 0, 9, "two", 7), "one", "two");
+        f.publish("log", 0, 9);
+        assertThat(f.lanes("log").revisionOf(0))
+                .as("the epoch of an end that nobody vouched for")
+                .isZero();
+    }
+
+    @Test
+    void aRelocatedStoreKeepsWhatOlderVersionsNeedAndIsNeverVacated() {
+        f.publish("log", 0, 10);
+        f.save(f.copy("log", 0, 10));
+        f.publish("rows", 0, 10);
+        f.save(f.copy("rows", 0, 10));
+        f.save(relocate("rows", "/moved"));
+
+        assertThat(retained("/moved").start().get(0)).isZero();
+        f.outwaitRetention();
+        assertThat(retained("/moved").start().get(0)).isEqualTo(10);
+        assertThat(f.catalog.retention(EVENTS).departed()).isEmpty();
+    }
+
+    @Test
+    void relocatingRefusesTheWorkThatWentToTheOldLocation() {
+        f.publish("log", 0, 10);
+        HandOff intoFiles = f.copy("log", 0, 10);
+        f.save(relocate("files", "/lake"));
+        f.refuse(CLAIM_ENDED, intoFiles);
+
+        Publish rows = f.publication("rows", 0, 10);
+        f.save(relocate("rows", "/database"));
+        f.refuse(CLAIM_ENDED, rows);
+    }
+
+    @Test
+    void aLogThatHasGivenRowsMovesOnlyOnceItCanBeRecognized() {
+        f.publish("log", 0, 10);
+
+        f.refuse(WRONG_LOG, relocate("log", "/other"), "publisher");
+        f.save(publication("log", 0, 10, "one", 0));
+        f.save(relocate("log", "/other"));
+        assertThat(f.lanes("log").end().get(0)).isEqualTo(10);
+    }
+
+    @Test
+    void theRetentionSaysWhereEachLaneWasAttached() {
+        f.save(attach(SourceSpec.log("topic", TOPIC, 2).startingAt(LaneVector.of(990, 0))));
+        f.save(new AddLanes(EVENTS, f.schemaId(), "topic", 2, LaneVector.of(7)));
+        f.publish("topic", 0, 1000);
+        f.save(f.copy("topic", 0, 1000));
+        f.outwaitRetention();
+        f.catalog = Snapshots.restore(Snapshots.of(f.catalog));
+
+        assertThat(retained(TOPIC).attachedAt()).isEqualTo(LaneVector.of(990, 0, 7));
+    }
+
+    private void takeTenAndDetach() {
+        f.save(attach(SourceSpec.log("topic", TOPIC, 2)));
+        f.save(publication("topic", 1, 10, "one", 1));
+        f.save(f.copy("topic", 1, 10));
+        f.save(new DetachSource(EVENTS, f.schemaId(), "topic"));
+        f.catalog = Snapshots.restore(Snapshots.of(f.catalog));
+    }
+
+    private AttachSource attach(SourceSpec source) {
+        return new AttachSource(EVENTS, f.schemaId(), source);
+    }
+
+    private RelocateSource relocate(String source, String location) {
+        return new RelocateSource(EVENTS, f.schemaId(), source, location);
+    }
+
+    private Publish publication(String source, int lane, long to, String identity, long epoch) {
+        LaneRange range = new LaneRange(lane, f.lanes(source).end().get(lane), to, epoch);
+        return new Publish(EVENTS, source, f.claim(source, ClaimKind.WRITE, lane), 0, List.of(range), identity);
+    }
+
+    private Retention.Store retained(String location) {
+        return f.catalog.retention(EVENTS).stores().stream()
+                .filter(store -> store.location().equals(location))
+                .findAny()
+                .orElseThrow();
+    }
+}
