@@ -8,7 +8,7 @@ info:
     Any node takes any request. Reads under `/v1` are linearizable, except for `/v1/node` and `/v1/nodes`. A node that reaches no
     majority answers 503 within 2 seconds. `promises.md` states exactly what each answer promises.
 
-    Input is strict: an unknown or repeated key, a missing one, or a fraction in place of an integer is `malformed`.
+    Input is strict: any encoding but UTF-8, an unknown or repeated key, a missing one, or a fraction in place of an integer is `malformed`.
     Replies may gain keys, so skip those that you do not know. A key that is not required is left out when its value is
     0, false or empty. Integers take 64 bits.
 
@@ -1088,6 +1088,7 @@ components:
         mapping:
           description: The field of every column, by the column's name. Without it the catalog names the fields.
           type: object
+          maxProperties: 32768
           additionalProperties: {$ref: "#/components/schemas/Text"}
     ExistingSnapshot:
       description: The history that a file store already holds.

@@ -8,6 +8,7 @@ import io.fedcat.catalog.outcomes.Outcomes;
 import io.fedcat.catalog.retention.StoreUse;
 import io.fedcat.catalog.tables.TableState;
 import io.fedcat.model.Limits;
+import io.fedcat.model.access.Identity;
 import io.fedcat.model.access.Privilege;
 import io.fedcat.model.claim.Claim;
 import io.fedcat.model.error.CatalogException;
@@ -18,6 +19,7 @@ import io.fedcat.model.report.PinList;
 import io.fedcat.model.report.RestoreList;
 import io.fedcat.model.report.SchemaHistory;
 import io.fedcat.model.report.TableList;
+import io.fedcat.model.request.RequestId;
 import io.fedcat.model.retention.Pin;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.CatalogId;
@@ -26,6 +28,7 @@ import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +65,9 @@ public final class Catalog {
         if (command instanceof Command.Identify identify) {
             return new Step(new Catalog(now.with(now.tables().identified(identify.id()))), null, List.of());
         }
+        if (command instanceof Command.Skip skip) {
+            return decideOnce(now, skip.id(), skip.fingerprint(), skip.sender(), () -> Decision.skipped(now));
+        }
         Command.Submit submit = (Command.Submit) command;
         Rights rights;
         try {
@@ -69,14 +75,23 @@ public final class Catalog {
         } catch (CatalogException revoked) {
             return new Step(new Catalog(now), new Answer.Rejected(revoked.problem()), List.of());
         }
+        return decideOnce(
+                now,
+                submit.id(),
+                submit.fingerprint(),
+                submit.sender(),
+                () -> Decision.of(now, submit.request(), rights));
+    }
+
+    private static Step decideOnce(State now, RequestId id, int ofRequest, Identity sender, Supplier<Decision> decide) {
         // The same request from another principal is no retry, and must not learn the first one's outcome.
-        int fingerprint = submit.fingerprint() ^ submit.sender().principal().hashCode();
-        Answer settled = now.outcomes().answerById(submit.id(), fingerprint, now.clockMs());
+        int fingerprint = ofRequest ^ sender.principal().hashCode();
+        Answer settled = now.outcomes().answerById(id, fingerprint, now.clockMs());
         if (settled != null) {
             return new Step(new Catalog(now), settled, List.of());
         }
-        Decision decision = Decision.of(now, submit.request(), rights);
-        Outcomes outcomes = now.outcomes().remember(submit.id(), fingerprint, decision.outcome());
+        Decision decision = decide.get();
+        Outcomes outcomes = now.outcomes().remember(id, fingerprint, decision.outcome());
         return new Step(
                 new Catalog(decision.state().with(outcomes)),
                 new Answer.Decided(decision.outcome()),

@@ -31,4 +31,10 @@ public sealed interface Command {
      */
     record Submit(long stampMs, RequestId id, int fingerprint, Request<?> request, Identity sender)
             implements Command {}
+
+    /**
+     * Stands in for a logged request that an operator has told the nodes to skip. The request is remembered as refused, so
+     * that its client's retries learn the outcome and are not applied either.
+     */
+    record Skip(long stampMs, RequestId id, int fingerprint, Identity sender) implements Command {}
 }

@@ -50,6 +50,14 @@ record Decision(State state, Outcome<?> outcome, List<TableName> changed) {
         }
     }
 
+    static Decision skipped(State state) {
+        return refused(
+                state,
+                new Problem(
+                        ErrorCode.INTERNAL,
+                        "a bug in fedcat kept the nodes from applying the request, so an operator skipped it"));
+    }
+
     private static Decision decide(State state, Request<?> request, Permission permission) {
         String principal = permission.rights().identity().recorded();
         if (principal != null) {

@@ -68,9 +68,9 @@ final class Writer {
     }
 
     <R extends Receipt> CompletableFuture<Outcome<R>> submit(RequestId id, Request<R> request) {
-        Submission submission;
+        byte[] submission;
         try {
-            submission = Submission.of(id, request);
+            submission = Submission.encode(id, request);
         } catch (CatalogException tooLarge) {
             return CompletableFuture.failedFuture(tooLarge);
         }

@@ -50,11 +50,8 @@ final class Sources {
     }
 
     private static CatalogException badMapping(SourceSpec spec, String found, String column) {
-        // The keys of a mapping are unchecked text, and this message must come back the same from a snapshot.
-        String printable = column.replaceAll("[^\\p{Print}]", "?");
         return ErrorCode.BAD_MAPPING.exception(
-                "expected one field for each column in the mapping of '%s'; found %s '%.200s'",
-                spec.name(), found, printable);
+                "expected one field for each column in the mapping of '%s'; found %s '%s'", spec.name(), found, column);
     }
 
     private static Source withBounds(SourceSpec spec, long version) {

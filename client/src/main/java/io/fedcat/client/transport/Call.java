@@ -43,8 +43,9 @@ public record Call(
         return new Call(new Streamed(StreamRequest.Kind.CUT, Wanted.encode(tables)), false, 0, null);
     }
 
-    public static Call submit(Submission submission) {
-        return new Call(new Streamed(StreamRequest.Kind.WRITE, submission.bytes()), true, 0, null);
+    /** @param submission made by {@link Submission#encode} */
+    public static Call submit(byte[] submission) {
+        return new Call(new Streamed(StreamRequest.Kind.WRITE, submission), true, 0, null);
     }
 
     public static Call read(Query query) {

@@ -36,8 +36,11 @@ public record SourceSpec(
         @Omittable Map<String, String> mapping,
         @Omittable @Nullable String identity) {
     private static final int MOST_FIELD_OFFSET = 1 << 30;
+
+    /** The look-ahead finds a parameter's {@code =} once, and not for each keyword in its name, so matching is linear. */
     private static final Pattern CREDENTIAL = Pattern.compile(
-            "://[^/:@]*:[^/]*@|[?&;][\\w.-]*(password|secret|token|signature|jaas)[\\w.-]*=", Pattern.CASE_INSENSITIVE);
+            "://[^/:@]*:[^/]*@|[?&;](?=[\\w.-]*+=)[\\w.-]*?(password|secret|token|signature|jaas)",
+            Pattern.CASE_INSENSITIVE);
 
     /** See {@link Snapshot}. */
     public record ExistingSnapshot(long id, String metadata) {
@@ -66,6 +69,8 @@ public record SourceSpec(
             }
         }
         Limits.between("a field offset", fieldOffset, 0, MOST_FIELD_OFFSET);
+        Limits.atMost("fields in a mapping", mapping.size(), Limits.COLUMNS_PER_TABLE);
+        mapping.keySet().forEach(column -> Limits.identifier("a column name", column));
         mapping.values().forEach(field -> Limits.text("a field", field));
         mapping = Collections.unmodifiableSortedMap(new TreeMap<>(mapping));
     }

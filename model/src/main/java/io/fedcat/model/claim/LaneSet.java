@@ -61,6 +61,8 @@ public record LaneSet(List<Run> runs) {
 
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     public static LaneSet parse(String text) {
+        // Counted first, since each run takes some fifty times the memory of its text.
+        Limits.atMost("runs of lanes", text.chars().filter(c -> c == ',').count() + 1, Limits.LANES_PER_SOURCE);
         return text.isEmpty()
                 ? NONE
                 : new LaneSet(Arrays.stream(text.split(",", -1))

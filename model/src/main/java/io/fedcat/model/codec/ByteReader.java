@@ -65,6 +65,13 @@ public final class ByteReader {
         return new String(bytes, position - length, length, UTF_8);
     }
 
+    /** Reads a client's text, which is {@code malformed} unless it is valid UTF-8. */
+    public String strictText() {
+        int length = length();
+        position += length;
+        return Utf8.decode(bytes, position - length, position);
+    }
+
     public void skipText() {
         skip(number());
     }

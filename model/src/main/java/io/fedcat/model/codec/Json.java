@@ -23,9 +23,18 @@ import java.io.IOException;
 
 /** The JSON form of the model: keys in snake case, and nothing guessed or coerced. */
 public final class Json {
-    private static final ObjectMapper STRICT = mapper(new JsonFactory());
+    /**
+     * It keeps no table of the names that it has seen. The table rejects input whose names collide too often, and how often
+     * depends on earlier input, so one node could read a logged request that another cannot.
+     */
+    private static final ObjectMapper STRICT = mapper(JsonFactory.builder()
+            .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+            .build());
+
     private static final ObjectMapper LENIENT =
-            STRICT.copy().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+            mapper(new JsonFactory()).disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+
+    private static final String BYTE_ORDER_MARK = "\uFEFF";
 
     private Json() {}
 
@@ -51,9 +60,16 @@ public final class Json {
         }
     }
 
-    /** Reads input. An unknown key is an error, since it is most likely a misspelt one. */
+    /** Reads input, which must be in UTF-8. An unknown key is an error, since it is most likely a misspelt one. */
     public static <T> T read(byte[] json, Class<T> type) {
-        return read(STRICT, json, type);
+        // Given bytes, Jackson would guess their encoding, and accept some that are not valid in any.
+        String text = Utf8.decode(json, 0, json.length);
+        try {
+            return readOne(
+                    STRICT, STRICT.createParser(text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text), type);
+        } catch (IOException e) {
+            throw JsonMistakes.explain(e, STRICT, json);
+        }
     }
 
     /** Reads a node's reply. Unknown keys are skipped, so that newer nodes can say more. */
@@ -63,7 +79,15 @@ public final class Json {
 
     /** @throws CatalogException saying where the input is wrong and how */
     public static <T> T read(ObjectMapper mapper, byte[] input, Class<T> type) {
-        try (JsonParser parser = mapper.createParser(input)) {
+        try {
+            return readOne(mapper, mapper.createParser(input), type);
+        } catch (IOException e) {
+            throw JsonMistakes.explain(e, mapper, input);
+        }
+    }
+
+    private static <T> T readOne(ObjectMapper mapper, JsonParser parser, Class<T> type) throws IOException {
+        try (parser) {
             T value = mapper.readValue(parser, type);
             if (value == null) {
                 throw ErrorCode.MALFORMED.exception("expected an object; found null");
@@ -72,8 +96,6 @@ public final class Json {
                 throw ErrorCode.MALFORMED.exception("expected one object; found more after it");
             }
             return value;
-        } catch (IOException e) {
-            throw JsonMistakes.explain(e, mapper, input);
         }
     }
 

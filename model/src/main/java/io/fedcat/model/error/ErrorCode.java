@@ -1,5 +1,7 @@
 package io.fedcat.model.error;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -109,6 +111,8 @@ public enum ErrorCode {
     /** An exception with this code. The message should say what was expected and what was found. */
     @SuppressWarnings("AnnotateFormatMethod") // The annotation would be a dependency of every client.
     public CatalogException exception(String format, @Nullable Object... arguments) {
-        return new CatalogException(new Problem(this, String.format(Locale.ROOT, format, arguments)));
+        // Shortening a quoted text may split a surrogate pair. A refusal must read the same once it has been stored.
+        byte[] message = String.format(Locale.ROOT, format, arguments).getBytes(UTF_8);
+        return new CatalogException(new Problem(this, new String(message, UTF_8)));
     }
 }

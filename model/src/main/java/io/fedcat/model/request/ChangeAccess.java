@@ -20,6 +20,7 @@ public record ChangeAccess(
     public ChangeAccess {
         int edits = addKeys.size() + removeKeys.size() + addGrants.size() + removeGrants.size();
         Limits.between("keys and grants", edits, 1, Limits.CHANGES_PER_COMMIT);
+        removeKeys.forEach(id -> Limits.text("the id of a key", id));
         addKeys = List.copyOf(addKeys);
         removeKeys = List.copyOf(removeKeys);
         addGrants = List.copyOf(addGrants);

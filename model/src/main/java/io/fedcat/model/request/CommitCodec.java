@@ -34,7 +34,7 @@ public final class CommitCodec {
     }
 
     public static Commit read(ByteReader in) {
-        return new Commit(in.text(), in.list(CommitCodec::readChange));
+        return new Commit(in.strictText(), in.list(CommitCodec::readChange));
     }
 
     private static void writeChange(ByteWriter out, Change change) {
@@ -78,7 +78,7 @@ public final class CommitCodec {
             return Json.read(in.bytes(), Change.class);
         }
         TableName table = TableName.read(in);
-        String source = in.text();
+        String source = in.strictText();
         long token = in.number();
         long schemaId = in.number();
         return switch (form) {
@@ -92,9 +92,9 @@ public final class CommitCodec {
                         token,
                         schemaId,
                         in.flag() ? in.number() : null,
-                        in.list(ByteReader::text),
+                        in.list(ByteReader::strictText),
                         in.number(),
-                        in.text());
+                        in.strictText());
         };
     }
 
@@ -110,8 +110,8 @@ public final class CommitCodec {
 
     private static Destination readDestination(ByteReader in) {
         return switch (in.upTo(TO_ROWS)) {
-            case TO_FILES -> new Destination.ToFiles(in.text(), in.text(), in.number());
-            case TO_ROWS -> new Destination.ToRows(in.text(), in.number(), readRanges(in));
+            case TO_FILES -> new Destination.ToFiles(in.strictText(), in.strictText(), in.number());
+            case TO_ROWS -> new Destination.ToRows(in.strictText(), in.number(), readRanges(in));
             default -> new Destination.Nowhere();
         };
     }

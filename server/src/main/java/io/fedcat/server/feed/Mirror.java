@@ -4,11 +4,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.fedcat.catalog.CatalogSnapshot;
 import io.fedcat.catalog.error.BrokenInvariant;
+import io.fedcat.server.process.Halt;
 import io.fedcat.server.state.Entries;
 import io.fedcat.server.state.Machine;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
@@ -82,12 +84,24 @@ final class Mirror {
         queuedBytes.addAndGet(run.entries().limit());
         applyThread.execute(() -> {
             if (!abandoned) {
-                run.forEach(after, (index, entry) -> machine.apply(0, index, Entries.decode(entry)));
+                run.forEach(after, this::apply);
                 queuedBytes.addAndGet(-run.entries().limit());
                 if (newest && System.nanoTime() - arrivedNanos < PROMPT_NANOS) {
                     caughtUp = true;
                 }
             }
         });
+    }
+
+    private void apply(long index, ByteBuffer entry) {
+        try {
+            machine.apply(0, index, Entries.decode(entry));
+        } catch (RuntimeException e) {
+            throw Halt.because(
+                    "entry " + index + " of the log cannot be applied",
+                    () ->
+                            "Start this read replica again, with the voters' release. It will copy the catalog from a voter.",
+                    e);
+        }
     }
 }

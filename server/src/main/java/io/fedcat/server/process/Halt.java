@@ -1,5 +1,6 @@
 package io.fedcat.server.process;
 
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -11,15 +12,24 @@ public final class Halt {
 
     private Halt() {}
 
-    /** Never returns. It skips shutdown hooks, during which other threads would go on answering. */
+    /** Halts with the advice that suits a failed disk. */
     public static AssertionError because(String reason, @Nullable Throwable cause) {
+        // All voters' disks may fill at once. An operator who then emptied each of them would lose the catalog.
+        return because(
+                reason,
+                () -> "If the disk is full, make room and start the node again. If it is damaged, and only while the"
+                        + " other voters serve, empty the data directory: the node will catch up from them.",
+                cause);
+    }
+
+    /**
+     * Never returns, even if working out the remedy fails. It skips shutdown hooks, during which other threads would go on
+     * answering.
+     */
+    public static AssertionError because(String reason, Supplier<String> remedy, @Nullable Throwable cause) {
         try {
-            // All voters' disks may fill at once. An operator who then emptied each of them would lose the catalog.
-            LOG.error(
-                    "Stopping, because {}. If the disk is full, make room and start the node again. If it is damaged, and"
-                            + " only while the other voters serve, empty the data directory: the node will catch up from them.",
-                    reason,
-                    cause);
+            LOG.error("Stopping, because {}.", reason, cause);
+            LOG.error("{}", remedy.get());
         } finally {
             Runtime.getRuntime().halt(EXIT_STATUS);
         }

@@ -23,6 +23,7 @@ import io.fedcat.server.state.Entries;
 import io.fedcat.server.state.Leadership;
 import io.fedcat.server.state.Machine;
 import io.fedcat.server.state.Result;
+import io.fedcat.server.state.SkipList;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -45,6 +46,7 @@ final class MachineDriver extends StateMachineAdapter {
     private static final int MOST_SNAPSHOTS_PUT_OFF = 20;
 
     private final Machine machine;
+    private final SkipList skipList;
     private final Tail tail;
     private final Node node;
     private final DiskState disk;
@@ -57,8 +59,16 @@ final class MachineDriver extends StateMachineAdapter {
     private long bytesSinceSnapshot;
     private volatile long snapshotBytes;
 
-    MachineDriver(Machine machine, Tail tail, Node node, DiskState disk, RaftOutbox outbox, long snapshotEvery) {
+    MachineDriver(
+            Machine machine,
+            SkipList skipList,
+            Tail tail,
+            Node node,
+            DiskState disk,
+            RaftOutbox outbox,
+            long snapshotEvery) {
         this.machine = machine;
+        this.skipList = skipList;
         this.tail = tail;
         this.node = node;
         this.disk = disk;
@@ -68,12 +78,16 @@ final class MachineDriver extends StateMachineAdapter {
 
     @Override
     public void onApply(Iterator entries) {
-        try {
-            for (; entries.hasNext(); entries.next()) {
+        for (; entries.hasNext(); entries.next()) {
+            Catalog before = machine.catalog();
+            try {
                 apply(entries);
+            } catch (Throwable e) {
+                throw Halt.because(
+                        "entry " + entries.getIndex() + " of the log cannot be applied",
+                        () -> skipList.remedyFor(before, entries.getIndex(), entries.getData()),
+                        e);
             }
-        } catch (Throwable e) {
-            throw Halt.because("entry " + entries.getIndex() + " of the log cannot be applied", e);
         }
         if (isSnapshotDue() && !isLogNeeded()) {
             commandsSinceSnapshot = 0;
@@ -98,9 +112,16 @@ final class MachineDriver extends StateMachineAdapter {
 
     private void apply(Iterator entry) {
         bytesSinceSnapshot += entry.getData().remaining();
-        tail.add(entry.getIndex(), entry.getData());
         Proposal own = entry.done() instanceof Proposal proposal ? proposal : null;
-        List<Command> commands = own != null ? own.commands() : Entries.decode(entry.getData());
+        List<Command> commands;
+        if (skipList.concerns(entry.getIndex(), entry.getData())) {
+            // Read replicas have no skip list. They never see the entry, and take a new copy of the catalog instead.
+            tail.restartAfter(entry.getIndex());
+            commands = skipList.commandsOf(entry.getIndex(), entry.getData());
+        } else {
+            tail.add(entry.getIndex(), entry.getData());
+            commands = Entries.decode(entry.getData(), own == null ? List.of() : own.parsed());
+        }
         commandsSinceSnapshot += commands.size();
         List<Result> results = machine.apply(entry.getTerm(), entry.getIndex(), commands);
         if (own != null) {

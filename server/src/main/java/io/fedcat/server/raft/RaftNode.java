@@ -12,11 +12,11 @@ import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.rpc.RaftServerService;
-import io.fedcat.catalog.Command;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.cluster.NodeStatus;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.request.Submission;
 import io.fedcat.server.disk.DataDirectory;
 import io.fedcat.server.disk.DiskState;
 import io.fedcat.server.feed.Tail;
@@ -25,8 +25,10 @@ import io.fedcat.server.peer.Peers;
 import io.fedcat.server.state.Leadership;
 import io.fedcat.server.state.Machine;
 import io.fedcat.server.state.Result;
+import io.fedcat.server.state.SkipList;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -66,7 +68,8 @@ public final class RaftNode {
         Machine machine = new Machine(config.member(), System::nanoTime);
         RaftOutbox outbox = new RaftOutbox(config.member(), peers, gate, disk);
         NodeOptions options = new RaftClient.Options(outbox);
-        options.setFsm(new MachineDriver(machine, tail, node, disk, outbox, config.snapshotEvery()));
+        SkipList skipList = new SkipList(Path.of(config.dataDir()));
+        options.setFsm(new MachineDriver(machine, skipList, tail, node, disk, outbox, config.snapshotEvery()));
         options.setServiceFactory(new Stores(config.member(), disk, gate));
         options.setInitialConf(PeerIds.configuration(directory.founders()));
         options.setLogUri(directory.subdirectory(LOG).toString());
@@ -112,8 +115,13 @@ public final class RaftNode {
     }
 
     /** Appends an entry, only if this node still leads in that term. A failure leaves open whether it will apply. */
-    public CompletableFuture<List<Result>> propose(Leadership leadership, List<Command> commands, byte[] entry) {
-        Proposal proposal = new Proposal(commands, new CompletableFuture<>());
+    public CompletableFuture<List<Result>> propose(Leadership leadership, byte[] entry) {
+        return propose(leadership, entry, List.of());
+    }
+
+    /** Likewise, for an entry of clients' requests, which this node has parsed already. */
+    public CompletableFuture<List<Result>> propose(Leadership leadership, byte[] entry, List<Submission> parsed) {
+        Proposal proposal = new Proposal(parsed, new CompletableFuture<>());
         node.apply(new Task(ByteBuffer.wrap(entry), proposal, leadership.term()));
         return proposal.results();
     }

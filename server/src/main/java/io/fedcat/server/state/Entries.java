@@ -7,6 +7,7 @@ import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.request.Submission;
 import io.fedcat.model.table.CatalogId;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Commands as a log entry: a format, a kind and a stamp, then one of the leader's own or many clients' requests. */
@@ -48,6 +49,48 @@ public final class Entries {
     }
 
     public static List<Command> decode(ByteBuffer entry) {
+        return decode(entry, List.of());
+    }
+
+    /**
+     * Reads the commands of an entry. Every node applies what this returns, the leader that wrote the entry included.
+     *
+     * @param parsed on that leader, the entry's submissions in order, so that they need not be parsed a second time
+     */
+    public static List<Command> decode(ByteBuffer entry, List<Submission> parsed) {
+        ByteReader in = afterFormat(entry);
+        int kind = in.upTo(IDENTIFY);
+        long stampMs = in.number();
+        return switch (kind) {
+            case TICK -> List.of(new Command.Tick(stampMs, in.number(), in.number()));
+            case END_PINS -> List.of(new Command.EndPins(stampMs, in.number()));
+            case IDENTIFY -> List.of(new Command.Identify(stampMs, new CatalogId(in.number())));
+            default -> {
+                List<LoggedRequest> requests = readRequests(in, stampMs);
+                List<Command> commands = new ArrayList<>(requests.size());
+                for (int i = 0; i < requests.size(); i++) {
+                    commands.add(requests.get(i).command(i < parsed.size() ? parsed.get(i) : null));
+                }
+                yield commands;
+            }
+        };
+    }
+
+    /** The clients' requests in an entry, not yet parsed. A command of the leader's own has none. */
+    static List<LoggedRequest> requestsOf(ByteBuffer entry) {
+        ByteReader in = afterFormat(entry);
+        return in.upTo(IDENTIFY) == SUBMIT ? readRequests(in, in.number()) : List.of();
+    }
+
+    static boolean hasKnownFormat(ByteBuffer entry) {
+        return entry.hasRemaining() && entry.get(entry.position()) == FORMAT;
+    }
+
+    private static List<LoggedRequest> readRequests(ByteReader in, long stampMs) {
+        return in.list(each -> new LoggedRequest(stampMs, Identity.read(each), each.bytes()));
+    }
+
+    private static ByteReader afterFormat(ByteBuffer entry) {
         byte[] bytes = new byte[entry.remaining()];
         entry.duplicate().get(bytes);
         ByteReader in = new ByteReader(bytes);
@@ -56,14 +99,7 @@ public final class Entries {
             throw new IllegalStateException(
                     "Expected a log entry of format " + FORMAT + "; found " + format + ". Upgrade this node.");
         }
-        int kind = in.upTo(IDENTIFY);
-        long stampMs = in.number();
-        return switch (kind) {
-            case TICK -> List.of(new Command.Tick(stampMs, in.number(), in.number()));
-            case END_PINS -> List.of(new Command.EndPins(stampMs, in.number()));
-            case IDENTIFY -> List.of(new Command.Identify(stampMs, new CatalogId(in.number())));
-            default -> in.list(each -> new Sent(Identity.read(each), Submission.decode(each.bytes())).stamped(stampMs));
-        };
+        return in;
     }
 
     private static ByteWriter header(long stampMs, int kind, int bodyBytes) {

@@ -1,7 +1,7 @@
 package io.fedcat.server.write;
 
-import io.fedcat.catalog.Command;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.request.Submission;
 import io.fedcat.server.raft.RaftNode;
 import io.fedcat.server.state.Entries;
 import io.fedcat.server.state.Leadership;
@@ -62,10 +62,9 @@ final class Batcher {
     private void propose(Leadership leadership, List<Awaited> batch) {
         long stampMs = leadership.stampMs();
         List<Sent> requests = batch.stream().map(Awaited::sent).toList();
-        List<Command> commands =
-                requests.stream().map(sent -> sent.stamped(stampMs)).toList();
+        List<Submission> parsed = requests.stream().map(Sent::submission).toList();
         underWay++;
-        var unused = raft.propose(leadership, commands, Entries.submit(stampMs, requests))
+        var unused = raft.propose(leadership, Entries.submit(stampMs, requests), parsed)
                 .whenComplete((results, failure) -> {
                     entryEnded();
                     if (failure != null) {

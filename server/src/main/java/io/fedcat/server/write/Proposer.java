@@ -69,7 +69,7 @@ public final class Proposer {
             return CompletableFuture.failedFuture(Leadership.lost());
         }
         Command.Identify identify = new Command.Identify(leadership.stampMs(), CatalogId.random());
-        return raft.propose(leadership, List.of(identify), Entries.identify(identify));
+        return raft.propose(leadership, Entries.identify(identify));
     }
 
     private CompletableFuture<Result> enqueue(Identity sender, Submission submission) {
@@ -97,7 +97,7 @@ public final class Proposer {
         // The version first: the tick says that the versions before it were superseded by the time of its stamp.
         long version = leadership.holdBack().revealed().catalog().version();
         Command.Tick tick = new Command.Tick(leadership.stampMs(), version, retentionMs);
-        return raft.propose(leadership, List.of(tick), Entries.tick(tick)).thenApply(results -> results.get(0));
+        return raft.propose(leadership, Entries.tick(tick)).thenApply(results -> results.get(0));
     }
 
     /** A pin keeps all history since its version. One that was forgotten must not fill the heap and stop every commit. */
@@ -109,7 +109,7 @@ public final class Proposer {
                     LOG.warn("Ending {}, which holds over {} MiB of history", pin, headroom.mostPinnedBytes() >> 20));
             Command.EndPins end = new Command.EndPins(
                     leadership.stampMs(), costly.get(costly.size() - 1).version() + 1);
-            var unused = raft.propose(leadership, List.of(end), Entries.endPins(end));
+            var unused = raft.propose(leadership, Entries.endPins(end));
         }
     }
 }

@@ -41,7 +41,7 @@ class FailedHandOverTest {
                 eventually("the library gives the hand-over up", () -> takesEntries(leader));
                 Command.Tick tick = new Command.Tick(0, 0, 1);
                 for (int i = 0; i < 2; i++) {
-                    var unusedSteps = leader.raft.propose(before, List.of(tick), Entries.tick(tick));
+                    var unusedSteps = leader.raft.propose(before, Entries.tick(tick));
                 }
                 List<Voter> followers = group.voters.stream()
                         .filter(voter -> !voter.equals(leader))

@@ -179,7 +179,7 @@ final class Voter {
     private CompletableFuture<?> tick() {
         Leadership leadership = requireNonNull(raft.machine().leadership(), "it no longer leads");
         Command.Tick tick = new Command.Tick(0, 0, 1);
-        return raft.propose(leadership, List.of(tick), Entries.tick(tick));
+        return raft.propose(leadership, Entries.tick(tick));
     }
 
     private CompletableFuture<byte[]> receive(Member sender, byte[] request) {

@@ -1,6 +1,7 @@
 package io.fedcat.harness.fuzz;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.catalog.Catalog;
 import io.fedcat.catalog.CatalogSnapshot;
@@ -17,12 +18,15 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * Requests as text that a fuzzer can edit and a person can read. A line is a digit for the {@link RequestKind} and then
- * its JSON. A line of dots lets time pass, ten times as much for each dot.
+ * its JSON, or {@code #} and a call stream's submission in hexadecimal. A line of dots lets time pass, ten times as much for each dot.
  */
 final class Script {
     static final List<RequestKind> KINDS = List.of(RequestKind.values());
@@ -47,16 +51,24 @@ final class Script {
 
     /** Empty if a node would turn the line away. Any other failure is a finding. */
     static Optional<Submission> submission(String line, RequestId id) {
+        if (line.matches("#(\\p{XDigit}{2})*+")) {
+            return ifValid(() -> Submission.decode(HexFormat.of().parseHex(line.substring(1))));
+        }
         int kind = line.isEmpty() ? -1 : line.charAt(0) - '0';
         if (kind < 0 || kind >= KINDS.size()) {
             return Optional.empty();
         }
+        byte[] json = line.substring(1).getBytes(ISO_8859_1);
+        return ifValid(() -> Json.read(json, KINDS.get(kind).type())).map(request -> {
+            Submission submission = Submission.of(id, request);
+            assertThat(submission.request()).isEqualTo(request);
+            return submission;
+        });
+    }
+
+    private static <T> Optional<T> ifValid(Supplier<T> parse) {
         try {
-            return Optional.of(Submission.of(
-                    id,
-                    Json.read(
-                            line.substring(1).getBytes(ISO_8859_1),
-                            KINDS.get(kind).type())));
+            return Optional.of(parse.get());
         } catch (CatalogException malformed) {
             return Optional.empty();
         }
@@ -75,7 +87,13 @@ final class Script {
         }
         return submission(line, new RequestId(now, "line" + number))
                 .map(request -> new Sent(Identity.ANYONE, request))
-                .map(sent -> new Proposal(sent.stamped(now), Entries.submit(now, List.of(sent))));
+                .map(sent -> {
+                    byte[] entry = Entries.submit(now, List.of(sent));
+                    return new Proposal(
+                            Entries.decode(ByteBuffer.wrap(entry), List.of(sent.submission()))
+                                    .get(0),
+                            entry);
+                });
     }
 
     static byte[] snapshot(Catalog catalog) {
