@@ -3,6 +3,7 @@ package io.fedcat.server;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.server.cores.Placement;
+import io.fedcat.server.disk.DamagedDataException;
 import io.fedcat.server.process.ConfigFile;
 import io.fedcat.server.process.Halt;
 import io.fedcat.server.process.OldGarbage;
@@ -39,7 +40,12 @@ public final class ServerMain {
         NodeConfig config = ConfigFile.read(configFile);
         logging.join();
         Exposure.check(config);
-        Runnable leave = config.replica() ? ReadReplica.start(config)::leave : Server.start(config, configFile)::leave;
+        Runnable leave;
+        try {
+            leave = config.replica() ? ReadReplica.start(config)::leave : Server.start(config, configFile)::leave;
+        } catch (DamagedDataException damaged) {
+            throw Halt.because(String.valueOf(damaged.getMessage()), null);
+        }
         OldGarbage.keepSmall();
         OldPages.supplyAhead();
         Placement.start();

@@ -97,7 +97,7 @@ class FailedDisksIT {
             eventually("it stops or serves, with " + part.getFileName() + " damaged")
                     .until(() -> node.exitCode().isPresent() || node.isServing());
             if (node.exitCode().isPresent()) {
-                assertThat(node.exitCode().orElseThrow()).isNotZero();
+                assertThat(node.exitCode()).as("with %s damaged", part).hasValue(70);
                 node.wipe();
                 node.start();
             }

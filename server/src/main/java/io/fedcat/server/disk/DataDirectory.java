@@ -158,10 +158,7 @@ public final class DataDirectory implements AutoCloseable {
     }
 
     private IOException damaged(@Nullable Throwable cause) {
-        return new IOException(
-                path.resolve(IDENTITY)
-                        + " is damaged. If the other voters serve, empty the directory; the node will catch up from them.",
-                cause);
+        return new DamagedDataException(path.resolve(IDENTITY).toString(), cause);
     }
 
     private static long checksum(List<Member> founders) {

@@ -17,6 +17,7 @@ import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.cluster.NodeStatus;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.Submission;
+import io.fedcat.server.disk.DamagedDataException;
 import io.fedcat.server.disk.DataDirectory;
 import io.fedcat.server.disk.DiskState;
 import io.fedcat.server.feed.Tail;
@@ -78,8 +79,7 @@ public final class RaftNode {
         tune(options, config.electionTimeoutMs());
         NodeManager.getInstance().addAddress(self.getEndpoint());
         if (!node.init(options)) {
-            throw new IOException("The log or the snapshot in " + config.dataDir()
-                    + " is damaged. If the other voters serve, empty the directory; the node will catch up from them.");
+            throw new DamagedDataException("the log or the snapshot in " + config.dataDir(), null);
         }
         return new RaftNode(
                 node, machine, new RaftInbox((RaftServerService) node, gate, disk, machine, config.member()));
