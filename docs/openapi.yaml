@@ -60,13 +60,13 @@ paths:
                     kind: log
                     location: /data/log
                     field_offset: 0
-                    mapping: [{column: 1, name: event_id, since: 1, exposed: false}]
+                    mapping: [{column: 1, name: event_id, since: 1, exposed: true}]
                     bounds: {type: lanes, start: [60, 0], end: [100, 0]}
                   - name: files
                     kind: files
                     location: /data/files
                     field_offset: 0
-                    mapping: [{column: 1, name: "1", since: 1, exposed: false}]
+                    mapping: [{column: 1, name: "1", since: 1, exposed: true}]
                     bounds:
                       type: files
                       manifests: [{path: t2-a.avro, rows: 60, schema_id: 1}]
@@ -911,7 +911,7 @@ components:
         table: {$ref: "#/components/schemas/TableName"}
         source: {$ref: "#/components/schemas/Identifier"}
         token: {$ref: "#/components/schemas/Token"}
-        schema_id: {$ref: "#/components/schemas/SchemaId", description: What a row store's rows were written under. A log ignores it.}
+        schema_id: {$ref: "#/components/schemas/SchemaId", description: "The schema that the rows were written under. A row store requires it, and refuses with `schema_changed` without it. A log ignores it."}
         ranges: {$ref: "#/components/schemas/LaneRanges"}
         identity: {$ref: "#/components/schemas/Text", description: "Of the log. The first one is recorded, and another is refused (`wrong_log`). Without it the ranges' epochs are ignored."}
     Correct:
