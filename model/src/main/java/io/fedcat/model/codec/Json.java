@@ -20,6 +20,7 @@ import com.fasterxml.jackson.databind.module.SimpleModule;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import java.io.IOException;
+import java.io.OutputStream;
 
 /** The JSON form of the model: keys in snake case, and nothing guessed or coerced. */
 public final class Json {
@@ -57,6 +58,17 @@ public final class Json {
             return STRICT.writeValueAsBytes(value);
         } catch (JsonProcessingException e) {
             throw new IllegalArgumentException("No JSON form for " + value.getClass(), e);
+        }
+    }
+
+    /** Writes to a stream that does no I/O. A {@link CatalogException} from the stream ends the writing, and is passed on. */
+    public static void write(Object value, OutputStream out) {
+        try {
+            STRICT.writeValue(out, value);
+        } catch (IOException e) {
+            throw e.getCause() instanceof CatalogException fromStream
+                    ? fromStream
+                    : new IllegalArgumentException("No JSON form for " + value.getClass(), e);
         }
     }
 

@@ -8,7 +8,10 @@ import org.jspecify.annotations.Nullable;
 /** Gathers the frames that one turn of an event loop writes to a connection, so that they share a system call. */
 public final class Outbox {
     /** A buffer that has grown beyond this is not kept for the next frame. */
-    private static final int MOST_KEPT_BYTES = 1 << 20;
+    private static final int MAX_KEPT_BYTES = 1 << 20;
+
+    /** Gathering more would save little, and thousands of connections may be gathering in the same turn. */
+    private static final int MAX_GATHERED_BYTES = 32 << 10;
 
     private static final ThreadLocal<ByteWriter> SCRATCH = ThreadLocal.withInitial(ByteWriter::new);
 
@@ -28,30 +31,37 @@ public final class Outbox {
      * @param alone whether no other frame is likely to follow in this turn, so that waiting for one would gain nothing
      */
     public void send(Consumer<ByteWriter> frame, boolean alone) {
-        if (gathered != null) {
-            frame.accept(gathered);
-        } else if (alone) {
+        if (gathered == null && alone) {
             sendAtOnce(frame);
-        } else {
-            ByteWriter out = new ByteWriter();
-            frame.accept(out);
+            return;
+        }
+        ByteWriter out = gathered == null ? new ByteWriter() : gathered;
+        frame.accept(out);
+        if (gathered == null) {
             gathered = out;
-            loop.execute(() -> {
-                gathered = null;
-                connection.accept(out);
-            });
+            loop.execute(this::flush);
+        }
+        if (out.size() >= MAX_GATHERED_BYTES) {
+            flush();
         }
     }
 
-    public int size() {
-        return gathered == null ? 0 : gathered.size();
+    private void flush() {
+        ByteWriter out = gathered;
+        gathered = null;
+        if (out != null) {
+            connection.accept(out);
+        }
     }
 
     private void sendAtOnce(Consumer<ByteWriter> frame) {
         ByteWriter out = SCRATCH.get().clear();
-        frame.accept(out);
-        if (out.size() > MOST_KEPT_BYTES) {
-            SCRATCH.remove();
+        try {
+            frame.accept(out);
+        } finally {
+            if (out.array().length > MAX_KEPT_BYTES) {
+                SCRATCH.remove();
+            }
         }
         connection.accept(out);
     }

@@ -41,7 +41,10 @@ final class ApiLoop extends VerticleBase {
             Drain drain,
             Backups backups,
             Intake intake,
-            Doorway doorway) {}
+            Doorway doorway,
+            ReplyMemory replies,
+            QueryPool queries,
+            int loops) {}
 
     private final Shared shared;
     private final Services services;
@@ -56,10 +59,10 @@ final class ApiLoop extends VerticleBase {
     public Future<?> start() {
         EventLoop loop = ((ContextInternal) context).nettyEventLoop();
         Lobby lobby = new Lobby(loop, services.barrier());
-        Reads reads = new Reads(context, lobby, services, shared.drain);
-        Cuts cuts = new Cuts(reads, shared.metrics);
+        Reads reads = new Reads(context, lobby, services, shared.drain, shared.queries);
+        Cuts cuts = new Cuts(reads, shared.metrics, new EncodedTables(shared.loops));
         Entrance entrance = shared.security == null
-                ? Entrance.OPEN
+                ? new OpenEntrance(new BrowserGuard(shared.config))
                 : new GuardedEntrance(context, shared.security, services.machine(), reads);
         Writes writes = new Writes(context, shared.config, entrance, shared.intake, services, shared.metrics);
         Router router = router(
@@ -74,7 +77,7 @@ final class ApiLoop extends VerticleBase {
                 .setHandle100ContinueAutomatically(true);
         return entrance.server(vertx, options)
                 .requestHandler(router)
-                .invalidRequestHandler(Exchange::rejectInvalid)
+                .invalidRequestHandler(request -> Exchange.rejectInvalid(request, shared.replies))
                 // Clients hang up all the time, and their retries are the remedy.
                 .exceptionHandler(unused -> {})
                 .connectionHandler(connection -> {
@@ -106,14 +109,14 @@ final class ApiLoop extends VerticleBase {
                     exchange -> endpoints.writes().submit(exchange, kind));
         }
         router.route()
-                .handler(routing -> Exchange.of(routing)
+                .handler(routing -> Exchange.of(routing, shared.replies)
                         .fail(ErrorCode.UNKNOWN_ROUTE.exception(
                                 "expected a route of docs/openapi.yaml; found %s %.200s",
                                 routing.request().method(), routing.request().path())));
         for (int status : List.of(400, 404, 500)) {
             router.errorHandler(
                     status,
-                    routing -> new Exchange(routing.request(), Map.of())
+                    routing -> new Exchange(routing.request(), Map.of(), shared.replies)
                             .fail(ErrorCode.MALFORMED.exception(
                                     "expected a well-formed path and host; found '%.200s'",
                                     routing.request().uri())));
@@ -172,6 +175,6 @@ final class ApiLoop extends VerticleBase {
             endpoint.accept(exchange);
         };
         router.route(HttpMethod.valueOf(method), path.replaceAll("\\{(\\w+)}", ":$1"))
-                .handler(routing -> entrance.admit(Exchange.of(routing), need, admitted));
+                .handler(routing -> entrance.admit(Exchange.of(routing, shared.replies), need, admitted));
     }
 }

@@ -17,6 +17,7 @@ import io.fedcat.server.security.Visitor;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.WriteBufferWaterMark;
@@ -45,6 +46,9 @@ final class CallStream extends ChannelInboundHandlerAdapter {
     private final Outbox outbox;
     private final Frames frames = new Frames(StreamRequest.MOST_BYTES);
     private final Intake.Share unfinished;
+    private final ReplyMemory.Reservation encoding;
+    private final ReplyMemory.Reservation unsent;
+    private long unsentBytes;
     private int unanswered;
 
     /** What the streams of one event loop are served by. */
@@ -62,11 +66,9 @@ final class CallStream extends ChannelInboundHandlerAdapter {
         this.unfinished = endpoints.writes.shareFor(upgraded);
         this.channel = end.channel();
         this.endpoints = endpoints;
-        this.outbox = new Outbox(endpoints.loop, out -> {
-            end.writeAndFlush(
-                    end.alloc().ioBuffer(out.size()).writeBytes(out.array(), 0, out.size()), end.voidPromise());
-            regulate();
-        });
+        this.outbox = new Outbox(endpoints.loop, out -> send(end, out));
+        this.encoding = upgraded.newReservation();
+        this.unsent = upgraded.newReservation();
     }
 
     static void upgrade(Exchange exchange, Endpoints endpoints) {
@@ -152,11 +154,20 @@ final class CallStream extends ChannelInboundHandlerAdapter {
         Cuts.requireDistinct(tables);
         endpoints.reads.whenFresh(
                 fresh -> {
-                    if (!channel.isWritable() || outbox.size() > MOST_UNSENT_BYTES) {
+                    if (!channel.isWritable()) {
                         throw ErrorCode.OVERLOADED.exception("this connection has not read its earlier cuts");
                     }
                     Rights rights = visitor.rightsIn(fresh);
-                    reply(request, 200, 0, "", body -> endpoints.cuts.writeBinary(fresh, tables, rights, body));
+                    try {
+                        reply(
+                                request,
+                                200,
+                                0,
+                                "",
+                                body -> endpoints.cuts.writeBinary(fresh, tables, rights, body, encoding));
+                    } finally {
+                        encoding.release();
+                    }
                 },
                 failure -> refuse(request, failure));
     }
@@ -196,6 +207,22 @@ final class CallStream extends ChannelInboundHandlerAdapter {
         // Only now, since a body that throws leaves the request to be refused.
         unanswered--;
         regulate();
+    }
+
+    private void send(ChannelHandlerContext end, ByteWriter frames) {
+        int bytes = frames.size();
+        ChannelFuture written = end.writeAndFlush(end.alloc().ioBuffer(bytes).writeBytes(frames.array(), 0, bytes));
+        encoding.release();
+        if (!written.isDone()) {
+            countUnsent(bytes);
+            written.addListener(readOrClosed -> countUnsent(-bytes));
+        }
+        regulate();
+    }
+
+    private void countUnsent(int change) {
+        unsentBytes += change;
+        unsent.awaitReading(channel.isActive() ? unsentBytes : 0);
     }
 
     private void regulate() {

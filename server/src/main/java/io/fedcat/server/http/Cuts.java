@@ -1,12 +1,13 @@
 package io.fedcat.server.http;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.fedcat.catalog.Catalog;
 import io.fedcat.catalog.access.Rights;
 import io.fedcat.model.Limits;
 import io.fedcat.model.access.Privilege;
 import io.fedcat.model.codec.ByteWriter;
-import io.fedcat.model.codec.Json;
 import io.fedcat.model.delta.CutPart;
+import io.fedcat.model.delta.Lineage;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.stream.Wanted;
 import io.fedcat.model.table.Cut;
@@ -18,17 +19,20 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
 
 /** Serves cuts. The newest come from an {@link EncodedTables}; older ones are rebuilt from history. */
 final class Cuts {
     private static final CharSequence BINARY = HttpHeaders.createOptimized(CutPart.MEDIA_TYPE);
 
+    /** Tables that take this much memory are turned into JSON in a millisecond or two. */
+    private static final long MAX_TABLE_BYTES_ON_LOOP = 128 << 10;
+
     private final Reads reads;
     private final Metrics metrics;
-    private final EncodedTables encoded = new EncodedTables();
+    private final EncodedTables encoded;
 
-    Cuts(Reads reads, Metrics metrics) {
+    Cuts(Reads reads, Metrics metrics, EncodedTables encoded) {
+        this.encoded = encoded;
         this.reads = reads;
         this.metrics = metrics;
     }
@@ -38,9 +42,9 @@ final class Cuts {
         List<TableName> name = List.of(exchange.table());
         String pin = exchange.parameters().get("pin");
         if (pin != null) {
-            reads.answerWith(exchange, catalog -> flatten(catalog.cutAtPin(pin, name), Json::write));
+            reads.answer(exchange, catalog -> new TableCut(catalog.cutAtPin(pin, name)));
         } else {
-            reads.whenFresh(exchange, catalog -> sendJson(exchange, flatten(catalog.cut(name), encoded::json)));
+            reads.whenFresh(exchange, catalog -> sendJson(exchange, catalog.cut(name), true));
         }
     }
 
@@ -56,26 +60,30 @@ final class Cuts {
         if (pin == null && CutPart.MEDIA_TYPE.equals(exchange.request().getHeader(HttpHeaders.ACCEPT))) {
             reads.whenFresh(exchange, catalog -> {
                 ByteWriter out = new ByteWriter();
-                writeBinary(catalog, wanted, exchange.rights(), out);
-                exchange.send(200, BINARY, Buffer.buffer(out.toArray()));
+                writeBinary(catalog, wanted, exchange.rights(), out, exchange.replyMemory());
+                exchange.send(200, BINARY, Buffer.buffer(out.size()).appendBytes(out.array(), 0, out.size()));
             });
-        } else {
-
-            List<TableName> names = wanted.stream().map(Wanted::table).toList();
-            reads.answer(exchange, catalog -> {
-                names.forEach(name -> exchange.rights().require(Privilege.READ, name));
-                return pin == null ? catalog.cut(names) : catalog.cutAtPin(pin, names);
-            });
+            return;
         }
+        List<TableName> names = wanted.stream().map(Wanted::table).toList();
+        reads.whenFresh(exchange, catalog -> {
+            names.forEach(name -> exchange.rights().require(Privilege.READ, name));
+            if (pin == null) {
+                sendJson(exchange, catalog.cut(names), false);
+            } else {
+                reads.answerOffLoop(exchange, () -> catalog.cutAtPin(pin, names));
+            }
+        });
     }
 
-    void writeBinary(Catalog catalog, List<Wanted> wanted, Rights rights, ByteWriter out) {
+    void writeBinary(
+            Catalog catalog, List<Wanted> wanted, Rights rights, ByteWriter out, ReplyMemory.Reservation memory) {
         int start = out.size();
         out.number(catalog.version()).number(catalog.clock().retentionMs());
         for (Wanted each : wanted) {
             rights.require(Privilege.READ, each.table());
             catalog.requireNotLost(each.held());
-            encoded.writeBinary(catalog.find(each.table()), each.held(), out);
+            encoded.writeBinary(catalog.find(each.table()), each.held(), out, memory);
         }
         metrics.cutServed(out.size() - start);
     }
@@ -102,16 +110,38 @@ final class Cuts {
         }
     }
 
-    /** One table's cut is the table's own JSON object, with the cut's two numbers in front. */
-    private static Buffer flatten(Cut cut, Function<Table, byte[]> toJson) {
-        byte[] table = toJson.apply(cut.table());
-        return Buffer.buffer(table.length + 64)
-                .appendString("{\"version\":" + cut.version() + ",\"pinned_for_ms\":" + cut.pinnedForMs() + ",")
-                .appendBytes(table, 1, table.length - 1);
-    }
-
-    private void sendJson(Exchange exchange, Buffer body) {
+    /** A small cut is put together on the event loop from each table's cached JSON. A large cut is encoded elsewhere. */
+    private void sendJson(Exchange exchange, Cut cut, boolean flat) {
+        long tableBytes = 0;
+        for (Table table : cut.tables()) {
+            tableBytes += Lineage.bytesOf(table);
+        }
+        if (tableBytes > MAX_TABLE_BYTES_ON_LOOP) {
+            reads.answerOffLoop(exchange, () -> flat ? new TableCut(cut) : cut)
+                    .onSuccess(body -> metrics.cutServed(body.length()));
+            return;
+        }
+        List<byte[]> tables = cut.tables().stream().map(encoded::json).toList();
+        Buffer body = Buffer.buffer(
+                        96 + tables.stream().mapToInt(table -> table.length + 1).sum())
+                .appendString("{\"version\":" + cut.version() + ",\"pinned_for_ms\":" + cut.pinnedForMs() + ",");
+        if (flat) {
+            body.appendBytes(tables.get(0), 1, tables.get(0).length - 1);
+        } else {
+            for (int i = 0; i < tables.size(); i++) {
+                body.appendString(i == 0 ? "\"tables\":[" : ",").appendBytes(tables.get(i));
+            }
+            body.appendString("]}");
+        }
         metrics.cutServed(body.length());
         exchange.send(200, Exchange.JSON, body);
+    }
+
+    /** The cut of one table as its own route gives it: the table's JSON object, with the cut's two numbers in front. */
+    record TableCut(
+            long version, long pinnedForMs, @JsonUnwrapped Table table) {
+        TableCut(Cut cut) {
+            this(cut.version(), cut.pinnedForMs(), cut.table());
+        }
     }
 }

@@ -16,12 +16,18 @@ final class EncodedTable {
     private final Lineage lineage;
     private final LongConsumer onGrowth;
     private final Map<Long, byte[]> forms = new HashMap<>(4);
+    private final long tableBytes;
     private long bytes;
 
     EncodedTable(Lineage lineage, LongConsumer onGrowth) {
         this.lineage = lineage;
         this.onGrowth = onGrowth;
-        grow(Lineage.bytesOf(lineage.table()) + lineage.earlierBytes());
+        this.tableBytes = Lineage.bytesOf(lineage.table());
+        grow(tableBytes + lineage.earlierBytes());
+    }
+
+    boolean isSmall() {
+        return tableBytes <= ReplyMemory.SMALL_REPLY_BYTES;
     }
 
     Lineage lineage() {

@@ -21,11 +21,11 @@ final class EncodedTables {
     private static final byte[] ABSENT = CutPart.ABSENT.encode(NOTHING, NOTHING);
     private static final byte[] UNCHANGED = CutPart.UNCHANGED.encode(NOTHING, NOTHING);
 
-    private static final long MOST_BYTES = 48 << 20;
-    private static final int MOST_TABLES = 128;
+    private static final long MAX_BYTES = 48 << 20;
+    private static final int MAX_TABLES = 128;
 
     /** A table that takes less memory than this is encoded in about a microsecond. */
-    private static final long LEAST_TABLE_BYTES = 4096;
+    private static final long MIN_TABLE_BYTES = 4096;
 
     /** So many tables are kept at first sight. */
     private static final int FEW = 32;
@@ -39,19 +39,29 @@ final class EncodedTables {
     private final long[] seenOnce = new long[7];
 
     private final ByteWriter scratch = new ByteWriter();
+    private final long maxBytes;
     private long bytes;
 
+    /** @param loops how many event loops have a cache. Together their caches take at most an eighth of the heap. */
+    EncodedTables(int loops) {
+        maxBytes = Math.min(MAX_BYTES, Runtime.getRuntime().maxMemory() / 8 / loops);
+    }
+
     /** Writes the shortest {@link CutPart} for a client whose copy last changed at {@code held}. */
-    void writeBinary(@Nullable Table table, long held, ByteWriter out) {
+    void writeBinary(@Nullable Table table, long held, ByteWriter out, ReplyMemory.Reservation memory) {
         if (table == null || table.changedAt() == held) {
             out.raw(table == null ? ABSENT : UNCHANGED);
             return;
         }
-        EncodedTable kept = kept(table, LEAST_TABLE_BYTES);
+        EncodedTable kept = kept(table, MIN_TABLE_BYTES);
         if (kept == null) {
+            memory.growTo(out.size() + Lineage.bytesOf(table));
             Lineage.of(table).forHolderOf(held).write(out);
         } else {
-            out.raw(kept.forHolderOf(held, scratch));
+            // A scratch buffer never shrinks, so a large table gets a buffer of its own.
+            byte[] part = kept.forHolderOf(held, kept.isSmall() ? scratch : new ByteWriter());
+            memory.growTo((long) out.size() + part.length);
+            out.raw(part);
         }
     }
 
@@ -60,10 +70,10 @@ final class EncodedTables {
         return kept == null ? Json.write(table) : kept.json();
     }
 
-    private @Nullable EncodedTable kept(Table table, long leastBytes) {
+    private @Nullable EncodedTable kept(Table table, long minBytes) {
         EncodedTable known = byId.get(table.id());
         if (known == null) {
-            boolean worthIt = Lineage.bytesOf(table) >= leastBytes && (byId.size() < FEW || seenAgain(table.id()));
+            boolean worthIt = Lineage.bytesOf(table) >= minBytes && (byId.size() < FEW || seenAgain(table.id()));
             return worthIt ? keep(Lineage.of(table)) : null;
         }
         if (known.lineage().table().changedAt() == table.changedAt()) {
@@ -84,7 +94,7 @@ final class EncodedTables {
         EncodedTable encoded = new EncodedTable(lineage, grown -> bytes += grown);
         byId.put(lineage.table().id(), encoded);
         for (Iterator<EncodedTable> oldest = byId.values().iterator();
-                byId.size() > (bytes > MOST_BYTES ? 1 : MOST_TABLES);
+                byId.size() > (bytes > maxBytes ? 1 : MAX_TABLES);
                 oldest.remove()) {
             bytes -= oldest.next().bytes();
         }

@@ -11,28 +11,6 @@ import java.util.function.Consumer;
 
 /** The way from the network to the endpoints of one event loop. Every request takes it. */
 interface Entrance {
-    /** Of a node without security. */
-    Entrance OPEN = new Entrance() {
-        @Override
-        public HttpServer server(Vertx vertx, HttpServerOptions options) {
-            return vertx.createHttpServer(options);
-        }
-
-        @Override
-        public void connected(HttpConnection connection) {}
-
-        @Override
-        public void admit(Exchange exchange, Need need, Consumer<Exchange> endpoint) {
-            exchange.comesFrom(Visitor.ANYONE, need);
-            exchange.handleWith(endpoint);
-        }
-
-        @Override
-        public Identity senderOfWrite(Visitor visitor) {
-            return Identity.ANYONE;
-        }
-    };
-
     HttpServer server(Vertx vertx, HttpServerOptions options);
 
     void connected(HttpConnection connection);

@@ -11,6 +11,7 @@ import io.fedcat.model.error.Problem;
 import io.fedcat.model.table.TableName;
 import io.fedcat.server.security.Need;
 import io.fedcat.server.security.Visitor;
+import io.netty.channel.Channel;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.MultiMap;
@@ -18,6 +19,7 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
+import io.vertx.core.net.impl.ConnectionBase;
 import io.vertx.ext.web.RoutingContext;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -36,23 +38,26 @@ final class Exchange {
 
     private final HttpServerRequest request;
     private final Map<String, String> pathParts;
+    private final ReplyMemory replies;
+    private ReplyMemory.@Nullable Reservation replyMemory;
     private Visitor visitor = Visitor.STRANGER;
     private Need need = Need.NOTHING;
     private Rights rights = Rights.OF_STRANGER;
 
-    Exchange(HttpServerRequest request, Map<String, String> pathParts) {
+    Exchange(HttpServerRequest request, Map<String, String> pathParts, ReplyMemory replies) {
+        this.replies = replies;
         this.request = request;
         this.pathParts = pathParts;
     }
 
-    static Exchange of(RoutingContext routing) {
-        return new Exchange(routing.request(), routing.pathParams());
+    static Exchange of(RoutingContext routing, ReplyMemory replies) {
+        return new Exchange(routing.request(), routing.pathParams(), replies);
     }
 
     /** For what is not HTTP, or has a line or headers that are too long. The rest of the stream cannot be trusted. */
-    static void rejectInvalid(HttpServerRequest request) {
+    static void rejectInvalid(HttpServerRequest request, ReplyMemory replies) {
         request.response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
-        new Exchange(request, Map.of())
+        new Exchange(request, Map.of(), replies)
                 .fail(ErrorCode.MALFORMED.exception(
                         "expected an HTTP request; %.200s",
                         request.decoderResult().cause().getMessage()));
@@ -145,12 +150,44 @@ final class Exchange {
     /** A cached cut would be a stale one, so nothing on the way may keep a reply. */
     void send(int status, CharSequence mediaType, Buffer body) {
         HttpServerResponse response = request.response();
-        if (!response.closed() && !response.ended()) {
-            response.setStatusCode(status)
-                    .putHeader(HttpHeaders.CONTENT_TYPE, mediaType)
-                    .putHeader(HttpHeaders.CACHE_CONTROL, NO_STORE)
-                    .end(body);
+        if (response.ended()) {
+            return;
         }
+        Future<Void> sent = response.closed()
+                ? Future.succeededFuture()
+                : response.setStatusCode(status)
+                        .putHeader(HttpHeaders.CONTENT_TYPE, mediaType)
+                        .putHeader(HttpHeaders.CACHE_CONTROL, NO_STORE)
+                        .end(body);
+        if (!sent.isComplete()) {
+            replyMemory().awaitReading(body.length());
+        }
+        ReplyMemory.Reservation held = replyMemory;
+        if (held != null) {
+            sent.onComplete(readOrClosed -> held.release());
+        }
+    }
+
+    /** The memory for this request's reply. {@link #send} releases it once the client has read the reply, or has left. */
+    ReplyMemory.Reservation replyMemory() {
+        if (replyMemory == null) {
+            replyMemory = newReservation();
+        }
+        return replyMemory;
+    }
+
+    /** A new, empty reservation in the sender's name. */
+    ReplyMemory.Reservation newReservation() {
+        Channel channel = channel();
+        return replies.reservationFor(principal(), () -> Pipelining.abort(channel));
+    }
+
+    Channel channel() {
+        return ((ConnectionBase) request.connection()).channel();
+    }
+
+    String principal() {
+        return rights.identity().principal();
     }
 
     /** Logs the failure too, if it is a bug. */

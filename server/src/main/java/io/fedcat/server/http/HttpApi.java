@@ -33,7 +33,17 @@ public final class HttpApi {
         Metrics metrics = new Metrics(services, security, doorway);
         Drain drain = new Drain();
         ApiLoop.Shared shared = new ApiLoop.Shared(
-                config, security, services, metrics, drain, new Backups(config.cluster()), new Intake(), doorway);
+                config,
+                security,
+                services,
+                metrics,
+                drain,
+                new Backups(config.cluster()),
+                new Intake(),
+                doorway,
+                ReplyMemory.forThisProcess(),
+                new QueryPool(Math.max(1, loops / 2)),
+                loops);
         try {
             vertx.deployVerticle(() -> new ApiLoop(shared), new DeploymentOptions().setInstances(loops))
                     .toCompletionStage()

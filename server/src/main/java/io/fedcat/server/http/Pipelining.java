@@ -1,5 +1,6 @@
 package io.fedcat.server.http;
 
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
@@ -28,12 +29,21 @@ final class Pipelining extends ChannelDuplexHandler {
         end.pipeline().addBefore(end.name(), null, new Pipelining());
     }
 
+    /** Closes a connection at once, from any thread. An orderly close would first wait for the client to read. */
+    static void abort(Channel channel) {
+        channel.eventLoop().execute(() -> {
+            ChannelHandlerContext belowTls = channel.pipeline().firstContext();
+            if (belowTls != null) {
+                belowTls.close();
+            }
+        });
+    }
+
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         if (!exceeded && message instanceof HttpRequest && ++unanswered > MOST_UNANSWERED) {
             exceeded = true;
-            // Below TLS, which would first wait for the client to read.
-            context.pipeline().firstContext().close();
+            abort(context.channel());
         }
         if (exceeded) {
             ReferenceCountUtil.release(message);

@@ -8,7 +8,6 @@ import io.fedcat.catalog.access.Rights;
 import io.fedcat.model.Limits;
 import io.fedcat.model.access.Privilege;
 import io.fedcat.model.access.Scope;
-import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.report.PinList;
@@ -17,6 +16,7 @@ import io.fedcat.model.table.TableName;
 import io.fedcat.server.barrier.Lobby;
 import io.fedcat.server.state.Machine;
 import io.fedcat.server.watch.Watch;
+import io.netty.channel.Channel;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The linearizable reads. Each checks its parameters, waits for the barrier, and only then looks at the catalog. */
@@ -40,8 +41,10 @@ final class Reads {
     private final ThisNode node;
     private final Watch watch;
     private final Drain drain;
+    private final QueryPool queries;
 
-    Reads(Context loop, Lobby lobby, Services services, Drain drain) {
+    Reads(Context loop, Lobby lobby, Services services, Drain drain, QueryPool queries) {
+        this.queries = queries;
         this.loop = loop;
         this.lobby = lobby;
         this.machine = services.machine();
@@ -70,17 +73,30 @@ final class Reads {
         lobby.requireRoom();
     }
 
-    /** Answers with a query's JSON. It runs on a worker thread, so that a long walk through history delays no cut. */
+    /** Answers with the JSON of a query on a fresh catalog. */
     void answer(Exchange exchange, Function<Catalog, Object> query) {
-        answerWith(exchange, catalog -> Buffer.buffer(Json.write(query.apply(catalog))));
+        whenFresh(exchange, catalog -> answerOffLoop(exchange, () -> query.apply(catalog)));
     }
 
-    void answerWith(Exchange exchange, Function<Catalog, Buffer> json) {
-        whenFresh(
-                exchange,
-                catalog -> loop.executeBlocking(() -> json.apply(catalog), false)
-                        .onSuccess(body -> exchange.send(200, Exchange.JSON, body))
-                        .onFailure(exchange::fail));
+    /** Runs the query and encodes its result on another thread, so that a long walk or a large reply delays no cut. */
+    Future<Buffer> answerOffLoop(Exchange exchange, Supplier<Object> query) {
+        ReplyMemory.Reservation memory = exchange.replyMemory();
+        return offLoop(exchange, () -> JsonReply.encode(query.get(), memory))
+                .onSuccess(body -> exchange.send(200, Exchange.JSON, body))
+                .onFailure(exchange::fail);
+    }
+
+    private <T> Future<T> offLoop(Exchange exchange, Supplier<T> work) {
+        // Otherwise a client could queue work without limit, by hanging up after each request.
+        Channel channel = exchange.channel();
+        return Future.fromCompletionStage(
+                queries.submit(exchange.principal(), () -> {
+                    if (!channel.isActive()) {
+                        throw ErrorCode.UNAVAILABLE.exception("the client has left");
+                    }
+                    return work.get();
+                }),
+                loop);
     }
 
     void tables(Exchange exchange) {
@@ -172,11 +188,13 @@ final class Reads {
     private void awaitChanges(Exchange exchange, TableName table, long after, int limit, long deadlineNanos) {
         whenFresh(
                 exchange,
-                catalog -> loop.executeBlocking(() -> catalog.changesAfter(table, after, limit), false)
+                catalog -> offLoop(exchange, () -> catalog.changesAfter(table, after, limit))
                         .onFailure(exchange::fail)
                         .onSuccess(changes -> {
                             long leftMs = NANOSECONDS.toMillis(deadlineNanos - System.nanoTime());
-                            if (!changes.entries().isEmpty() || leftMs <= 0 || exchange.isAbandoned()) {
+                            if (changes.entries().size() > 1) {
+                                answerOffLoop(exchange, () -> changes);
+                            } else if (!changes.entries().isEmpty() || leftMs <= 0 || exchange.isAbandoned()) {
                                 exchange.json(changes);
                             } else {
                                 nextChange(table, catalog.find(table), Math.min(leftMs, RECHECK_MS))

@@ -1,0 +1,35 @@
+package io.fedcat.server.http;
+
+import io.fedcat.model.access.Identity;
+import io.fedcat.server.security.Need;
+import io.fedcat.server.security.Visitor;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpConnection;
+import io.vertx.core.http.HttpServer;
+import io.vertx.core.http.HttpServerOptions;
+import java.util.function.Consumer;
+
+/** The entrance of a node without security. It admits every request that does not come from another site's web page. */
+record OpenEntrance(BrowserGuard browsers) implements Entrance {
+    @Override
+    public HttpServer server(Vertx vertx, HttpServerOptions options) {
+        return vertx.createHttpServer(options);
+    }
+
+    @Override
+    public void connected(HttpConnection connection) {}
+
+    @Override
+    public void admit(Exchange exchange, Need need, Consumer<Exchange> endpoint) {
+        exchange.comesFrom(Visitor.ANYONE, need);
+        exchange.handleWith(same -> {
+            browsers.check(same.request());
+            endpoint.accept(same);
+        });
+    }
+
+    @Override
+    public Identity senderOfWrite(Visitor visitor) {
+        return Identity.ANYONE;
+    }
+}
