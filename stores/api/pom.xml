@@ -24,5 +24,10 @@
       <artifactId>itu</artifactId>
       <version>1.17.0</version>
     </dependency>
+    <dependency>
+      <groupId>net.jqwik</groupId>
+      <artifactId>jqwik</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -241,6 +241,19 @@ class SchemaChangeTest {
                 .toList();
     }
 
+    /** The last is longer than the 63 bytes to which PostgreSQL would cut it. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "route.origin",
+                "Fedcat_Position",
+                "xmin",
+                "a_name_of_sixty_four_bytes_that_a_longer_one_would_share_in_full"
+            })
+    void aRowStoreCannotBeMappedToWhatIsNoColumnOfItsOwn(String field) {
+        f.refuse(BAD_MAPPING, f.alter(new SchemaEdit.Remap("weight", "rows", field)), field);
+    }
+
     @Test
     void aFoldCannotTakeInFilesOfANewerSchema() {
         long old = f.schemaId();

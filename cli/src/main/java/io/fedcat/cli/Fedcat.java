@@ -12,9 +12,12 @@ import io.fedcat.cli.query.VerifyCommand;
 import io.fedcat.cli.security.GrantCommand;
 import io.fedcat.cli.security.KeyCommand;
 import io.fedcat.cli.security.SecurityCommand;
+import io.fedcat.cli.support.CommandFailure;
 import io.fedcat.cli.support.Connection;
 import io.fedcat.cli.support.Converters;
+import io.fedcat.cli.support.ExitCode;
 import io.fedcat.cli.support.Failures;
+import io.fedcat.cli.support.UserText;
 import io.fedcat.cli.table.CutCommand;
 import io.fedcat.cli.table.SchemaCommand;
 import io.fedcat.cli.table.TableCommand;
@@ -32,6 +35,7 @@ import io.fedcat.cli.writer.PinCommand;
 import io.fedcat.harness.bench.BenchCommand;
 import io.fedcat.harness.bench.GeneratorCommand;
 import io.fedcat.harness.torture.TortureCommand;
+import io.fedcat.model.ProcessDefaults;
 import java.io.PrintWriter;
 import java.util.List;
 import picocli.CommandLine;
@@ -103,6 +107,7 @@ public final class Fedcat {
     private Fedcat() {}
 
     public static void main(String[] arguments) {
+        ProcessDefaults.pin();
         System.exit(run(new PrintWriter(System.out, true, UTF_8), new PrintWriter(System.err, true, UTF_8), arguments));
     }
 
@@ -114,12 +119,23 @@ public final class Fedcat {
         Converters.register(line);
         Failures.register(line);
         try {
-            return line.setOut(out)
+            UserText.checkInvocation(List.of(arguments));
+            int exitCode = line.setOut(out)
                     .setErr(err)
                     .setCaseInsensitiveEnumValuesAllowed(true)
                     .setExpandAtFiles(false)
                     .setUsageHelpWidth(100)
                     .execute(arguments);
+            // A PrintWriter throws nothing, so this is where every command learns that its output was lost.
+            if (out.checkError()) {
+                err.println("fedcat: the output is incomplete: its disk may be full, or its pipe closed."
+                        + " Any change that the command made stands.");
+                return exitCode == 0 ? ExitCode.FAILED.number() : exitCode;
+            }
+            return exitCode;
+        } catch (CommandFailure undecodable) {
+            err.println("fedcat: " + undecodable.getMessage());
+            return undecodable.exitCode().number();
         } finally {
             fedcat.connection.close();
             out.flush();

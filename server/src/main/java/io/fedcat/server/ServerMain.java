@@ -1,5 +1,6 @@
 package io.fedcat.server;
 
+import io.fedcat.model.ProcessDefaults;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.server.cores.Placement;
@@ -19,6 +20,7 @@ public final class ServerMain {
     private ServerMain() {}
 
     public static void main(String[] arguments) throws InterruptedException {
+        ProcessDefaults.pin();
         try {
             if (arguments.length != 1) {
                 throw new IOException("Expected one argument, the configuration file.");

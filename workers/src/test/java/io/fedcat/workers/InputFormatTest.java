@@ -1,10 +1,14 @@
 package io.fedcat.workers;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.stores.row.Values;
 import io.fedcat.workers.input.InputFormat;
 import java.io.ByteArrayInputStream;
 import java.math.BigDecimal;
@@ -66,6 +70,37 @@ class InputFormatTest {
     @ValueSource(strings = {"a,b\n1,2,3\n", "a,b\n1\n", "a,a\n1,2\n", "a,\n1,2\n"})
     void csvThatWouldLoseOrShiftAValueIsAnError(String text) {
         assertThatThrownBy(() -> read(InputFormat.CSV, text)).isInstanceOf(CatalogException.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"-0.0", "-0", "-0e5"})
+    void aJsonZeroKeepsItsSign(String zero) {
+        Object value = requireNonNull(
+                read(InputFormat.JSON_LINES, "{\"a\": " + zero + "}").get(0).get("a"));
+
+        assertThat(Values.fit(value, ColumnType.parse("double"))).hasToString("-0.0");
+        assertThat(Values.fit(value, ColumnType.parse("long"))).isEqualTo(0L);
+        assertThat(Values.fit(value, ColumnType.parse("decimal(2,1)"))).hasToString("0.0");
+    }
+
+    /** Each is given as Latin-1: an overlong slash, half of a surrogate pair, and a file that really is Latin-1. */
+    @ParameterizedTest
+    @ValueSource(strings = {"\300\257", "\355\240\275", "M\341laga"})
+    void inputThatIsNotUtf8IsAnError(String text) {
+        Map.of(InputFormat.CSV, "a\n%s\n", InputFormat.JSON_LINES, "{\"a\": \"%s\"}")
+                .forEach((format, form) -> {
+                    byte[] input = form.replace("%s", text).getBytes(ISO_8859_1);
+                    assertThatThrownBy(() ->
+                                    format.rows(new ByteArrayInputStream(input)).toList())
+                            .isInstanceOf(CatalogException.class)
+                            .hasMessageContaining("UTF-8");
+                });
+    }
+
+    @Test
+    void aByteOrderMarkIsSkipped() {
+        assertThat(read(InputFormat.CSV, "\uFEFFa\nx")).containsExactly(Map.of("a", "x"));
+        assertThat(read(InputFormat.JSON_LINES, "\uFEFF{\"a\": \"x\"}")).containsExactly(Map.of("a", "x"));
     }
 
     private static List<Map<String, ?>> read(InputFormat format, String text) {

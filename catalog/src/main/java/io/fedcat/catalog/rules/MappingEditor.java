@@ -19,6 +19,14 @@ import java.util.regex.Pattern;
 final class MappingEditor {
     private static final Pattern FILE_FIELD = Pattern.compile("([1-9]\\d{0,9})");
     private static final Pattern FRESH_ROW_FIELD = Pattern.compile("[cC]([1-9]\\d{0,9})");
+
+    /** A plain SQL name that PostgreSQL does not cut short. */
+    private static final Pattern ROW_FIELD = Pattern.compile("[A-Za-z_]\\w{0,62}");
+
+    /** The columns that the row stores or their databases keep for themselves. */
+    private static final Pattern RESERVED_ROW_FIELD =
+            Pattern.compile("fedcat_.*|ctid|[cx]min|[cx]max|tableoid|rowid|_rowid_", Pattern.CASE_INSENSITIVE);
+
     private static final String UNIQUE_INFIX = "__v";
     private static final Pattern UNIQUE_LOG_FIELD = Pattern.compile(UNIQUE_INFIX + "([1-9]\\d{0,17})\\z");
 
@@ -140,6 +148,14 @@ final class MappingEditor {
             return;
         }
         boolean files = source.kind() == SourceKind.FILES;
+        if (!files
+                && (!ROW_FIELD.matcher(name).matches()
+                        || RESERVED_ROW_FIELD.matcher(name).matches())) {
+            throw ErrorCode.BAD_MAPPING.exception(
+                    "expected for '%s' an SQL column of '%s': up to 63 letters, digits and underscores, and not a name"
+                            + " that the store reserves; found '%s'",
+                    column.name(), source.name(), name);
+        }
         Matcher numbered = (files ? FILE_FIELD : FRESH_ROW_FIELD).matcher(name);
         if (!numbered.matches()) {
             if (files) {

@@ -39,9 +39,12 @@ final class QueryRunner {
         this.err = err;
     }
 
-    /** Stops at the first that fails. */
+    /** Stops at the first query that fails, or whose result cannot be written. */
     void runAll(String script, Settings settings) {
         for (String query : Script.of(script).queries()) {
+            if (out.checkError()) {
+                return;
+            }
             if (SHOW_TABLES.matcher(query).matches()) {
                 run(listing(tables()), settings);
             } else {

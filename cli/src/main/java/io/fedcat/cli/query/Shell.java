@@ -2,6 +2,7 @@ package io.fedcat.cli.query;
 
 import io.fedcat.cli.query.QueryRunner.Settings;
 import io.fedcat.cli.support.Failures;
+import io.fedcat.cli.support.UserText;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Locale;
@@ -97,6 +98,7 @@ final class Shell {
 
     private void query(String input) {
         try {
+            UserText.checkDecoded("the query", input);
             runner.runAll(input, settings);
         } catch (RuntimeException e) {
             say(Failures.expected(e).orElseThrow(() -> e).getMessage());

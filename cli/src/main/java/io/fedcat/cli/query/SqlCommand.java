@@ -1,9 +1,8 @@
 package io.fedcat.cli.query;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.fedcat.cli.support.CatalogCommand;
 import io.fedcat.cli.support.ExitCode;
+import io.fedcat.cli.support.UserText;
 import io.fedcat.engines.duckdb.SqlEngine;
 import io.fedcat.engines.duckdb.SqlOptions;
 import io.fedcat.stores.Stores;
@@ -51,7 +50,7 @@ public final class SqlCommand extends CatalogCommand implements Callable<Integer
             if (sql != null) {
                 runner.runAll(sql, settings);
             } else if (System.console() == null) {
-                runner.runAll(new String(System.in.readAllBytes(), UTF_8), settings);
+                runner.runAll(UserText.decode("standard input", System.in.readAllBytes()), settings);
             } else {
                 Shell.openOnThisTerminal(runner, settings);
             }

@@ -32,7 +32,7 @@ public final class CommandFailure extends RuntimeException {
                 unknown);
     }
 
-    ExitCode exitCode() {
+    public ExitCode exitCode() {
         return exitCode;
     }
 

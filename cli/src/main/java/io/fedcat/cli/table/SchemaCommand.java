@@ -1,6 +1,7 @@
 package io.fedcat.cli.table;
 
 import io.fedcat.cli.support.CatalogCommand;
+import io.fedcat.cli.support.Failures;
 import io.fedcat.model.change.Alter;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.request.Outcome;
@@ -9,6 +10,7 @@ import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import java.util.List;
+import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -35,6 +37,7 @@ public final class SchemaCommand extends CatalogCommand {
                                     "Give it a key in logs that no record has, which keeps cuts small. Producers must look it up.")
                     boolean uniqueField) {
         alter(table, new SchemaEdit.Add(column, type, uniqueField), "Added " + column);
+        warn(table, altered -> MappingWarnings.ofName(altered, column));
     }
 
     @Command(name = "rename-column", description = "Change the name that queries use. Producers keep the old one.")
@@ -43,6 +46,7 @@ public final class SchemaCommand extends CatalogCommand {
             @Parameters(paramLabel = "NAME") String column,
             @Parameters(paramLabel = "NEW_NAME") String to) {
         alter(table, new SchemaEdit.Rename(column, to), "Renamed " + column + " to " + to);
+        warn(table, altered -> MappingWarnings.ofName(altered, to));
     }
 
     @Command(name = "drop-column", description = "Drop a column. Pinned cuts still show it.")
@@ -65,17 +69,30 @@ public final class SchemaCommand extends CatalogCommand {
             @Parameters(paramLabel = "TABLE") TableName table,
             @Parameters(paramLabel = "NAME") String column,
             @Parameters(paramLabel = "SOURCE") String source,
-            @Parameters(paramLabel = "FIELD", description = "A log's key, a row store's column, or a file's field id.")
+            @Parameters(
+                            paramLabel = "FIELD",
+                            description = "A log's key or dotted path, a row store's column, or a file's field id.")
                     String field) {
         alter(
                 table,
                 new SchemaEdit.Remap(column, source, field),
                 "Mapped %s to %s of %s".formatted(column, field, source));
+        warn(table, altered -> MappingWarnings.ofValues(altered, column, source));
     }
 
     private void alter(TableName name, SchemaEdit edit, String done) {
         Outcome.Saved<Receipt.Committed> saved = saved(new TableEditor(catalog(), user())
                 .edit(name, table -> new Alter(name, table.schema().id(), List.of(edit))));
         print(saved, done + " at version " + saved.receipt().version() + ".");
+    }
+
+    /** The edit is saved by now, so a failure to check it must not make the command fail. */
+    private void warn(TableName name, Function<Table, List<String>> check) {
+        try {
+            check.apply(catalog().cut(name).join().table()).forEach(warning -> note("warning: " + warning));
+        } catch (RuntimeException e) {
+            note("warning: the edit is saved, but checking it failed: "
+                    + Failures.expected(e).orElseThrow(() -> e).getMessage());
+        }
     }
 }

@@ -10,13 +10,11 @@ import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Event;
 import io.fedcat.workers.event.Listener;
-import io.fedcat.workers.event.Step;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -51,18 +49,16 @@ abstract class WorkerCommand extends StoreCommand {
 
     @Override
     final void run(WorkerContext plain) {
-        AtomicInteger troubles = new AtomicInteger();
-        Listener countTroubles =
-                event -> troubles.addAndGet(event.cause() == null || event.step() == Step.REFUSED ? 0 : 1);
+        UnfinishedWork unfinished = new UnfinishedWork();
         WorkerContext context = plain.withName(Objects.requireNonNullElseGet(name, this::defaultName))
-                .withListener(Listener.logging().andThen(this::printLine).andThen(countTroubles));
+                .withListener(Listener.logging().andThen(this::printLine).andThen(unfinished::observe));
         List<Worker> workers = workers(context);
         if (!once) {
             runUntilStopped(workers);
             return;
         }
         workers.parallelStream().forEach(WorkerCommand::drain);
-        if (troubles.get() > 0) {
+        if (unfinished.exists()) {
             throw ExitCode.FAILED.failure("some of the work could not be done; see the messages above");
         }
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fedcat.client.FedcatClient;
 import io.fedcat.demo.traffic.Shipments;
+import io.fedcat.model.ProcessDefaults;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.stores.Stores;
@@ -54,6 +55,7 @@ public final class WorkerMain {
     private WorkerMain() {}
 
     public static void main(String[] arguments) {
+        ProcessDefaults.pin();
         WorkerContext context =
                 WorkerContext.of(FedcatClient.connect(arguments[0]), new Stores(), Shipments.TABLE, arguments[1]);
         WorkerContext telling = context.withListener(Listener.logging().andThen(WorkerMain::tell));

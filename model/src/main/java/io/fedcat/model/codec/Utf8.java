@@ -7,13 +7,13 @@ import io.fedcat.model.error.ErrorCode;
 import java.util.Arrays;
 
 /** Strict UTF-8 decoding. The JDK's own would silently replace invalid bytes, and so change a client's text. */
-final class Utf8 {
+public final class Utf8 {
     private static final char REPLACEMENT = '\uFFFD';
 
     private Utf8() {}
 
     /** @throws CatalogException {@code malformed} */
-    static String decode(byte[] bytes, int from, int to) {
+    public static String decode(byte[] bytes, int from, int to) {
         String text = new String(bytes, from, to - from, UTF_8);
         // Valid text may hold the replacement character too. Then it encodes to the same bytes again.
         if (text.indexOf(REPLACEMENT) >= 0) {

@@ -1,20 +1,31 @@
 package io.fedcat.workers.input;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
-import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.dataformat.csv.CsvMapper;
 import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.PushbackReader;
+import java.io.Reader;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+import java.nio.charset.CharacterCodingException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,12 +35,14 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The forms in which users bring rows and corrections. Both are read as UTF-8, and lazily. */
+/** The forms in which users bring rows and corrections. Both are read lazily, and must be valid UTF-8. */
 public enum InputFormat {
     /** One JSON object to a line. */
     JSON_LINES,
     /** RFC 4180, with the columns' names in the first line. An empty field is null, and {@code ""} is an empty string. */
     CSV;
+
+    private static final int BYTE_ORDER_MARK = 0xFEFF;
 
     private record Line<T>(int number, T value) {}
 
@@ -47,8 +60,7 @@ public enum InputFormat {
         // Not the model's rules, which allow no null among a map's values.
         ObjectReader json = JsonMapper.builder()
                 .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-                // A decimal must not be rounded to a double on its way in.
-                .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+                .addModule(new SimpleModule().addDeserializer(Number.class, new ExactNumbers()))
                 .defaultSetterInfo(JsonSetter.Value.forValueNulls(Nulls.AS_EMPTY))
                 .build()
                 .readerFor(type);
@@ -93,10 +105,20 @@ public enum InputFormat {
     private static <T> MappingIterator<T> open(ObjectReader reader, InputStream input) {
         try {
             // Given the input itself, Jackson would take a first line that is an array for all there is.
-            return reader.readValues(reader.createParser(input));
+            return reader.readValues(reader.createParser(strictUtf8(input)));
         } catch (IOException e) {
             throw explain(e);
         }
+    }
+
+    /** Given bytes, Jackson would guess their encoding, and turn some invalid sequences into characters. */
+    private static Reader strictUtf8(InputStream input) throws IOException {
+        PushbackReader text = new PushbackReader(new InputStreamReader(input, UTF_8.newDecoder()));
+        int first = text.read();
+        if (first >= 0 && first != BYTE_ORDER_MARK) {
+            text.unread(first);
+        }
+        return text;
     }
 
     private static <T> Stream<Line<T>> lines(MappingIterator<T> values) {
@@ -124,6 +146,10 @@ public enum InputFormat {
     }
 
     private static RuntimeException explain(IOException e) {
+        if (e instanceof CharacterCodingException || e.getCause() instanceof CharacterCodingException) {
+            return ErrorCode.MALFORMED.exception(
+                    "expected the input in UTF-8; found other bytes. Convert it with iconv");
+        }
         if (!(e instanceof JsonProcessingException syntax)) {
             return new UncheckedIOException(e);
         }
@@ -133,5 +159,15 @@ public enum InputFormat {
         return syntax.getLocation() == null
                 ? ErrorCode.MALFORMED.exception("%.400s", why)
                 : malformed(syntax.getLocation().getLineNr(), why);
+    }
+
+    /** Keeps all of a number's digits until its column is known. Only a double can keep the sign of a zero. */
+    private static final class ExactNumbers extends JsonDeserializer<Number> {
+        @Override
+        public Number deserialize(JsonParser json, DeserializationContext context) throws IOException {
+            Number number = json.hasToken(JsonToken.VALUE_NUMBER_INT) ? json.getNumberValue() : json.getDecimalValue();
+            boolean zero = number instanceof BigDecimal decimal ? decimal.signum() == 0 : number.equals(0);
+            return zero && json.getText().startsWith("-") ? Double.valueOf(-0.0) : number;
+        }
     }
 }

@@ -53,7 +53,7 @@ record ListedFiles(TableScan scan, Source source, List<Split.OfFile> files, bool
 
     /** The paths go into a variable as one string. Written into the SQL as a list, they take far more memory. */
     String select(Database database) {
-        String variable = "files_%d_of_table_%d"
+        String variable = "files_%s_of_table_%s"
                 .formatted(scan.table().sources().indexOf(source), scan.table().id());
         database.setVariable(
                 variable,
@@ -64,7 +64,7 @@ record ListedFiles(TableScan scan, Source source, List<Split.OfFile> files, bool
                         i -> fieldAs(mapping.fields().get(i), mapping.columns().get(i)))
                 .collect(joining(", "));
         // Given a schema, DuckDB expects one row, and would order its joins by that.
-        return "FROM read_parquet(string_split(getvariable('%s'), chr(0)), schema = MAP {%s}, explicit_cardinality = %d)"
+        return "FROM read_parquet(string_split(getvariable('%s'), chr(0)), schema = MAP {%s}, explicit_cardinality = %s)"
                 .formatted(
                         variable,
                         schema,
@@ -73,7 +73,7 @@ record ListedFiles(TableScan scan, Source source, List<Split.OfFile> files, bool
 
     /** Reads a field by its id, widens it to the column's type, and gives null for a file that lacks it. */
     private static String fieldAs(Field field, Column column) {
-        return "%d: {name: %s, type: %s, default_value: NULL}"
+        return "%s: {name: %s, type: %s, default_value: NULL}"
                 .formatted(
                         Integer.parseInt(field.name()), Sql.string(column.name()), Sql.string(Sql.type(column.type())));
     }

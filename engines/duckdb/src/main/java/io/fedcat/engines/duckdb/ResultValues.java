@@ -6,8 +6,12 @@ import java.sql.Blob;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Timestamp;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
+import java.time.ZoneId;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,20 +21,37 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the driver's values into the ones that the stores use, so that callers meet no JDBC class. */
 final class ResultValues {
+    /** The Julian calendar of a {@link Timestamp} lacks the ten days before these, and moves them onto these. */
+    private static final LocalDate FIRST_GREGORIAN_DAY = LocalDate.of(1582, 10, 15);
+
+    private static final int SKIPPED_DAYS = 10;
+
     private ResultValues() {}
 
+    /** The driver's objects for timestamps have passed through the JVM's time zone, and may have changed on the way. */
     static @Nullable Object read(ResultSet rows, int column) throws SQLException {
         Object value = rows.getObject(column);
-        // A Timestamp has passed through the local time zone and the Julian calendar, and may have changed on the way.
-        return value instanceof Timestamp ? rows.getObject(column, LocalDateTime.class) : convert(value);
+        if (value instanceof OffsetDateTime && isPlainTimestamp(rows, column)) {
+            return Instant.EPOCH.plus(rows.getLong(column), ChronoUnit.MICROS);
+        }
+        return value instanceof Timestamp && isPlainTimestamp(rows, column)
+                ? rows.getObject(column, LocalDateTime.class)
+                : convert(value);
+    }
+
+    /** A union or a variant that holds a timestamp gives the same object, but no way to the number behind it. */
+    private static boolean isPlainTimestamp(ResultSet rows, int column) throws SQLException {
+        return rows.getMetaData().getColumnTypeName(column).startsWith("TIMESTAMP");
     }
 
     private static @Nullable Object convert(@Nullable Object value) throws SQLException {
-        if (value instanceof OffsetDateTime time) {
-            return time.toInstant();
+        if (value instanceof OffsetDateTime nested) {
+            requireFixedOffset();
+            return nested.toInstant();
         }
         if (value instanceof Timestamp nested) {
-            return nested.toLocalDateTime();
+            requireFixedOffset();
+            return requireUnambiguous(nested);
         }
         if (value instanceof Blob blob) {
             return ByteBuffer.wrap(blob.getBytes(1, (int) blob.length()));
@@ -53,5 +74,24 @@ final class ResultValues {
             return entries;
         }
         return value;
+    }
+
+    /** The driver gives a nested timestamp only as local time, where clock changes skip some hours and repeat others. */
+    private static void requireFixedOffset() throws SQLException {
+        if (!ZoneId.systemDefault().getRules().isFixedOffset()) {
+            throw new SQLException("a timestamp inside a list, struct or map cannot be read exactly in this JVM's time"
+                    + " zone; start it with -Duser.timezone=UTC, or cast the column to varchar");
+        }
+    }
+
+    private static LocalDateTime requireUnambiguous(Timestamp nested) throws SQLException {
+        LocalDateTime time = nested.toLocalDateTime();
+        long day = ChronoUnit.DAYS.between(FIRST_GREGORIAN_DAY, time.toLocalDate());
+        // The driver drops the era, so a year before 1 does not convert back to the same timestamp.
+        if ((day >= 0 && day < SKIPPED_DAYS) || !Timestamp.valueOf(time).equals(nested)) {
+            throw new SQLException("a timestamp inside a list, struct or map cannot be read exactly if it is before the"
+                    + " year 1 or in October 1582; cast the column to varchar");
+        }
+        return time;
     }
 }

@@ -6,33 +6,60 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.util.ByteArrayBuilder;
+import io.fedcat.model.codec.Utf8;
+import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.schema.ColumnType;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A log's records as JSON objects, whose keys are the mapping's fields. A missing key is null, and keys that no column
- * is mapped to are ignored. A value is a JSON number or boolean, or {@link Values text}. It is safe for any number of
- * threads.
+ * A log's records as JSON objects in UTF-8, whose keys are the mapping's fields. A field with dots, such as
+ * {@code route.origin}, is the key of exactly that name if the record has one, and otherwise a path through nested
+ * objects. A missing field is null, and keys that no column is mapped to are ignored. A value is a JSON number or
+ * boolean, or {@link Values text}. It is safe for any number of threads.
  */
 public final class JsonRecords {
     private static final JsonFactory JSON = new JsonFactory();
 
-    /** Stands for an object or an array, which fits no column. */
-    private static final Object NESTED = List.of("...");
+    /** What a record may hold for a field besides a value. The last two fit no column, and name themselves in errors. */
+    private enum Special {
+        NULL("null"),
+        NESTED("an object or an array"),
+        REPEATED("two values under one key");
+
+        private final String description;
+
+        Special(String description) {
+            this.description = description;
+        }
+
+        @Override
+        public String toString() {
+            return description;
+        }
+    }
 
     private final Projection projection;
 
     private final Map<String, Integer> columnByKey = new HashMap<>();
 
+    /** Each beginning of a field that a dot follows. Only the objects at these paths are looked into. */
+    private final Set<String> parents = new HashSet<>();
+
     public JsonRecords(Projection projection) {
         this.projection = projection;
         for (int i = 0; i < projection.size(); i++) {
-            columnByKey.put(projection.fields().get(i).name(), i);
+            String field = projection.fields().get(i).name();
+            columnByKey.put(field, i);
+            for (int dot = field.indexOf('.'); dot >= 0; dot = field.indexOf('.', dot + 1)) {
+                parents.add(field.substring(0, dot));
+            }
         }
     }
 
@@ -42,25 +69,26 @@ public final class JsonRecords {
      * @throws io.fedcat.stores.error.MisfitException if it is not one JSON object, or does not fit the columns
      */
     public Row decode(int lane, long position, byte[] bytes, int offset, int length) {
+        if (!isUtf8(bytes, offset, length)) {
+            throw projection.misfit(lane, position, "expected JSON in UTF-8; found other bytes");
+        }
         @Nullable Object[] values = new Object[projection.size()];
+        @Nullable Object[] nested = parents.isEmpty() ? values : new Object[projection.size()];
         try (JsonParser json = JSON.createParser(bytes, offset, length)) {
             if (json.nextToken() != JsonToken.START_OBJECT) {
                 throw projection.misfit(lane, position, "expected a JSON object; found something else");
             }
-            for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
-                json.nextToken();
-                Integer column = columnByKey.get(key);
-                if (column != null) {
-                    values[column] = read(json, projection.columns().get(column).type());
-                }
-                json.skipChildren();
-            }
+            readObject(json, "", values, nested);
             if (json.nextToken() != null) {
                 throw projection.misfit(lane, position, "expected one JSON object; found more after it");
             }
         } catch (IOException e) {
             String detail = e instanceof JsonProcessingException syntax ? syntax.getOriginalMessage() : e.toString();
             throw projection.misfit(lane, position, "expected JSON; " + detail);
+        }
+        for (int i = 0; i < values.length; i++) {
+            Object found = values[i] == null ? nested[i] : values[i];
+            values[i] = found == Special.NULL ? null : found;
         }
         projection.fit(lane, position, values);
         return Row.of(new Origin(projection.source(), lane, position), position, values);
@@ -85,9 +113,44 @@ public final class JsonRecords {
         return bytes.toByteArray();
     }
 
-    private static @Nullable Object read(JsonParser json, ColumnType type) throws IOException {
+    /** Jackson turns some invalid UTF-8 into characters, and takes a record that begins with a zero for UTF-16. */
+    private static boolean isUtf8(byte[] bytes, int offset, int length) {
+        try {
+            return Utf8.decode(bytes, offset, offset + length).lastIndexOf(0, 1) < 0;
+        } catch (CatalogException invalid) {
+            return false;
+        }
+    }
+
+    /**
+     * Reads the object that the parser has just entered.
+     *
+     * @param prefix the object's path and a dot, or nothing for the record itself
+     * @param own receives what the object's own keys hold, by column
+     * @param nested receives what the objects inside it hold
+     */
+    private void readObject(JsonParser json, String prefix, @Nullable Object[] own, @Nullable Object[] nested)
+            throws IOException {
+        for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
+            String path = prefix.isEmpty() ? key : prefix + key;
+            JsonToken token = json.nextToken();
+            Integer column = columnByKey.get(path);
+            if (column != null) {
+                own[column] = own[column] == null
+                        ? read(json, projection.columns().get(column).type())
+                        : Special.REPEATED;
+            }
+            if (token == JsonToken.START_OBJECT && parents.contains(path)) {
+                readObject(json, path + ".", nested, nested);
+            } else {
+                json.skipChildren();
+            }
+        }
+    }
+
+    private static Object read(JsonParser json, ColumnType type) throws IOException {
         return switch (json.currentToken()) {
-            case VALUE_NULL -> null;
+            case VALUE_NULL -> Special.NULL;
             case VALUE_TRUE, VALUE_FALSE -> json.getBooleanValue();
             case VALUE_STRING -> json.getText();
             case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT ->
@@ -96,7 +159,7 @@ public final class JsonRecords {
                     case FLOAT, DOUBLE, DECIMAL -> json.getText();
                     default -> json.getNumberValue();
                 };
-            default -> NESTED;
+            default -> Special.NESTED;
         };
     }
 

@@ -93,7 +93,7 @@ public final class Projection {
                 if (stored != null && fields.get(i).wasFloatAt(lane, position)) {
                     values[i] = widenedFloat(stored, column.type());
                 } else {
-                    values[i] = stored == null ? null : Values.fit(stored, column.type());
+                    values[i] = stored == null ? null : Values.fitStored(stored, column.type());
                 }
             } catch (IllegalArgumentException e) {
                 throw misfit(lane, position, "in column '%s', %s".formatted(column.name(), e.getMessage()));

@@ -4,6 +4,8 @@ import com.ethlo.time.DateTime;
 import com.ethlo.time.ITU;
 import io.fedcat.model.schema.ColumnType;
 import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
 import java.nio.ByteBuffer;
 import java.time.DateTimeException;
 import java.time.Instant;
@@ -11,9 +13,14 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.OffsetDateTime;
+import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
+import java.time.temporal.Temporal;
+import java.util.Arrays;
 import java.util.Base64;
+import java.util.Set;
 import java.util.UUID;
+import java.util.regex.Pattern;
 
 /**
  * The value of each column type in Java, and as text.
@@ -24,7 +31,7 @@ import java.util.UUID;
  * float, double Float, Double   1.5, NaN, -Infinity
  * decimal(P,S)  BigDecimal      12.50                         always of scale S
  * date          LocalDate       2027-01-04                    years 1 to 9999, as in timestamps
- * time          LocalTime       16:30:00.123456               cut to microseconds, as are timestamps
+ * time          LocalTime       16:30:00.123456               whole microseconds, as in timestamps
  * timestamp     LocalDateTime   2027-01-04T16:30:00
  * timestamptz   Instant         2027-01-04T16:30:00+01:00
  * string        String                                        no unpaired surrogates
@@ -35,10 +42,13 @@ import java.util.UUID;
  * The limits are those that every store and engine can keep, so a value is the same wherever its row is.
  */
 public final class Values {
-    private static final int UUID_LENGTH = 36;
+    private static final Pattern UUID_TEXT = Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+    private static final Set<String> NOT_FINITE = Set.of("NaN", "Infinity", "+Infinity", "-Infinity");
+    private static final Double NEGATIVE_ZERO = -0.0;
+    private static final int NANOS_PER_MICRO = 1000;
     private static final int LAST_YEAR = 9999;
     private static final Instant FIRST_INSTANT = Instant.parse("0001-01-01T00:00:00Z");
-    private static final Instant LAST_INSTANT = Instant.parse("9999-12-31T23:59:59.999999Z");
+    private static final Instant LAST_INSTANT = Instant.parse("9999-12-31T23:59:59.999999999Z");
 
     private Values() {}
 
@@ -49,11 +59,23 @@ public final class Values {
      * @throws IllegalArgumentException if there is none
      */
     public static Object fit(Object value, ColumnType type) {
-        try {
-            return convert(value instanceof String text ? parse(text, type) : value, type);
-        } catch (IllegalArgumentException | ArithmeticException | DateTimeException | ClassCastException e) {
-            throw new IllegalArgumentException("expected %s; found '%.100s'".formatted(type, text(value)), e);
+        Object exact = fitExactly(value, type);
+        if (exact instanceof Temporal time && nanosBeyondMicros(time) != 0) {
+            throw new IllegalArgumentException(
+                    "expected %s in whole microseconds; found '%.100s'".formatted(type, text(value)));
         }
+        return exact;
+    }
+
+    /**
+     * As {@link #fit}, for a value that a store already holds. A time is cut to microseconds instead of refused: most
+     * producers' clocks give nanoseconds, a log's record cannot be changed, and no wider type could make it readable.
+     */
+    static Object fitStored(Object value, ColumnType type) {
+        Object exact = fitExactly(value, type);
+        return exact instanceof Temporal time && nanosBeyondMicros(time) != 0
+                ? time.minus(nanosBeyondMicros(time), ChronoUnit.NANOS)
+                : exact;
     }
 
     /** The text from which {@link #fit} makes the same value again. */
@@ -71,21 +93,54 @@ public final class Values {
         return bytes;
     }
 
+    private static int nanosBeyondMicros(Temporal time) {
+        return time instanceof LocalDate ? 0 : time.get(ChronoField.NANO_OF_SECOND) % NANOS_PER_MICRO;
+    }
+
+    private static Object fitExactly(Object value, ColumnType type) {
+        try {
+            return convert(value instanceof String text ? parse(text, type) : value, type);
+        } catch (IllegalArgumentException | ArithmeticException | DateTimeException | ClassCastException e) {
+            throw new IllegalArgumentException("expected %s; found '%.100s'".formatted(type, text(value)), e);
+        }
+    }
+
     private static Object parse(String text, ColumnType type) {
         return switch (type.kind()) {
             case BOOLEAN -> require(text.equals("true"), text.equals("true") || text.equals("false"));
-            case INT, LONG -> Long.valueOf(text);
-            case FLOAT -> finiteUnlessNamed(Float.valueOf(text), text);
-            case DOUBLE -> finiteUnlessNamed(Double.valueOf(text), text);
-            case DECIMAL -> new BigDecimal(text);
+            case INT, LONG -> Long.valueOf(numeral(text));
+            case FLOAT -> finiteUnlessNamed(Float.valueOf(numeral(text)), text);
+            case DOUBLE -> finiteUnlessNamed(Double.valueOf(numeral(text)), text);
+            case DECIMAL -> new BigDecimal(numeral(text));
             case DATE -> LocalDate.parse(text);
             case TIME -> LocalTime.parse(text);
             case TIMESTAMP -> parseTimestamp(text, false).toLocalDatetime();
             case TIMESTAMPTZ -> parseTimestamp(text, true).toOffsetDatetime();
             case STRING -> text;
-            case UUID -> UUID.fromString(require(text, text.length() == UUID_LENGTH));
-            case BINARY -> Base64.getDecoder().decode(text);
+            case UUID -> UUID.fromString(require(text, UUID_TEXT.matcher(text).matches()));
+            case BINARY -> parseBase64(text);
         };
+    }
+
+    /** The JDK's parsers also take other scripts' digits, spaces, hexadecimal and suffixes such as the d of "5d". */
+    private static String numeral(String text) {
+        for (int i = 0; i < text.length(); i++) {
+            char c = text.charAt(i);
+            if ((c < '0' || c > '9') && "+-.eE".indexOf(c) < 0) {
+                return require(text, NOT_FINITE.contains(text));
+            }
+        }
+        return text;
+    }
+
+    /** The JDK's decoder ignores the spare bits of the last character, so it would read two texts as one value. */
+    private static byte[] parseBase64(String text) {
+        byte[] bytes = Base64.getDecoder().decode(text);
+        byte[] lastGroup = Arrays.copyOfRange(bytes, bytes.length - bytes.length % 3, bytes.length);
+        return require(
+                bytes,
+                text.replace("=", "")
+                        .endsWith(Base64.getEncoder().withoutPadding().encodeToString(lastGroup)));
     }
 
     /** The JDK's own parser took as long as all the rest of a record. */
@@ -98,14 +153,14 @@ public final class Values {
     private static Object convert(Object value, ColumnType type) {
         return switch (type.kind()) {
             case BOOLEAN -> (Boolean) value;
-            case INT -> value instanceof Integer ? value : Integer.valueOf(Math.toIntExact((Long) value));
-            case LONG -> value instanceof Integer narrow ? Long.valueOf(narrow) : (Long) value;
+            case INT -> value instanceof Integer ? value : Integer.valueOf(Math.toIntExact(toLong(value)));
+            case LONG -> toLong(value);
             case FLOAT -> rounded((Number) value, ((Number) value).floatValue());
             case DOUBLE -> rounded((Number) value, ((Number) value).doubleValue());
             case DECIMAL -> toDecimal((Number) value, type);
             case DATE -> require(value, isKept(((LocalDate) value).getYear()));
-            case TIME -> ((LocalTime) value).truncatedTo(ChronoUnit.MICROS);
-            case TIMESTAMP -> toTimestamp((LocalDateTime) value);
+            case TIME -> (LocalTime) value;
+            case TIMESTAMP -> require(value, isKept(((LocalDateTime) value).getYear()));
             case TIMESTAMPTZ -> toInstant(value instanceof OffsetDateTime time ? time.toInstant() : (Instant) value);
             case STRING -> require(value, isWellFormed((String) value));
             case UUID -> (UUID) value;
@@ -114,19 +169,31 @@ public final class Values {
         };
     }
 
+    /** JSON's -0 arrives as a double, since no whole number could keep its sign for a column of doubles. */
+    private static Long toLong(Object value) {
+        return value instanceof Integer || NEGATIVE_ZERO.equals(value)
+                ? Long.valueOf(((Number) value).longValue())
+                : (Long) value;
+    }
+
+    private static boolean isBinary(Number number) {
+        return number instanceof Float || number instanceof Double;
+    }
+
     private static Number finiteUnlessNamed(Number number, String text) {
         return require(number, !Double.isInfinite(number.doubleValue()) || text.endsWith("Infinity"));
     }
 
     /** No finite number may round to an infinity. */
     private static Number rounded(Number exact, Number rounded) {
-        boolean wasInfinite =
-                (exact instanceof Float || exact instanceof Double) && Double.isInfinite(exact.doubleValue());
+        boolean wasInfinite = isBinary(exact) && Double.isInfinite(exact.doubleValue());
         return require(rounded, wasInfinite || !Double.isInfinite(rounded.doubleValue()));
     }
 
     private static BigDecimal toDecimal(Number number, ColumnType type) {
-        BigDecimal exact = number instanceof BigDecimal decimal ? decimal : new BigDecimal(number.toString());
+        BigDecimal exact = isBinary(number)
+                ? shortestDecimal(number)
+                : number instanceof BigDecimal decimal ? decimal : new BigDecimal(number.toString());
         // Checked before rescaling, which would take minutes for a number such as 1e999999999.
         BigDecimal shortest = exact.stripTrailingZeros();
         long wholeDigits = shortest.signum() == 0 ? 0 : (long) shortest.precision() - shortest.scale();
@@ -134,13 +201,23 @@ public final class Values {
         return require(shortest, fits).setScale(type.scale());
     }
 
-    private static LocalDateTime toTimestamp(LocalDateTime time) {
-        return require(time, isKept(time.getYear())).truncatedTo(ChronoUnit.MICROS);
+    /**
+     * The decimal of the fewest digits that stands for a float or a double. Their {@code toString} would not do, since
+     * it gives more digits on some JDKs than on others.
+     */
+    private static BigDecimal shortestDecimal(Number binary) {
+        BigDecimal exact = new BigDecimal(binary.doubleValue());
+        for (int digits = 1; ; digits++) {
+            BigDecimal decimal = exact.round(new MathContext(digits, RoundingMode.HALF_EVEN));
+            double readBack = binary instanceof Float ? decimal.floatValue() : decimal.doubleValue();
+            if (readBack == binary.doubleValue()) {
+                return decimal;
+            }
+        }
     }
 
     private static Instant toInstant(Instant time) {
-        Instant cut = time.truncatedTo(ChronoUnit.MICROS);
-        return require(cut, !cut.isBefore(FIRST_INSTANT) && !cut.isAfter(LAST_INSTANT));
+        return require(time, !time.isBefore(FIRST_INSTANT) && !time.isAfter(LAST_INSTANT));
     }
 
     private static boolean isKept(int year) {

@@ -1,5 +1,6 @@
 package io.fedcat.stores.row;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
@@ -16,6 +17,7 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.error.MisfitException;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -80,6 +82,23 @@ class JsonRecordsTest {
             string       | "half \\ud83d of a pair"
             uuid         | "1-1-1-1-1"
             binary       | "not base64"
+            binary       | "QR=="
+            uuid         | "123e456-7e89b-12d3-a456-426614174000"
+            uuid         | "+23e4567-e89b-12d3-a456-426614174000"
+            uuid         | "١23e4567-e89b-12d3-a456-426614174000"
+            double       | "5d"
+            float        | "5f"
+            double       | "0x1p3"
+            double       | " 5"
+            double       | "-NaN"
+            long         | "١٢"
+            decimal(4,2) | "１２"
+            date         | "٢٠٢٧-01-04"
+            timestamptz  | "2027-01-04T16:30:6٠Z"
+            timestamptz  | "2016-12-31T23:59:60Z"
+            timestamp    | "2027-01-04"
+            long         | 1,"v":2
+            long         | null,"v":2
             """)
     void refusesRatherThanChanges(String type, String json) {
         assertThatExceptionOfType(MisfitException.class)
@@ -91,6 +110,35 @@ class JsonRecordsTest {
     @ValueSource(strings = {"", "7", "[{\"v\":1}]", "{\"v\":1", "{\"v\":1}{\"v\":2}", "{}", "{\"v\":null}"})
     void refusesWhatIsNotOneObjectWithAKey(String record) {
         assertThatExceptionOfType(MisfitException.class).isThrownBy(() -> decode(oneColumn("int", true), record));
+    }
+
+    /** An overlong slash, a surrogate pair in two halves, a code point beyond Unicode, and Latin-1. */
+    @ParameterizedTest
+    @ValueSource(strings = {"c0af", "e080af", "eda0bdedb880", "f4908080", "e1"})
+    void refusesBytesThatAreNotUtf8(String hex) {
+        String text = new String(HexFormat.of().parseHex(hex), ISO_8859_1);
+        byte[] record = ("{\"v\":\"" + text + "\"}").getBytes(ISO_8859_1);
+
+        assertThatExceptionOfType(MisfitException.class)
+                .isThrownBy(() -> new JsonRecords(oneColumn("string", false)).decode(2, 9, record, 0, record.length))
+                .withMessageContaining("UTF-8");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {"route":{"stops":[{"port":9}],"origin":{"port":1}},"port":8}  | 1
+            {"route":{"origin.port":2}}                                    | 2
+            {"route.origin.port":3}                                        | 3
+            {"route":{"origin":{"port":1}},"route.origin.port":4}          | 4
+            {"route.origin.port":null,"route":{"origin":{"port":1}}}       |
+            {"route":{"origin":null},"origin":{"port":9}}                  |
+            {"route":[{"origin":{"port":9}}]}                              |
+            """)
+    void aFieldWithDotsIsAKeyOfThatNameOrElseAPath(String record, @Nullable Long expected) {
+        Column port = column(1, "port", "long", false);
+        Projection columns = ofLog(MarkChain.NONE, List.of(new Field(1, "route.origin.port", 1, true)), port);
+
+        assertThat(decode(columns, record).get(0)).isEqualTo(expected);
     }
 
     @Test
@@ -126,6 +174,10 @@ class JsonRecordsTest {
         List<Field> fields = Stream.of(columns)
                 .map(column -> new Field(column.id(), column.name().substring(0, 1), 1, false))
                 .toList();
+        return ofLog(marks, fields, columns);
+    }
+
+    private static Projection ofLog(MarkChain marks, List<Field> fields, Column... columns) {
         Source log = new Source("log", SourceKind.LOG, "/log", 0, fields, LaneBounds.NONE, marks);
         return Projection.all(
                 new Table(TableName.parse("a.b"), 1, 1, new Schema(1, List.of(columns)), List.of(log)), log);

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import io.fedcat.model.schema.ColumnType;
 import java.math.BigDecimal;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ValuesTest {
@@ -17,5 +19,24 @@ class ValuesTest {
 
         assertThatIllegalArgumentException().isThrownBy(() -> Values.fit(new BigDecimal("1e400"), type));
         assertThat(Values.fit(Double.NEGATIVE_INFINITY, type)).hasToString("-Infinity");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "time, 16:30:00.1234567",
+        "timestamp, 2027-01-04T16:30:00.000000001",
+        "timestamptz, 2027-01-04T16:30:00.123456789Z"
+    })
+    void aTimeThatIsFinerThanAMicrosecondIsRefused(String type, String text) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> Values.fit(text, ColumnType.parse(type)))
+                .withMessageContaining("microsecond");
+    }
+
+    /** JDK 17 prints 2e23 as 1.9999999999999998E23, and the JDK that Trino runs on does not. */
+    @Test
+    void aDoubleBecomesTheSameDecimalOnEveryJdk() {
+        assertThat(Values.fit(2e23, ColumnType.decimal(38, 0))).isEqualTo(new BigDecimal("2e23").setScale(0));
+        assertThat(Values.fit(12.34f, ColumnType.decimal(9, 6))).isEqualTo(new BigDecimal("12.340000"));
     }
 }

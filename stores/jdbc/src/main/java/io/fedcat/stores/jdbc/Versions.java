@@ -54,7 +54,7 @@ final class Versions {
                     .formatted(columns.source()));
         }
         sql.executeEach(
-                "INSERT INTO versions (fedcat_since, %s) VALUES (%d, %s)"
+                "INSERT INTO versions (fedcat_since, %s) VALUES (%s, %s)"
                         .formatted(
                                 String.join(", ", names),
                                 next.base() + 1,
@@ -87,7 +87,7 @@ final class Versions {
                 SELECT %s FROM versions
                 WHERE fedcat_position >= ? AND fedcat_position < ?
                     AND fedcat_since <= ? AND (fedcat_until IS NULL OR fedcat_until > ?) %s
-                ORDER BY fedcat_position LIMIT %d""".formatted(String.join(", ", select(columns)), conditions, limit);
+                ORDER BY fedcat_position LIMIT %s""".formatted(String.join(", ", select(columns)), conditions, limit);
         return sql.query(row -> StoredRow.read(row, columns.size(), sql.dialect()), query, parameters.toArray());
     }
 

@@ -13,6 +13,7 @@ import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import org.apache.spark.sql.catalyst.util.DateTimeUtils;
 import org.apache.spark.sql.connector.expressions.Literal;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** Column types and values as Spark has them. It has no UUIDs, and its times are not yet switched on, so both are strings. */
 public final class SparkTypes {
     /** Of one width, so that equal times are equal strings. */
-    private static final DateTimeFormatter TIME = DateTimeFormatter.ofPattern("HH:mm:ss.SSSSSS");
+    private static final DateTimeFormatter TIME = DateTimeFormatter.ofPattern("HH:mm:ss.SSSSSS", Locale.ROOT);
 
     private SparkTypes() {}
 

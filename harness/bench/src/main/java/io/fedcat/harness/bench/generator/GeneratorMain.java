@@ -2,6 +2,7 @@ package io.fedcat.harness.bench.generator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fedcat.model.ProcessDefaults;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.CatalogException;
 import java.io.EOFException;
@@ -25,6 +26,7 @@ public final class GeneratorMain {
     }
 
     public static void main(String[] arguments) throws IOException {
+        ProcessDefaults.pin();
         try (Link link = new Link(new Socket(arguments[0], Integer.parseInt(arguments[1])))) {
             new GeneratorMain(link).serve(Json.read(arguments[2].getBytes(UTF_8), Seats.class));
         } catch (EOFException | SocketException hungUp) {

@@ -59,7 +59,7 @@ final class Checksums {
             tail = tail(parts, footer);
             file.write(tail);
         }
-        String suffix = ".crc32c-%d-%08x.parquet".formatted(tail.length, of(tail, tail.length));
+        String suffix = ".crc32c-%s-%08x.parquet".formatted(tail.length, of(tail, tail.length));
         Path named = path.resolveSibling(path.getFileName().toString().replace(".parquet", suffix));
         return Files.move(path, named, StandardCopyOption.ATOMIC_MOVE);
     }

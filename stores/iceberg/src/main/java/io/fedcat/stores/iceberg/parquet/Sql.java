@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.Properties;
 import java.util.function.Function;
@@ -41,7 +42,16 @@ final class Sql {
         settings.setProperty("autoinstall_known_extensions", "false");
         settings.setProperty("autoload_known_extensions", "false");
         settings.setProperty(DuckDBDriver.JDBC_STREAM_RESULTS, Boolean.toString(streaming));
-        return DriverManager.getConnection("jdbc:duckdb:", settings).unwrap(DuckDBConnection.class);
+        DuckDBConnection database =
+                DriverManager.getConnection("jdbc:duckdb:", settings).unwrap(DuckDBConnection.class);
+        try (Statement sql = database.createStatement()) {
+            // Otherwise a timestamp that a file holds without a zone would be read in the process's zone.
+            sql.execute("SET GLOBAL TimeZone = 'UTC'");
+        } catch (SQLException e) {
+            database.close();
+            throw e;
+        }
+        return database;
     }
 
     static String readParquet(List<String> paths, List<FileField> fields) {

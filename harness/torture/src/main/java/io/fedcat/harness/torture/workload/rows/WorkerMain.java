@@ -10,6 +10,7 @@ import io.fedcat.harness.torture.history.Cargo;
 import io.fedcat.harness.torture.history.Pace;
 import io.fedcat.harness.torture.workload.Dice;
 import io.fedcat.harness.torture.workload.Tables;
+import io.fedcat.model.ProcessDefaults;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.table.LaneBounds;
@@ -64,6 +65,7 @@ public final class WorkerMain {
     private WorkerMain() {}
 
     public static void main(String[] arguments) throws IOException {
+        ProcessDefaults.pin();
         // The run notices a process that ends, but would not notice a thread that does.
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> {
             failure.printStackTrace(System.err);

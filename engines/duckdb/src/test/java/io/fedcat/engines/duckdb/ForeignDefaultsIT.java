@@ -1,0 +1,106 @@
+package io.fedcat.engines.duckdb;
+
+import static io.fedcat.engines.duckdb.TestCatalog.row;
+import static io.fedcat.engines.duckdb.TestTable.FILES;
+import static io.fedcat.engines.duckdb.TestTable.LOG;
+import static io.fedcat.engines.duckdb.TestTable.ROWS;
+import static java.time.ZoneOffset.UTC;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fedcat.workers.correct.Correction;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TimeZone;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Stores, workers and the engine also run in other people's JVMs, whose time zone and locale must change no value. */
+@Timeout(120)
+class ForeignDefaultsIT {
+    @RegisterExtension
+    static final TestCatalog CATALOG = new TestCatalog();
+
+    private static final long HOURS_OF_2027 = 365 * 24;
+
+    private final Locale usualLocale = Locale.getDefault();
+    private final TimeZone usualZone = TimeZone.getDefault();
+
+    @AfterEach
+    void restoreDefaults() {
+        Locale.setDefault(usualLocale);
+        TimeZone.setDefault(usualZone);
+    }
+
+    /** Arabic and Thai digits, the Buddhist calendar, the Turkish dotless i, and decimal commas. */
+    @ParameterizedTest
+    @CsvSource({
+        "arabic, ar-EG-u-nu-arab, America/New_York",
+        "thai, th-TH-u-ca-buddhist-nu-thai, Australia/Lord_Howe",
+        "turkish, tr-TR, Europe/Berlin"
+    })
+    void everyHourOfAYearReadsTheSameInEveryStore(String name, String locale, String zone) {
+        Locale.setDefault(Locale.forLanguageTag(locale));
+        TimeZone.setDefault(TimeZone.getTimeZone(zone));
+        TestTable table =
+                CATALOG.create("t." + name, "INSTANT timestamptz", "wall timestamp", "day date", "fee decimal(9,2)");
+        table.put(
+                LOG,
+                0,
+                HOURS_OF_2027 + 1,
+                id -> Map.of(
+                        "instant",
+                        hour(id).toInstant(UTC),
+                        "wall",
+                        hour(id),
+                        "day",
+                        hour(id).toLocalDate(),
+                        "fee",
+                        "1.25"));
+        List<List<@Nullable Object>> expected = LongStream.range(0, HOURS_OF_2027)
+                .mapToObj(id -> row(hour(id).toInstant(UTC), hour(id), hour(id).toLocalDate(), new BigDecimal("1.25")))
+                .toList();
+        String query = "SELECT instant, wall, day, fee FROM t." + name + " WHERE year(instant) = 2027 ORDER BY id";
+
+        assertThat(CATALOG.query(query)).as("in the log").containsExactlyElementsOf(expected);
+        table.move(LOG, ROWS);
+        table.correct(Correction.deletion(Map.of("id", HOURS_OF_2027)));
+        assertThat(CATALOG.query(query)).as("in the row store").containsExactlyElementsOf(expected);
+        table.move(ROWS, FILES);
+        table.foldAndCompact();
+        assertThat(CATALOG.query(query)).as("in files").containsExactlyElementsOf(expected);
+    }
+
+    @Test
+    void aNestedTimestampIsRightOrRefused() {
+        String repeatedHour = "SELECT {t: TIMESTAMPTZ '2027-11-07 06:30:00Z'}";
+        TimeZone.setDefault(TimeZone.getTimeZone(UTC));
+        assertThat(CATALOG.query(repeatedHour))
+                .containsExactly(row(Map.of("t", Instant.parse("2027-11-07T06:30:00Z"))));
+        assertThat(CATALOG.query("SELECT [TIMESTAMP '0001-01-01']"))
+                .containsExactly(row(List.of(LocalDate.of(1, 1, 1).atStartOfDay())));
+        assertThatThrownBy(() -> CATALOG.query("SELECT [TIMESTAMP '1582-10-10']"))
+                .hasMessageContaining("varchar");
+        assertThatThrownBy(() -> CATALOG.query("SELECT [TIMESTAMP '0005-01-01 (BC)']"))
+                .hasMessageContaining("varchar");
+
+        TimeZone.setDefault(TimeZone.getTimeZone("America/New_York"));
+        assertThatThrownBy(() -> CATALOG.query(repeatedHour)).hasMessageContaining("user.timezone");
+    }
+
+    private static LocalDateTime hour(long id) {
+        return LocalDate.of(2027, 1, 1).atStartOfDay().plus(Duration.ofHours(id));
+    }
+}

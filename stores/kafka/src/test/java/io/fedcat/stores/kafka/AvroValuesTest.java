@@ -1,0 +1,110 @@
+package io.fedcat.stores.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.table.Field;
+import io.fedcat.model.table.MarkChain;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.contract.Fixture;
+import io.fedcat.stores.error.MisfitException;
+import io.fedcat.stores.row.Projection;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.apache.avro.Schema;
+import org.apache.avro.SchemaNormalization;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Avro's values, given as the bytes that a producer sends. A number is a zigzag varint, so 01 is -1 and 02 is 1. */
+@SuppressWarnings("NullAway.Init") // JUnit fills the field.
+class AvroValuesTest {
+    private static final String ROUTE = """
+            ["null", {"type": "record", "name": "Route", "fields": [
+              {"name": "origin", "type": {"type": "map", "values": "long"}}]}]""";
+
+    @TempDir
+    Path dir;
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            long, timestamp-millis,       01,   timestamptz, 1969-12-31T23:59:59.999Z
+            long, timestamp-micros,       01,   timestamptz, 1969-12-31T23:59:59.999999Z
+            long, timestamp-nanos,        cf0f, timestamptz, 1969-12-31T23:59:59.999999Z
+            long, timestamp-nanos,        d20f, timestamptz, 1970-01-01T00:00:00.000001Z
+            long, local-timestamp-millis, 01,   timestamp,   1969-12-31T23:59:59.999
+            long, local-timestamp-micros, 01,   timestamp,   1969-12-31T23:59:59.999999
+            long, local-timestamp-nanos,  cf0f, timestamp,   1969-12-31T23:59:59.999999
+            int,  time-millis,            02,   time,        00:00:00.001
+            long, time-micros,            02,   time,        00:00:00.000001
+            int,  date,                   01,   date,        1969-12-31
+            """)
+    void eachUnitIsHonoured(String avro, String logical, String hex, String column, String expected)
+            throws IOException {
+        assertThat(read(logical(avro, logical), hex, column, "v")).hasToString(expected);
+    }
+
+    /** The last is the text 1-1-1-1-1. */
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            long,   none,                   02,                   timestamptz
+            long,   timestamp-millis,       02,                   timestamp
+            long,   local-timestamp-millis, 02,                   timestamptz
+            long,   timestamp-millis,       02,                   long
+            int,    time-millis,            01,                   time
+            long,   none,                   8080808010,           int
+            string, none,                   02e1,                 string
+            string, uuid,                   12312d312d312d312d31, uuid
+            """)
+    void aValueThatWouldChangeIsRefused(String avro, String logical, String hex, String column) {
+        assertThatExceptionOfType(MisfitException.class)
+                .isThrownBy(() -> read(logical(avro, logical), hex, column, "v"));
+    }
+
+    @Test
+    void aFieldWithDotsIsAPathThroughRecordsAndMaps() throws IOException {
+        // The union's second branch, then a map of one entry, from "a.b" to 7.
+        String route = "02" + "02" + "06612e62" + "0e" + "00";
+
+        assertThat(read(ROUTE, route, "long", "v.origin.a.b")).isEqualTo(7L);
+        assertThat(read(ROUTE, route, "long", "v.origin.a")).isNull();
+        assertThat(read(ROUTE, "00", "long", "v.origin.a.b")).isNull();
+    }
+
+    private static String logical(String avro, String logical) {
+        return "{\"type\": \"%s\", \"logicalType\": \"%s\"}".formatted(avro, logical);
+    }
+
+    /** Reads a record whose only field is {@code v} into a table's only column. */
+    private @Nullable Object read(String avroType, String hex, String columnType, String field) throws IOException {
+        String written = """
+                {"type": "record", "name": "One", "fields": [{"name": "v", "type": %s}]}""".formatted(avroType);
+        Files.writeString(dir.resolve("one.avsc"), written);
+        ByteArrayOutputStream record = new ByteArrayOutputStream();
+        record.writeBytes(HexFormat.of().parseHex("c301"));
+        long fingerprint = SchemaNormalization.parsingFingerprint64(new Schema.Parser().parse(written));
+        record.writeBytes(HexFormat.of().parseHex(HexFormat.of().toHexDigits(Long.reverseBytes(fingerprint))));
+        record.writeBytes(HexFormat.of().parseHex(hex));
+
+        Table any = Fixture.of(SourceKind.LOG, "kafka://broker/events").table();
+        Source log = any.sources().get(0).with(List.of(new Field(1, field, 1, true)), MarkChain.NONE);
+        List<Column> columns = List.of(new Column(1, "value", ColumnType.parse(columnType), false));
+        Table table = new Table(any.name(), any.id(), 1, new io.fedcat.model.schema.Schema(1, columns), List.of(log));
+        AvroSchemas schemas = new AvroSchemas(Map.of("avro.schema.directory", dir.toString()));
+        return new AvroRecords(Projection.all(table, log), schemas)
+                .decode(0, 0, record.toByteArray())
+                .get(0);
+    }
+}
