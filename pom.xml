@@ -234,6 +234,7 @@
       </properties>
       <modules>
         <module>harness/spark</module>
+        <module>harness/iceberg-spark</module>
         <module>harness/engines</module>
       </modules>
       <build>

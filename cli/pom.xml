@@ -110,5 +110,18 @@
         </plugins>
       </build>
     </profile>
+    <profile>
+      <id>long</id>
+      <dependencies>
+        <!-- It runs as another process, and is here to be built first. -->
+        <dependency>
+          <groupId>io.fedcat</groupId>
+          <artifactId>fedcat-harness-iceberg-spark</artifactId>
+          <version>${project.version}</version>
+          <type>pom</type>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+    </profile>
   </profiles>
 </project>

@@ -856,7 +856,7 @@ components:
       required: [id, metadata, schema_id]
       properties:
         id: {$ref: "#/components/schemas/SnapshotId"}
-        metadata: {type: string, description: "Its metadata file, absolute or relative to the source's location."}
+        metadata: {type: string, description: "Its metadata file, absolute or relative to the source's location. For an attached table it may be `MANIFEST_LIST#table=UUID&rows=N&crc32c=HEX`."}
         schema_id: {$ref: "#/components/schemas/SchemaId"}
     Manifest:
       type: object
@@ -1091,7 +1091,7 @@ components:
           maxProperties: 32768
           additionalProperties: {$ref: "#/components/schemas/Text"}
     ExistingSnapshot:
-      description: The history that a file store already holds.
+      description: A snapshot of somebody else's Iceberg table. The source that shows it takes no hand-off and no fold.
       type: object
       required: [id, metadata]
       properties:
@@ -1117,6 +1117,7 @@ components:
         schema_id: *currentSchema
         source: {$ref: "#/components/schemas/SourceSpec"}
         allow_overlap: {type: boolean, description: States that the positions which the table took from this log now hold other records.}
+        replace: {type: boolean, description: Take the place of the attached Iceberg table of the same name.}
     DetachSource:
       description: Removes a source that shows no rows, and ends its claims.
       type: object
@@ -1126,7 +1127,7 @@ components:
         table: {$ref: "#/components/schemas/TableName"}
         schema_id: *currentSchema
         source: {$ref: "#/components/schemas/Identifier"}
-        discard: {type: boolean, description: "Lets a log go although it shows rows, which then leave the table."}
+        discard: {type: boolean, description: "Lets a log or an attached Iceberg table go although it shows rows, which then leave the table."}
     RelocateSource:
       description: >-
         Gives a source another location that leads to the same data, and keeps its bounds. It ends the source's claims,

@@ -82,4 +82,4 @@ We thought that a source which was attached again could then lose nothing. An in
 One case could not be closed in the store. A row store that is detached and attached again starts at revision 0, in the same
 place as rows that pinned cuts still read. The catalog therefore refuses to use a row store's name twice in one table.
 
-Two catalogs at one location are not guarded against. A cut does not say which catalog it is from.
+Two catalogs at one location were at first not guarded against. [A catalog id](catalog-id.md) now keeps them apart.

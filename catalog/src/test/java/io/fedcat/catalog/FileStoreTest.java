@@ -5,18 +5,26 @@ import static io.fedcat.model.claim.ClaimKind.MOVE;
 import static io.fedcat.model.claim.ClaimKind.WRITE;
 import static io.fedcat.model.error.ErrorCode.FOREIGN_FILE;
 import static io.fedcat.model.error.ErrorCode.SNAPSHOT_MOVED;
+import static io.fedcat.model.error.ErrorCode.SOURCE_NOT_EMPTY;
 import static io.fedcat.model.error.ErrorCode.TOO_MANY_MANIFESTS;
+import static io.fedcat.model.error.ErrorCode.WRONG_SOURCE_KIND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.model.Limits;
+import io.fedcat.model.change.AttachSource;
 import io.fedcat.model.change.Destination;
+import io.fedcat.model.change.DetachSource;
 import io.fedcat.model.change.Fold;
 import io.fedcat.model.change.HandOff;
 import io.fedcat.model.change.SchemaEdit;
+import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.claim.FileToken;
 import io.fedcat.model.retention.Retention;
+import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Snapshot;
+import io.fedcat.model.table.SourceKind;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -114,5 +122,32 @@ class FileStoreTest {
         assertThat(late.stores().get(2).snapshots()).hasSize(1);
         assertThat(late.hasEnded(handOff.token())).isTrue();
         assertThat(late.hasEnded(late.lastToken() + 1)).isFalse();
+    }
+
+    @Test
+    void anAttachedTableTakesNoRowsAndSoCanBeReplacedOrDetached() {
+        f.save(new AttachSource(EVENTS, f.schemaId(), attached("old", 1)));
+        long mover = f.claim("log", MOVE);
+        long folder = f.claim("old", WRITE);
+        Destination into = new Destination.ToFiles("old", FileToken.prefix(mover) + "a", 10);
+
+        f.refuse(
+                WRONG_SOURCE_KIND,
+                new HandOff(EVENTS, "log", mover, f.schemaId(), List.of(f.prefix("log", 0, 10)), into));
+        f.refuse(
+                WRONG_SOURCE_KIND,
+                new Fold(EVENTS, "old", folder, f.schemaId(), 1L, List.of(), 2, FileToken.prefix(folder) + "a"));
+        f.refuse(WRONG_SOURCE_KIND, AttachSource.replacing(EVENTS, f.schemaId(), attached("files", 2)));
+
+        f.save(AttachSource.replacing(EVENTS, f.schemaId(), attached("old", 2)));
+        assertThat(f.table().source("old").files().snapshot()).isEqualTo(new Snapshot(2, "v2.json", f.schemaId()));
+        f.refuse(SOURCE_NOT_EMPTY, new DetachSource(EVENTS, f.schemaId(), "old"));
+        f.save(new DetachSource(EVENTS, f.schemaId(), "old", true));
+        assertThat(f.table().find("old")).isEmpty();
+    }
+
+    private static SourceSpec attached(String name, long snapshot) {
+        SourceSpec.ExistingSnapshot existing = new SourceSpec.ExistingSnapshot(snapshot, "v" + snapshot + ".json");
+        return new SourceSpec(name, SourceKind.FILES, "/old", 0, LaneVector.EMPTY, existing, 0, Map.of());
     }
 }

@@ -27,6 +27,8 @@ import org.apache.iceberg.types.Types.NestedField;
 
 /** Makes a table as its owner would: with Iceberg's own catalog and API, and none of fedcat's code. */
 final class IcebergTables {
+    static final TableIdentifier NAME = TableIdentifier.of("old", "calls");
+
     private IcebergTables() {}
 
     /**
@@ -39,21 +41,12 @@ final class IcebergTables {
 
     /** @param dir for the owner's catalog */
     static String partitionedByPort(Path dir, String warehouse, FileIO io) throws IOException, SQLException {
-        try (JdbcCatalog catalog = new JdbcCatalog(properties -> io, null, true)) {
-            catalog.initialize(
-                    "owner",
-                    Map.of(
-                            "jdbc.schema-version",
-                            "V1",
-                            "uri",
-                            "jdbc:sqlite:" + dir.resolve("catalog.db"),
-                            "warehouse",
-                            warehouse));
+        try (JdbcCatalog catalog = catalog(dir, warehouse, io)) {
             Schema schema = new Schema(
                     NestedField.optional(1, "port", Types.StringType.get()),
                     NestedField.required(2, "number", Types.IntegerType.get()));
             Table table = catalog.createTable(
-                    TableIdentifier.of("old", "calls"),
+                    NAME,
                     schema,
                     PartitionSpec.builderFor(schema).identity("port").build());
             append(dir, table, 1, "Santos");
@@ -63,8 +56,27 @@ final class IcebergTables {
         }
     }
 
+    /** The owner's catalog, for a test that goes on to maintain the table. */
+    static JdbcCatalog catalog(Path warehouse) {
+        return catalog(warehouse, warehouse.toString(), new Disk());
+    }
+
+    private static JdbcCatalog catalog(Path dir, String warehouse, FileIO io) {
+        JdbcCatalog catalog = new JdbcCatalog(properties -> io, null, true);
+        catalog.initialize(
+                "owner",
+                Map.of(
+                        "jdbc.schema-version",
+                        "V1",
+                        "uri",
+                        "jdbc:sqlite:" + dir.resolve("catalog.db"),
+                        "warehouse",
+                        warehouse));
+        return catalog;
+    }
+
     /** Iceberg's own Parquet writer would bring in Hadoop. */
-    private static void append(Path dir, Table table, int number, String port) throws IOException, SQLException {
+    static void append(Path dir, Table table, int number, String port) throws IOException, SQLException {
         Path file = dir.resolve(port + ".parquet");
         try (Connection duckdb = DriverManager.getConnection("jdbc:duckdb:");
                 Statement statement = duckdb.createStatement()) {
@@ -98,7 +110,7 @@ final class IcebergTables {
 
         @Override
         public void deleteFile(String path) {
-            assertThat(new File(path).delete()).isTrue();
+            assertThat(new File(path.replaceFirst("^file:", "")).delete()).isTrue();
         }
     }
 }

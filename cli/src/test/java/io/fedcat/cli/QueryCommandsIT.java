@@ -88,7 +88,7 @@ class QueryCommandsIT extends OnOneNode {
                     .write(List.of(Map.of("id", 3, "port", "Busan", "berth", 7)));
         }
 
-        run("table attach-iceberg port.calls", IcebergTables.partitionedByPort(dir.resolve("iceberg")))
+        run("table attach-iceberg port.calls --absent berth", IcebergTables.partitionedByPort(dir.resolve("iceberg")))
                 .text();
 
         assertThat(run("sql --csv", "FROM port.calls ORDER BY id").text())

@@ -66,6 +66,9 @@ final class Definitions {
     static History.Note attach(Draft draft, AttachSource attach) {
         TableState state = draft.get(attach.table());
         SchemaFit.requireReplaceable(state.table(), attach.schemaId(), draft.version());
+        if (attach.replace()) {
+            state = withoutReplaced(draft, state, attach.source().name());
+        }
         if (attach.source().kind() == SourceKind.ROWS) {
             requireUnusedRowStoreName(state, attach.source().name());
         }
@@ -84,7 +87,8 @@ final class Definitions {
         return new History.Note(
                 "attach_source",
                 0,
-                attach.source().name() + ", of the kind " + attach.source().kind());
+                attach.source().name() + ", of the kind " + attach.source().kind()
+                        + (attach.replace() ? ", replaced" : ""));
     }
 
     static History.Note detach(Draft draft, DetachSource detach) {
@@ -95,11 +99,15 @@ final class Definitions {
         boolean empty = source.bounds() instanceof LaneBounds lanes
                 ? lanes.start().equals(lanes.end())
                 : source.bounds().equals(FileBounds.NONE);
-        if (detach.discard()) {
+        if (detach.discard() && !source.showsAttachedTable()) {
             Continuity.requireKind(source, SourceKind.LOG);
-        } else if (!empty) {
+        } else if (!detach.discard() && !empty) {
             throw ErrorCode.SOURCE_NOT_EMPTY.exception(
-                    "expected '%s' to show no rows; found that it does. Hand them off first", source.name());
+                    "expected '%s' to show no rows; found that it does. %s",
+                    source.name(),
+                    source.showsAttachedTable()
+                            ? "To let them leave the table, detach it with --discard"
+                            : "Hand them off first");
         }
         List<Source> others = table.sources().stream()
                 .filter(other -> !other.name().equals(source.name()))
@@ -187,6 +195,20 @@ final class Definitions {
         }
         LogOverlap.requireNone(state, source);
         return state.with(state.intake().withNewLanes(source, firstLane));
+    }
+
+    /** Only an attached table can be replaced, because only its rows are also kept by somebody else. */
+    private static TableState withoutReplaced(Draft draft, TableState state, String name) {
+        Table table = state.table();
+        if (!table.source(name).showsAttachedTable()) {
+            throw ErrorCode.WRONG_SOURCE_KIND.exception(
+                    "expected to replace an attached Iceberg table; found '%s', which is fedcat's own", name);
+        }
+        draft.endClaims(table.name(), claim -> claim.source().equals(name));
+        List<Source> others = table.sources().stream()
+                .filter(other -> !other.name().equals(name))
+                .toList();
+        return state.with(table.with(table.changedAt(), table.schema(), others)).withMarks(name, Marks.NONE);
     }
 
     /** An alter is spared this check, which reads the whole table. */

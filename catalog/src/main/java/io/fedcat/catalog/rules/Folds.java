@@ -23,7 +23,7 @@ final class Folds {
     static History.Note apply(Draft draft, Fold fold) {
         TableState state = draft.get(fold.table());
         Source source = state.table().source(fold.source());
-        FileBounds files = source.files();
+        FileBounds files = source.writableFiles();
         Fence.require(draft.claims(), fold.token(), state.table(), source, ClaimKind.WRITE);
         requireNewSnapshot(fold, files.snapshot());
         SchemaFit.require(state.table(), source, fold.schemaId());

@@ -77,7 +77,7 @@ final class HandOffs {
     /** It needs no claim on the file store: manifests commute, so movers on different lanes never refuse each other. */
     private static Source addManifest(Table table, HandOff handOff, Destination.ToFiles into) {
         Source target = table.source(into.source());
-        FileBounds files = target.files();
+        FileBounds files = target.writableFiles();
         SchemaFit.require(table, target, handOff.schemaId());
         Fence.requireOwnFile(handOff.token(), into.manifest());
         ManifestList manifests = ManifestList.of(files.manifests());

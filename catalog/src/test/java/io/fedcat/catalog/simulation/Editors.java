@@ -96,11 +96,17 @@ final class Editors {
     Work detach(Table cut, Source source) {
         return new Work(
                 "detach",
-                new DetachSource(cut.name(), cut.schema().id(), source.name()),
+                new DetachSource(cut.name(), cut.schema().id(), source.name(), source.showsAttachedTable()),
                 now -> Work.Verdict.of(hasSameSchema(now, cut), false),
                 after -> {
                     world.claims.end(claim ->
                             claim.table().equals(cut.name()) && claim.source().equals(source.name()));
+                    if (source.showsAttachedTable()) {
+                        world.stores
+                                .visible(source)
+                                .forEach(row -> world.truth(cut.name())
+                                        .delete(row.read(cut.schema(), source).origin()));
+                    }
                     if (source.kind() == SourceKind.ROWS) {
                         world.truth(cut.name()).detachedRowStores.add(source.name());
                     } else if (source.kind() == SourceKind.LOG) {

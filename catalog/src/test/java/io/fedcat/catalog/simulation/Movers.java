@@ -79,7 +79,7 @@ final class Movers {
                 now -> verdict(
                         now,
                         departure,
-                        true,
+                        !isAttached(now, target),
                         fresh
                                 && fileToken == departure.token
                                 && world.isUndisturbed(
@@ -160,12 +160,16 @@ final class Movers {
                         world.stores.unique(),
                         metadata),
                 now -> Work.Verdict.of(
-                        world.claims.covers(token, cut.name(), source, ClaimKind.WRITE),
+                        world.claims.covers(token, cut.name(), source, ClaimKind.WRITE) && !isAttached(now, source),
                         sound
                                 && world.isUndisturbed(now, source, cut.schema().id())
                                 && Objects.equals(
                                         base, now.source(source.name()).files().snapshot())),
                 after -> {});
+    }
+
+    private static boolean isAttached(Table now, Source source) {
+        return now.find(source.name()).filter(Source::showsAttachedTable).isPresent();
     }
 
     /** Now and then a writer offers a file that it wrote under an earlier claim, which the collector may take. */

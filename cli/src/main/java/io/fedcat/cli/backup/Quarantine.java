@@ -57,14 +57,16 @@ final class Quarantine {
 
     /** From here on, what was written to the table after the backup may be erased. */
     void lift(TableName name) {
-        find(name).filter(table -> tables.contains(name)).ifPresent(this::rewindRowStores);
+        find(name).filter(table -> tables.contains(name)).ifPresent(this::takeOverStores);
         catalog.submit(new LiftQuarantine(List.of(name))).join().orThrow();
     }
 
-    private void rewindRowStores(Table table) {
+    private void takeOverStores(Table table) {
         try (Stores stores = new Stores()) {
             for (Source source : table.sources()) {
-                if (source.kind() == SourceKind.ROWS) {
+                if (source.kind() == SourceKind.FILES && !source.showsAttachedTable()) {
+                    stores.files(table, source).fenceBelow(restoredAt);
+                } else if (source.kind() == SourceKind.ROWS) {
                     RowStore rows = stores.rows(table, source);
                     for (int lane = 0; lane < source.lanes().count(); lane++) {
                         rows.rewind(

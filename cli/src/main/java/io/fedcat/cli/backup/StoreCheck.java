@@ -9,12 +9,19 @@ import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.error.StoreException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** What a restored table names that its stores no longer hold. */
 record StoreCheck(TableName table, List<String> missing) {
+    /** How far a mover's clock may be ahead of the clock of the machine that restored. */
+    private static final Duration CLOCK_SKEW = Duration.ofSeconds(10);
+
     /** Reads every row. The version is the restored catalog's first. */
     static StoreCheck of(Stores stores, Table table, long version) {
         List<String> missing = new ArrayList<>();
@@ -26,11 +33,35 @@ record StoreCheck(TableName table, List<String> missing) {
         Verifier.verify(stores, table, Verifier.LanesBegin.AT_THEIR_FIRST_ROW).findings().stream()
                 .filter(finding -> finding.kind() == Finding.Kind.MISSING)
                 .forEach(finding -> missing.add(finding.detail()));
+        for (Source source : table.sources()) {
+            if (source.kind() == SourceKind.FILES && !source.showsAttachedTable()) {
+                useByOldCatalog(stores, table, source, version).ifPresent(missing::add);
+            }
+        }
         return new StoreCheck(table.name(), missing);
     }
 
     boolean passed() {
         return missing.isEmpty();
+    }
+
+    /**
+     * A backup that is restored beside a living catalog names that catalog's stores, and its workers would delete from
+     * them. The restored catalog's first version is the time of the restore in microseconds.
+     */
+    private static Optional<String> useByOldCatalog(Stores stores, Table table, Source files, long version) {
+        Instant restoredAt = Instant.EPOCH.plus(version, ChronoUnit.MICROS);
+        try {
+            return stores.files(table, files)
+                    .lastHandOffBelow(version)
+                    .filter(time -> time.isAfter(restoredAt.plus(CLOCK_SKEW)))
+                    .map(time ->
+                            ("'%s' is still in use: the catalog that was backed up wrote to it at %s, after the restore at %s."
+                                            + " Lifting the quarantine would destroy that catalog's rows")
+                                    .formatted(files.name(), time, restoredAt));
+        } catch (StoreException e) {
+            return Optional.of("'%s' cannot be listed: %s".formatted(files.name(), e.getMessage()));
+        }
     }
 
     /**

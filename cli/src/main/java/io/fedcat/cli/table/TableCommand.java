@@ -30,8 +30,9 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.ExistingLog;
-import io.fedcat.stores.ExistingTable;
+import io.fedcat.stores.OwnLocations;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.attach.ExistingTable;
 import io.fedcat.stores.error.StoreException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -64,6 +65,11 @@ public final class TableCommand extends CatalogCommand {
         List<SourceSpec> sources = table.sources().stream()
                 .map(source -> completed(stores.resolve(source, this::clusterId)))
                 .toList();
+        List<String> attached = sources.stream()
+                .filter(source -> source.snapshot() != null)
+                .map(SourceSpec::location)
+                .toList();
+        sources.forEach(source -> requireOwnLocation(source, locations -> attached));
         report(
                 save(Commit.of(user(), new CreateTable(table.table(), table.columns(), sources))),
                 "Created " + table.table());
@@ -114,40 +120,35 @@ public final class TableCommand extends CatalogCommand {
         SourceSpec source = completed(stores.resolve(given, this::clusterId));
         edit(
                 name,
-                table -> new AttachSource(name, table.schema().id(), source, allowOverlap),
+                table -> {
+                    requireOwnLocation(source, locations -> locations.maintainedByOwners(table));
+                    return new AttachSource(name, table.schema().id(), source, allowOverlap);
+                },
                 "Attached " + source.name());
     }
 
     @Command(
             name = "attach-iceberg",
-            description =
-                    "Add an Iceberg table's current snapshot to a table, as history. Columns are matched by name.")
+            description = "Add an Iceberg table's current snapshot to a table, as history that is only read.")
     void attachIceberg(
             @Parameters(paramLabel = "TABLE") TableName name,
             @Parameters(
                             paramLabel = "METADATA",
                             description = "The Iceberg table's current metadata file, or its directory.")
                     String metadata,
-            @Option(
-                            names = "--source",
-                            paramLabel = "NAME",
-                            defaultValue = "history",
-                            description = "What to call it. Default: history.")
-                    String source) {
-        boolean absolute = StoreDirectory.isAbsolute(metadata);
-        ExistingTable existing = Stores.inspect(
-                absolute ? metadata : Path.of(metadata).toAbsolutePath().toString());
-        edit(
-                name,
-                table -> new AttachSource(name, table.schema().id(), existing.asSource(source, specsOf(table))),
-                "Attached " + source);
+            @Mixin IcebergAttachment attachment) {
+        ExistingTable existing = IcebergAttachment.inspect(metadata);
+        edit(name, table -> attachment.change(table, existing, this::note), "Attached " + attachment.source);
     }
 
     @Command(description = "Remove a source that shows no rows.")
     void detach(
             @Parameters(paramLabel = "TABLE") TableName name,
             @Parameters(paramLabel = "SOURCE") String source,
-            @Option(names = "--discard", description = "Remove a log although it shows rows. They leave the table.")
+            @Option(
+                            names = "--discard",
+                            description =
+                                    "Remove a log or an attached Iceberg table although it shows rows. They leave the table.")
                     boolean discard) {
         edit(name, table -> new DetachSource(name, table.schema().id(), source, discard), "Detached " + source);
     }
@@ -167,6 +168,10 @@ public final class TableCommand extends CatalogCommand {
                 table -> {
                     RelocateSource change =
                             new RelocateSource(name, table.schema().id(), source, location);
+                    try (Stores stores = new Stores()) {
+                        stores.ownLocations()
+                                .require(table, table.source(source).at(location));
+                    }
                     if (!unchecked) {
                         RelocationCheck.require(table, table.source(source).at(location));
                     }
@@ -244,10 +249,18 @@ public final class TableCommand extends CatalogCommand {
         }
     }
 
-    private static List<ColumnSpec> specsOf(Table table) {
-        return table.schema().columns().stream()
-                .map(column -> new ColumnSpec(column.name(), column.type(), column.key()))
-                .toList();
+    /** @param maintained the locations of the table's attached Iceberg tables */
+    private static void requireOwnLocation(SourceSpec source, Function<OwnLocations, List<String>> maintained) {
+        if (source.snapshot() == null) {
+            try (Stores stores = new Stores()) {
+                stores.ownLocations()
+                        .require(
+                                source.name(),
+                                source.kind(),
+                                source.location(),
+                                maintained.apply(stores.ownLocations()));
+            }
+        }
     }
 
     /** A log outlives its table. Read again from 0, it would bring old rows back, or fail where it has been trimmed. */

@@ -45,10 +45,10 @@ abstract class StoreCommand extends CatalogCommand implements Callable<Integer> 
         return catalog().cut(table).join().table();
     }
 
-    /** The source that the user named, or else the table's only one of this kind. */
+    /** The source that the user named, or else the table's only one of this kind that fedcat writes to. */
     static String source(Table table, SourceKind kind, @Nullable String named) {
         List<String> candidates = table.sources().stream()
-                .filter(source -> source.kind() == kind)
+                .filter(source -> source.kind() == kind && !source.showsAttachedTable())
                 .map(Source::name)
                 .toList();
         if (named == null ? candidates.size() != 1 : !candidates.contains(named)) {

@@ -9,13 +9,24 @@ import io.fedcat.model.table.TableName;
  *
  * @param schemaId the current schema
  * @param allowOverlap states that those positions now hold other records, as they do after the log was truncated
+ * @param replace whether the source takes the place of the attached Iceberg table of the same name, in one version
  */
 public record AttachSource(
         TableName table,
         long schemaId,
         SourceSpec source,
-        @Omittable boolean allowOverlap) implements Change {
+        @Omittable boolean allowOverlap,
+        @Omittable boolean replace) implements Change {
     public AttachSource(TableName table, long schemaId, SourceSpec source) {
         this(table, schemaId, source, false);
+    }
+
+    public AttachSource(TableName table, long schemaId, SourceSpec source, boolean allowOverlap) {
+        this(table, schemaId, source, allowOverlap, false);
+    }
+
+    /** Attaches a source in place of the attached Iceberg table of the same name. */
+    public static AttachSource replacing(TableName table, long schemaId, SourceSpec source) {
+        return new AttachSource(table, schemaId, source, false, true);
     }
 }

@@ -8,8 +8,8 @@ import io.fedcat.model.table.TableName;
  * Removes a source that shows no rows, under a new schema id, and ends its claims.
  *
  * @param schemaId the current schema
- * @param discard lets a log go although it shows rows, which then leave the table. It is the way out when a log has lost
- *     records.
+ * @param discard lets a log or an attached Iceberg table go although it shows rows, which then leave the table. It is
+ *     the way out when a log has lost records, or an attached snapshot has expired.
  */
 public record DetachSource(
         TableName table,

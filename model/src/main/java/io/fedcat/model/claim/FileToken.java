@@ -1,16 +1,14 @@
 package io.fedcat.model.claim;
 
+import io.fedcat.model.table.Snapshot;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * How a file's name carries the token that it was written under: it starts with {@code t<token>-}. A commit may add
  * only files that carry its own live token, which is what lets the collector tell an orphan without a clock.
  */
 public final class FileToken {
-    private static final Pattern NAME = Pattern.compile("t([1-9]\\d{0,17})-");
-
     private FileToken() {}
 
     public static String prefix(long token) {
@@ -24,7 +22,7 @@ public final class FileToken {
 
     /** The token in the last segment of {@code path}. Files that fedcat's writers did not name have none. */
     public static OptionalLong of(String path) {
-        Matcher name = NAME.matcher(path).region(path.lastIndexOf('/') + 1, path.length());
+        Matcher name = Snapshot.OWN_NAME.matcher(path).region(path.lastIndexOf('/') + 1, path.length());
         return name.lookingAt() ? OptionalLong.of(Long.parseLong(name.group(1))) : OptionalLong.empty();
     }
 }

@@ -59,6 +59,24 @@ public record Source(
         throw ErrorCode.WRONG_SOURCE_KIND.exception("expected '%s' to be a file store; found %s", name, kind);
     }
 
+    /** Whether it is somebody else's Iceberg table. fedcat only reads such a source, so it holds no row of fedcat's. */
+    public boolean showsAttachedTable() {
+        return bounds instanceof FileBounds files
+                && files.snapshot() != null
+                && files.snapshot().wasAttached();
+    }
+
+    /** The bounds of a file store that fedcat may write to. */
+    public FileBounds writableFiles() {
+        if (showsAttachedTable()) {
+            throw ErrorCode.WRONG_SOURCE_KIND.exception(
+                    "expected a file store of fedcat's own; found '%s', an attached table, whose owner's maintenance would"
+                            + " delete fedcat's files. Attach a source of kind files at another location, and write to that",
+                    name);
+        }
+        return files();
+    }
+
     public Source with(Bounds newBounds) {
         return new Source(name, kind, location, fieldOffset, mapping, newBounds, marks);
     }

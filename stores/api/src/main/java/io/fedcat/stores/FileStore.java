@@ -3,8 +3,11 @@ package io.fedcat.stores;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;
+import io.fedcat.stores.attach.ExistingTable;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.RowReader;
+import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -59,9 +62,29 @@ public interface FileStore extends Store {
      */
     Optional<Snapshot> compact(long token, Projection columns, Snapshot base, long targetBytes);
 
+    /**
+     * When a mover last wrote here under a token below this one, by that mover's clock. After a restore, it shows whether
+     * the catalog that was backed up is still at work.
+     */
+    Optional<Instant> lastHandOffBelow(long token);
+
+    /**
+     * Makes the store a restored catalog's. From then on, writers and collectors of the catalog that was backed up get a
+     * {@link io.fedcat.stores.error.FencedException}.
+     *
+     * @param token above all tokens and versions of the old catalog, and not above any of the new one
+     */
+    void fenceBelow(long token);
+
     /** Found by {@link java.util.ServiceLoader}. */
     interface Provider extends StoreProvider<FileStore> {
         /** See {@link Stores#inspect}. */
         ExistingTable inspect(Location metadata, StoreSettings settings);
+
+        /** The location of an Iceberg table that is at or above this location, if one can be seen from here. */
+        Optional<String> tableAround(Location location, StoreSettings settings);
+
+        /** Where the owner of an attached table keeps its files, as far as that can be seen from here. */
+        List<String> maintainedLocations(Location location, Snapshot attached, StoreSettings settings);
     }
 }

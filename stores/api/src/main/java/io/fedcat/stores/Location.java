@@ -40,6 +40,16 @@ public record Location(String text) {
         return (hasPath() && other.hasPath()) ? canonical().equals(other.canonical()) : equals(other);
     }
 
+    /** Whether this is the other location or lies below it, however the two are spelled. */
+    public boolean isWithin(Location other) {
+        return (resolved() + "/").startsWith(other.resolved() + "/");
+    }
+
+    /** A path with its links followed, or a URL under its usual scheme. It has no slash at its end. */
+    public String resolved() {
+        return (hasPath() ? canonical().toString() : text.replaceFirst("^s3[an]:", "s3:")).replaceFirst("/+$", "");
+    }
+
     boolean isSameButForHosts(Location other) {
         return withoutHosts().equals(other.withoutHosts());
     }

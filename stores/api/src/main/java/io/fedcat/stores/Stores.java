@@ -6,6 +6,7 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
+import io.fedcat.stores.attach.ExistingTable;
 import io.fedcat.stores.error.StoreException;
 import java.util.Map;
 import java.util.Optional;
@@ -19,6 +20,7 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class Stores implements AutoCloseable {
     private final Map<Tenancy, Store> opened = new ConcurrentHashMap<>();
     private final StoreSettings settings;
+    private final OwnLocations ownLocations;
 
     public Stores() {
         this(StoreSettings.ofThisProcess());
@@ -26,6 +28,11 @@ public final class Stores implements AutoCloseable {
 
     public Stores(StoreSettings settings) {
         this.settings = settings;
+        this.ownLocations = new OwnLocations(location -> find(FileStore.Provider.class, location), settings);
+    }
+
+    public OwnLocations ownLocations() {
+        return ownLocations;
     }
 
     public LogStore log(Table table, Source source) {
@@ -98,13 +105,17 @@ public final class Stores implements AutoCloseable {
     }
 
     private static <P extends StoreProvider<?>> P provider(Class<P> type, SourceKind kind, Location location) {
-        for (P provider : ServiceLoader.load(type, Stores.class.getClassLoader())) {
-            if (provider.opens(location)) {
-                return provider;
-            }
-        }
-        throw new StoreException("no store of kind %s on the class path opens '%s'; check the location's scheme"
-                .formatted(kind, location));
+        return find(type, location)
+                .orElseThrow(() -> new StoreException(
+                        "no store of kind %s on the class path opens '%s'; check the location's scheme"
+                                .formatted(kind, location)));
+    }
+
+    private static <P extends StoreProvider<?>> Optional<P> find(Class<P> type, Location location) {
+        return ServiceLoader.load(type, Stores.class.getClassLoader()).stream()
+                .map(ServiceLoader.Provider::get)
+                .filter(provider -> provider.opens(location))
+                .findFirst();
     }
 
     @Override

@@ -44,7 +44,7 @@ public final class Folder extends Worker {
 
     @Override
     public boolean round() {
-        FileBounds bounds = catalog.table().source(source).files();
+        FileBounds bounds = catalog.table().source(source).writableFiles();
         if (bounds.manifests().isEmpty() && toCompact(bounds).isEmpty()) {
             return false;
         }

@@ -52,6 +52,9 @@ public record Route(String from, String to, Duration leave, Duration every, int 
                     "expected a move from log to files, rows to files or log to rows; found %s to %s",
                     leaving, entering);
         }
+        if (entering == SourceKind.FILES) {
+            table.source(to).writableFiles();
+        }
     }
 
     int blockSize(int lanes) {

@@ -17,6 +17,7 @@ interface Target {
 
     static Target of(WorkerContext context, Table table, Route route) {
         route.requireIn(table);
+        context.stores().ownLocations().require(table, table.source(route.to()));
         return table.source(route.to()).kind() == SourceKind.FILES
                 ? new IntoFiles(context, table, route)
                 : new IntoRows(context, route);

@@ -15,6 +15,10 @@ public record Finding(Kind kind, long rows, String detail) {
         GAP,
         /** Rows are in the cut more than once. */
         DUPLICATE,
+        /** Rows of an attached table have the same keys as rows of another source. */
+        OVERLAP,
+        /** A store lies inside an Iceberg table, whose maintenance would delete it. */
+        ENDANGERED,
         /** A file or a range is gone, is damaged, or has other rows than its manifest says. */
         MISSING,
         /** A row does not fit the schema. */

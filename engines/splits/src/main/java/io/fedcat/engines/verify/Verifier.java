@@ -37,17 +37,23 @@ public final class Verifier {
     private final Stores stores;
     private final TableScan scan;
     private final Census census;
+    private final Overlaps overlaps;
 
     private Verifier(Stores stores, Table table, LanesBegin lanesBegin) {
         this.stores = stores;
         this.scan = TableScan.of(table);
         this.census = new Census(table, lanesBegin);
+        this.overlaps = new Overlaps(table, Overlaps.MAX_KEYS);
     }
 
     /** Reads the table on all cores. A split that cannot be read is a finding, and the others are read all the same. */
     public static Verification verify(Stores stores, Table table, LanesBegin lanesBegin) {
         Verifier verifier = new Verifier(stores, table, lanesBegin);
         verifier.list().parallelStream().forEach(verifier::read);
+        verifier.overlaps
+                .findings()
+                .forEach(found -> verifier.census.report(found.kind(), found.rows(), found.detail()));
+        table.sources().forEach(verifier::checkLocation);
         return verifier.census.conclude(source ->
                 source.kind() == SourceKind.LOG && stores.log(table, source).skipsPositions());
     }
@@ -55,6 +61,14 @@ public final class Verifier {
     /** For a table whose lanes began at 0, as they do unless told otherwise. */
     public static Verification verify(Stores stores, Table table) {
         return verify(stores, table, LanesBegin.AT_ZERO);
+    }
+
+    private void checkLocation(Source source) {
+        try {
+            stores.ownLocations().require(scan.table(), source);
+        } catch (StoreException e) {
+            census.report(Kind.ENDANGERED, 0, String.valueOf(e.getMessage()));
+        }
     }
 
     private List<Split> list() {
@@ -102,8 +116,10 @@ public final class Verifier {
     private long count(RowReader rows, Split split) {
         Map<Lane, Run> growing = new HashMap<>();
         long count = 0;
+        int source = scan.table().sources().stream().map(Source::name).toList().indexOf(split.source());
         for (Row row = rows.next(); row != null; row = rows.next()) {
             count++;
+            overlaps.saw(source, row);
             Origin origin = row.origin();
             if (origin.equals(Origin.UNKNOWN)) {
                 continue;

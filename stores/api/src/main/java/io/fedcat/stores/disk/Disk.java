@@ -1,5 +1,6 @@
 package io.fedcat.stores.disk;
 
+import io.fedcat.stores.error.StoreException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -8,11 +9,41 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** What the stores on the local disk need of it, while other processes create and delete files beside them. */
 public final class Disk {
+    /** As Linux and macOS name them. */
+    private static final Pattern NETWORK_FILE_SYSTEM = Pattern.compile(
+            "nfs\\d?|cifs|smb\\d?|smbfs|afpfs|webdav|afs|ceph|lustre|fuse\\.(sshfs|s3fs|gcsfuse|glusterfs|rclone|ceph-fuse)");
+
     private Disk() {}
+
+    /**
+     * Refuses a directory on a network file system, where appends are not atomic and SQLite's memory is not shared.
+     * The directory need not exist yet.
+     */
+    public static void requireLocal(Path directory) {
+        Path existing = directory;
+        while (!Files.exists(existing) && existing.getParent() != null) {
+            existing = existing.getParent();
+        }
+        try {
+            requireLocal(directory, Files.getFileStore(existing).type());
+        } catch (IOException noMountPoint) {
+            // Some containers hide their mounts. That is no evidence of a network.
+        }
+    }
+
+    static void requireLocal(Path directory, String fileSystem) {
+        if (NETWORK_FILE_SYSTEM.matcher(fileSystem).matches()) {
+            throw new StoreException(
+                    ("expected %s to be on a local file system; found %s, on which a local log or SQLite"
+                                    + " can lose writes. Use a local disk, or Kafka and PostgreSQL")
+                            .formatted(directory, fileSystem));
+        }
+    }
 
     /** Makes a file's contents durable, or a directory's entries. */
     public static void sync(Path path) throws IOException {

@@ -10,11 +10,13 @@ import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.FileStore;
+import io.fedcat.stores.error.FencedException;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -191,6 +193,25 @@ public abstract class FileStoreContract extends StoreContract {
         assertThat(open(staging).vacate(staging.departed(9))).isZero();
         assertThat(files.collect(staging.retaining(9, List.of()))).isZero();
         assertThat(scan(bounds, events.all())).hasSize(3);
+    }
+
+    @Test
+    void aRestoredCatalogSeesWhenTheOldOneLastWroteAndFencesIt() {
+        Instant before = Instant.now().minusSeconds(1);
+        FileBounds bounds = bounds(null, write(7, rows(0, 3)));
+        assertThat(files.lastHandOffBelow(7)).isEmpty();
+        assertThat(files.lastHandOffBelow(1000).orElseThrow()).isBetween(before, Instant.now());
+
+        open(events).fenceBelow(1000);
+
+        assertThatExceptionOfType(FencedException.class).isThrownBy(() -> write(8, rows(3, 6)));
+        assertThatExceptionOfType(FencedException.class).isThrownBy(() -> files.fold(8, events.all(), bounds));
+        assertThatExceptionOfType(FencedException.class)
+                .isThrownBy(() -> files.collect(events.retaining(9, List.of())));
+        assertThat(files.vacate(events.departed(9))).isZero();
+        assertThat(files.collect(events.retaining(1000, List.of(), bounds))).isZero();
+        assertThat(scan(bounds(null, bounds.manifests().get(0), write(1001, rows(3, 6))), events.all()))
+                .hasSize(6);
     }
 
     @Test

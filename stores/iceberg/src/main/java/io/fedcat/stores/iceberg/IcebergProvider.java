@@ -1,13 +1,17 @@
 package io.fedcat.stores.iceberg;
 
-import io.fedcat.stores.ExistingTable;
+import io.fedcat.model.table.Snapshot;
 import io.fedcat.stores.FileStore;
 import io.fedcat.stores.Location;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Tenancy;
+import io.fedcat.stores.attach.ExistingTable;
 import io.fedcat.stores.error.StoreException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.CatalogUtil;
 import org.apache.iceberg.io.FileIO;
@@ -34,6 +38,28 @@ public final class IcebergProvider implements FileStore.Provider {
         try (FileIO io = fileIo(metadata, settings)) {
             return new Inspection(io).of(Layout.rootOf(metadata));
         }
+    }
+
+    @Override
+    public Optional<String> tableAround(Location location, StoreSettings settings) {
+        try (SupportsPrefixOperations io = fileIo(location, settings)) {
+            return OwnerTables.around(io, location.isLocal() ? location.resolved() : Layout.rootOf(location));
+        } catch (StoreException cannotBeOpened) {
+            // Whoever defines a table need not be able to reach its stores. A mover checks again.
+            return Optional.empty();
+        }
+    }
+
+    @Override
+    public List<String> maintainedLocations(Location location, Snapshot attached, StoreSettings settings) {
+        List<String> locations = new ArrayList<>(List.of(location.text()));
+        try (SupportsPrefixOperations io = fileIo(location, settings)) {
+            OwnerTables.newestMetadataBeside(io, AttachedSnapshot.fileOf(Layout.rootOf(location), attached))
+                    .ifPresent(table -> locations.addAll(OwnerTables.maintainedLocations(table)));
+        } catch (StoreException cannotBeOpened) {
+            // The location that the catalog knows is still checked.
+        }
+        return locations;
     }
 
     private static SupportsPrefixOperations fileIo(Location location, StoreSettings settings) {

@@ -1,5 +1,6 @@
 package io.fedcat.stores.iceberg;
 
+import io.fedcat.model.claim.FileToken;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.Manifest;
@@ -7,6 +8,7 @@ import io.fedcat.model.table.Snapshot;
 import io.fedcat.stores.FileBytes;
 import io.fedcat.stores.FileStore;
 import io.fedcat.stores.Tenancy;
+import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.iceberg.parquet.CheckedFile;
 import io.fedcat.stores.iceberg.parquet.FileField;
@@ -15,7 +17,9 @@ import io.fedcat.stores.iceberg.parquet.ParquetWriter;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.RowReader;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,12 +27,14 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.ManifestWriter;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
 import org.apache.iceberg.io.SupportsPrefixOperations;
 import org.jspecify.annotations.Nullable;
@@ -44,15 +50,18 @@ final class IcebergStore implements FileStore {
     private final Tenancy tenancy;
     private final SupportsPrefixOperations io;
     private final Layout layout;
+    private final RestoreFence fence;
 
     IcebergStore(Tenancy tenancy, SupportsPrefixOperations io) {
         this.tenancy = tenancy;
         this.io = io;
         this.layout = new Layout(tenancy);
+        this.fence = new RestoreFence(io, layout);
     }
 
     @Override
     public Optional<Manifest> write(long token, Projection columns, RowReader rows) {
+        admit(token);
         List<DataFile> files = writer(token, columns).write(rows);
         return files.isEmpty() ? Optional.empty() : Optional.of(writeManifest(token, columns, files));
     }
@@ -74,7 +83,9 @@ final class IcebergStore implements FileStore {
     @Override
     public Stream<io.fedcat.stores.DataFile> list(FileBounds bounds, Projection columns) {
         List<Supplier<List<io.fedcat.stores.DataFile>>> manifests = new ArrayList<>();
-        if (bounds.snapshot() != null) {
+        if (bounds.snapshot() != null && bounds.snapshot().wasAttached()) {
+            attached(bounds.snapshot()).forEach(listing -> manifests.add(() -> describeAttached(listing, columns)));
+        } else if (bounds.snapshot() != null) {
             StoredSnapshot stored = load(bounds.snapshot());
             Ranges ranges = new Ranges(columns, stored.table().schemas());
             stored.listings().forEach(listing -> manifests.add(() -> describe(listing, ranges)));
@@ -90,21 +101,25 @@ final class IcebergStore implements FileStore {
 
     @Override
     public RowReader read(io.fedcat.stores.DataFile file, Projection columns) {
+        requireLength(file);
         return new ParquetReader(io, file, columns);
     }
 
     @Override
     public FileBytes open(io.fedcat.stores.DataFile file) {
+        requireLength(file);
         return CheckedFile.open(io.newInputFile(file.path()));
     }
 
     @Override
     public void check(io.fedcat.stores.DataFile file, Projection columns) {
+        requireLength(file);
         CheckedFile.check(io.newInputFile(file.path()), FileField.of(columns).subList(0, columns.size()));
     }
 
     @Override
     public Snapshot fold(long token, Projection columns, FileBounds bounds) {
+        admit(token);
         List<DataFile> files = loose(bounds)
                 .flatMap(listing -> listing.files(DataFile::copy).stream())
                 .toList();
@@ -116,14 +131,13 @@ final class IcebergStore implements FileStore {
     @Override
     public Optional<Snapshot> compact(long token, Projection columns, Snapshot base, long targetBytes) {
         StoredSnapshot stored = load(base);
-        // Attached files stay as they are: they may have fields that are not mapped, and a partitioning worth keeping.
-        Stream<DataFile> own = stored.listings().stream()
-                .flatMap(listing -> listing.bareFiles(DataFile::copyWithoutStats).stream())
-                .filter(file -> layout.isOwn(file.location()));
+        Stream<DataFile> own =
+                stored.listings().stream().flatMap(listing -> listing.bareFiles(DataFile::copyWithoutStats).stream());
         List<DataFile> small = SmallFiles.choose(own, targetBytes);
         if (small.isEmpty()) {
             return Optional.empty();
         }
+        admit(token);
         DataFile merged = writer(token, columns).merge(small);
         return Optional.of(attempt("compact", () -> next(token, columns, stored).replacing(small, merged)));
     }
@@ -131,14 +145,40 @@ final class IcebergStore implements FileStore {
     @Override
     public long collect(Retention retention) {
         List<Retention.Store> retained = tenancy.retainedBy(retention);
-        return retained.isEmpty()
-                ? 0
-                : attempt("collect in", () -> new Orphans(io, layout).delete(retention::hasEnded, retained));
+        if (retained.isEmpty() || isOnlyAttached(retained)) {
+            return 0;
+        }
+        admit(retention.lastToken());
+        return attempt("collect in", () -> new Orphans(io, layout).delete(retention::hasEnded, retained));
     }
 
     @Override
     public long vacate(Retention.Departed source) {
-        return attempt("vacate", () -> new Orphans(io, layout).delete(token -> token <= source.lastToken(), List.of()));
+        // A catalog that was restored from before this source departed still uses its files.
+        return attempt(
+                "vacate",
+                () -> fence.above(source.version()).isPresent()
+                        ? 0
+                        : new Orphans(io, layout).delete(token -> token <= source.lastToken(), List.of()));
+    }
+
+    @Override
+    public Optional<Instant> lastHandOffBelow(long token) {
+        return attempt(
+                "list",
+                () -> StreamSupport.stream(
+                                io.listPrefix(layout.metadataDirectory()).spliterator(), false)
+                        .filter(file -> FileToken.of(file.location()).orElse(token) < token)
+                        .flatMap(file -> Layout.timeOf(file.location()).stream())
+                        .max(Comparator.naturalOrder()));
+    }
+
+    @Override
+    public void fenceBelow(long token) {
+        attempt("fence", () -> {
+            fence.raise(token);
+            return token;
+        });
     }
 
     @Override
@@ -150,6 +190,72 @@ final class IcebergStore implements FileStore {
         Function<DataFile, io.fedcat.stores.DataFile> describe = file -> new io.fedcat.stores.DataFile(
                 layout.resolve(file.location()), file.recordCount(), file.fileSizeInBytes(), ranges.of(file));
         return ranges.isEmpty() ? listing.bareFiles(describe) : listing.files(describe);
+    }
+
+    /** An attached table's manifests each say what schema they were written under. */
+    private List<io.fedcat.stores.DataFile> describeAttached(Listing listing, Projection columns) {
+        Schema written = listing.schema();
+        List<io.fedcat.stores.DataFile> files = describe(listing, new Ranges(columns, List.of(written)));
+        List<FileField> fields = FileField.of(columns);
+        for (int i = 0; i < columns.size() && !files.isEmpty(); i++) {
+            if (columns.columns().get(i).key()
+                    && written.findField(fields.get(i).id()) == null) {
+                throw new StoreException(
+                        "expected the attached table '%s' to have the key '%s' as field %d; found no such field. %s"
+                                .formatted(
+                                        tenancy.source(),
+                                        fields.get(i).name(),
+                                        fields.get(i).id(),
+                                        waysOut()));
+            }
+        }
+        return files;
+    }
+
+    private List<Listing> attached(Snapshot snapshot) {
+        try {
+            return AttachedSnapshot.listings(io, layout.root(), snapshot);
+        } catch (MissingDataException e) {
+            throw new MissingDataException(
+                    "could not read snapshot %d of the attached table '%s', which its owner may have expired. %s"
+                            .formatted(snapshot.id(), tenancy.source(), waysOut()),
+                    e);
+        }
+    }
+
+    private String waysOut() {
+        return ("To attach its current snapshot: fedcat table attach-iceberg %1$s METADATA --source %2$s --replace."
+                        + " To go on without its rows: fedcat table detach %1$s %2$s --discard")
+                .formatted(tenancy.table(), tenancy.source());
+    }
+
+    /** An attached file has no checksum. Its length shows at least that it was not cut short, or replaced by another. */
+    private void requireLength(io.fedcat.stores.DataFile file) {
+        if (layout.isOwn(file.path())) {
+            return;
+        }
+        InputFile input = io.newInputFile(file.path());
+        long length = attempt("read a file of", () -> input.exists() ? input.getLength() : -1);
+        if (length != file.bytes()) {
+            throw new MissingDataException(
+                    "expected the attached file %s to have %d bytes, as its manifest says; found %s. %s"
+                            .formatted(file.path(), file.bytes(), length < 0 ? "no such file" : length, waysOut()));
+        }
+    }
+
+    /** fedcat has written nothing at such a location, and may have no right to list it. */
+    private static boolean isOnlyAttached(List<Retention.Store> retained) {
+        return retained.stream()
+                .allMatch(store -> store.manifests().isEmpty()
+                        && !store.snapshots().isEmpty()
+                        && store.snapshots().stream().allMatch(Snapshot::wasAttached));
+    }
+
+    private void admit(long token) {
+        attempt("list", () -> {
+            fence.admit(token);
+            return token;
+        });
     }
 
     private StoredSnapshot load(Snapshot pointer) {

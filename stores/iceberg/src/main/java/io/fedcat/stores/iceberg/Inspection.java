@@ -3,20 +3,27 @@ package io.fedcat.stores.iceberg;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.fedcat.model.change.SourceSpec.ExistingSnapshot;
 import io.fedcat.model.schema.ColumnType;
-import io.fedcat.stores.ExistingTable;
-import io.fedcat.stores.ExistingTable.ExistingField;
+import io.fedcat.stores.attach.ExistingTable;
+import io.fedcat.stores.attach.ExistingTable.ExistingField;
+import io.fedcat.stores.attach.ExistingTable.OwnerCommit;
+import io.fedcat.stores.attach.ManifestListPointer;
+import io.fedcat.stores.disk.Disk;
+import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.iceberg.parquet.Footer;
 import io.fedcat.stores.iceberg.parquet.IcebergTypes;
 import io.fedcat.stores.iceberg.parquet.LocalCopies;
-import io.fedcat.stores.iceberg.parquet.ParquetReader;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
@@ -26,13 +33,14 @@ import org.apache.iceberg.types.Types.NestedField;
 /** Checks that someone else's Iceberg table reads the same through fedcat as it does through Iceberg. */
 final class Inspection {
     private final FileIO io;
+    private final Set<Integer> fieldsInEveryFile = new HashSet<>();
 
     Inspection(FileIO io) {
         this.io = io;
     }
 
     ExistingTable of(String fileOrDirectory) {
-        String path = fileOrDirectory.endsWith(".json") ? fileOrDirectory : currentMetadata(fileOrDirectory);
+        String path = fileOrDirectory.matches(".*\\.json(\\.gz)?") ? fileOrDirectory : currentMetadata(fileOrDirectory);
         TableMetadata table = StoredSnapshot.readMetadata(io, path);
         String owner = table.properties().get(NextSnapshot.OWNER_PROPERTY);
         if (owner != null) {
@@ -40,17 +48,40 @@ final class Inspection {
                     "%s belongs to the fedcat table %s, whose collector would delete its files".formatted(path, owner));
         }
         Snapshot snapshot = table.currentSnapshot();
-        if (snapshot != null) {
-            Listing.of(io, table, snapshot).forEach(this::checkFieldIds);
+        if (snapshot == null || snapshot.manifestListLocation() == null) {
+            throw new StoreException(
+                    "expected %s to have a current snapshot with a manifest list; found none, so there is nothing to attach"
+                            .formatted(path));
         }
+        table.schema().columns().forEach(field -> fieldsInEveryFile.add(field.fieldId()));
+        List<Listing> listings = Listing.of(io, snapshot, table::spec);
+        long rows = listings.stream().mapToLong(this::checkFiles).sum();
+        String manifestList = snapshot.manifestListLocation();
+        ManifestListPointer pointer = new ManifestListPointer(
+                manifestList,
+                Objects.toString(table.uuid(), ""),
+                rows,
+                AttachedSnapshot.checksum(io, manifestList, listings));
         return new ExistingTable(
                 table.location(),
-                snapshot == null ? null : new ExistingSnapshot(snapshot.snapshotId(), path),
-                table.lastColumnId(),
-                fields(table));
+                snapshot.snapshotId(),
+                pointer,
+                fields(table),
+                ancestry(table),
+                OwnerTables.maintainedLocations(table));
     }
 
-    private static List<ExistingField> fields(TableMetadata table) {
+    private static List<OwnerCommit> ancestry(TableMetadata table) {
+        List<OwnerCommit> commits = new ArrayList<>();
+        for (Snapshot at = table.currentSnapshot();
+                at != null && at.parentId() != null;
+                at = table.snapshot(at.parentId())) {
+            commits.add(new OwnerCommit(at.parentId(), Objects.toString(at.operation(), "an unknown operation")));
+        }
+        return commits;
+    }
+
+    private List<ExistingField> fields(TableMetadata table) {
         List<ExistingField> fields = new ArrayList<>();
         for (NestedField field : table.schema().columns()) {
             if (field.initialDefaultLiteral() != null) {
@@ -59,27 +90,45 @@ final class Inspection {
             }
             ColumnType type = IcebergTypes.toColumnType(field.type()).orElse(null);
             fields.add(new ExistingField(
-                    field.fieldId(), field.name(), field.type().toString(), type));
+                    field.fieldId(),
+                    field.name(),
+                    field.type().toString(),
+                    type,
+                    fieldsInEveryFile.contains(field.fieldId())));
         }
         return fields;
     }
 
-    /** Iceberg's readers would find such fields by name, or take their values from the manifest. Ours would read null. */
-    private void checkFieldIds(Listing listing) {
-        List<Integer> partitioning = List.copyOf(
-                requireNonNull(listing.specs().get(listing.manifest().partitionSpecId()))
-                        .identitySourceIds());
+    /** Compares the footer of each of a manifest's files with what the manifest says, and returns their rows. */
+    private long checkFiles(Listing listing) {
+        Set<Integer> partitioning = requireNonNull(
+                        listing.specs().get(listing.manifest().partitionSpecId()))
+                .identitySourceIds();
+        List<DataFile> files = listing.bareFiles(DataFile::copyWithoutStats);
         try (LocalCopies local = new LocalCopies(io)) {
-            Map<String, String> byCopy = new HashMap<>();
-            listing.bareFiles(DataFile::location).forEach(location -> byCopy.put(local.withFooter(location), location));
-            if (!byCopy.isEmpty()) {
-                ParquetReader.anyWithoutFields(List.copyOf(byCopy.keySet()), partitioning)
-                        .ifPresent(copy -> {
-                            throw new StoreException(
-                                    "expected %s to have field ids, and the columns that it is partitioned by. Rewrite the table's data files first."
-                                            .formatted(byCopy.getOrDefault(copy, copy)));
-                        });
+            Map<String, DataFile> byCopy = new HashMap<>();
+            files.forEach(file -> byCopy.put(local.withFooter(file.location()), file));
+            byCopy.forEach((copy, file) -> expect(file, "bytes", file.fileSizeInBytes(), Disk.size(Path.of(copy))));
+            for (Footer footer : byCopy.isEmpty() ? List.<Footer>of() : Footer.of(List.copyOf(byCopy.keySet()))) {
+                DataFile file = requireNonNull(byCopy.get(footer.path()));
+                expect(file, "rows", file.recordCount(), footer.rows());
+                // Iceberg's readers would find such fields by name, or take their values from the manifest. Ours would
+                // read null.
+                if (footer.fieldIds().isEmpty() || !footer.fieldIds().containsAll(partitioning)) {
+                    throw new StoreException(
+                            "expected %s to have field ids, and the columns that it is partitioned by. Rewrite the table's data files first."
+                                    .formatted(file.location()));
+                }
+                fieldsInEveryFile.retainAll(footer.fieldIds());
             }
+        }
+        return files.stream().mapToLong(DataFile::recordCount).sum();
+    }
+
+    private static void expect(DataFile file, String unit, long listed, long found) {
+        if (listed != found) {
+            throw new MissingDataException("expected %s to have %d %s, as its manifest says; found %d"
+                    .formatted(file.location(), listed, unit, found));
         }
     }
 

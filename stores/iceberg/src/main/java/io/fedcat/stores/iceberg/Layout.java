@@ -8,8 +8,10 @@ import io.fedcat.stores.error.StoreException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -21,7 +23,10 @@ final class Layout {
     private static final SecureRandom RANDOM = new SecureRandom();
     private static final Pattern MANIFEST = Pattern.compile("-(\\d+)\\.avro$");
 
+    private static final Pattern MANIFEST_TIME = Pattern.compile("-(\\d{1,12})-\\d+\\.avro$");
+
     private final String location;
+    private final boolean isLocal;
     private final String home;
     private volatile boolean created;
 
@@ -29,7 +34,8 @@ final class Layout {
         this.location = rootOf(tenancy.location());
         this.home = location + "/fedcat/" + tenancy.directoryName();
         // An object store has no directories.
-        this.created = !tenancy.location().isLocal();
+        this.isLocal = tenancy.location().isLocal();
+        this.created = !isLocal;
     }
 
     /** A plain path or a URL, with no slash at its end. */
@@ -54,7 +60,7 @@ final class Layout {
     }
 
     List<String> directories() {
-        return List.of(home + "/data/", home + "/metadata/");
+        return List.of(home + "/data/", metadataDirectory());
     }
 
     String newDataFile(long token) {
@@ -65,9 +71,37 @@ final class Layout {
         return newFile("metadata", token, suffix);
     }
 
-    /** The name ends with the count of rows, since the collector has nothing else to check the manifest against. */
+    /**
+     * The name ends with the time in seconds, which a copy of the store would not keep otherwise, and with the count of
+     * rows, since the collector has nothing else to check the manifest against.
+     */
     String newManifest(long token, long rows) {
-        return newMetadataFile(token, "-" + rows + ".avro");
+        return newMetadataFile(token, "-" + Instant.now().getEpochSecond() + "-" + rows + ".avro");
+    }
+
+    /** When a mover wrote this manifest. It is empty for any other file. */
+    static Optional<Instant> timeOf(String file) {
+        Matcher name = MANIFEST_TIME.matcher(file);
+        return name.find() ? Optional.of(Instant.ofEpochSecond(Long.parseLong(name.group(1)))) : Optional.empty();
+    }
+
+    String root() {
+        return location;
+    }
+
+    String metadataDirectory() {
+        return home + "/metadata/";
+    }
+
+    String fences() {
+        return home + "/restores/";
+    }
+
+    String newFence(long token) {
+        if (isLocal) {
+            create(List.of(fences()));
+        }
+        return fences() + newName(token, ".fence");
     }
 
     boolean isOwn(String path) {
@@ -81,10 +115,14 @@ final class Layout {
 
     /** The catalog holds only the name of a mover's manifest, since a cut may list thousands. */
     String resolveManifest(String path) {
-        return path.contains("/") ? resolve(path) : home + "/metadata/" + path;
+        return path.contains("/") ? resolve(path) : metadataDirectory() + path;
     }
 
     String resolve(String path) {
+        return resolve(location, path);
+    }
+
+    static String resolve(String location, String path) {
         if (!new Location(path).isLocal()) {
             return path;
         }
@@ -94,18 +132,21 @@ final class Layout {
 
     private String newFile(String directory, long token, String suffix) {
         if (!created) {
-            create();
+            create(directories());
+            created = true;
         }
-        String name = FileToken.prefix(token) + HexFormat.of().toHexDigits(RANDOM.nextLong()) + suffix;
-        return home + "/" + directory + "/" + name;
+        return home + "/" + directory + "/" + newName(token, suffix);
     }
 
-    private void create() {
+    private static String newName(long token, String suffix) {
+        return FileToken.prefix(token) + HexFormat.of().toHexDigits(RANDOM.nextLong()) + suffix;
+    }
+
+    private void create(List<String> directories) {
         try {
-            for (String directory : directories()) {
+            for (String directory : directories) {
                 Disk.createDirectories(Path.of(directory));
             }
-            created = true;
         } catch (IOException e) {
             throw new StoreException("could not create " + home, e);
         }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.apache.avro.file.DataFileStream;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.iceberg.DataFile;
@@ -20,7 +21,6 @@ import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
-import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.io.FileIO;
 
 /**
@@ -42,22 +42,23 @@ record Listing(FileIO io, ManifestFile manifest, Map<Integer, PartitionSpec> spe
     }
 
     /** The manifests of a snapshot, the newest first. */
-    static List<Listing> of(FileIO io, TableMetadata table, Snapshot snapshot) {
+    static List<Listing> of(FileIO io, Snapshot snapshot, IntFunction<PartitionSpec> specs) {
         List<Listing> listings;
         try {
             if (snapshot.deleteManifests(io).stream()
                     .anyMatch(some -> some.hasAddedFiles() || some.hasExistingFiles())) {
                 throw new StoreException("expected no delete files in %s; found some. Rewrite its data files first."
-                        .formatted(table.metadataFileLocation()));
+                        .formatted("snapshot " + snapshot.snapshotId()));
             }
             listings = snapshot.dataManifests(io).stream()
-                    .map(manifest -> new Listing(io, manifest, table.specsById()))
+                    .map(manifest -> new Listing(
+                            io, manifest, Map.of(manifest.partitionSpecId(), specs.apply(manifest.partitionSpecId()))))
                     .toList();
         } catch (StoreException e) {
             throw e;
         } catch (RuntimeException e) {
             // Avro and each FileIO have exceptions of their own.
-            throw new MissingDataException("could not read the manifests of " + table.metadataFileLocation(), e);
+            throw new MissingDataException("could not read the manifest list " + snapshot.manifestListLocation(), e);
         }
         String total = snapshot.summary() == null ? null : snapshot.summary().get(SnapshotSummary.TOTAL_RECORDS_PROP);
         if (total != null && listings.stream().allMatch(Listing::isCounted)) {

@@ -18,7 +18,6 @@ import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.io.FileIO;
@@ -50,7 +49,7 @@ final class NextSnapshot implements TableOperations {
         this.token = token;
         this.schemaId = columns.schemaId();
         TableMetadata.Builder table = base == null ? TableMetadata.buildFromEmpty(FORMAT_VERSION) : from(base);
-        Schema schema = base == null ? Schemas.of(columns) : Schemas.succeeding(base.table(), columns);
+        Schema schema = Schemas.of(columns);
         if (base == null || !base.table().location().equals(layout.home())) {
             table.setLocation(layout.home()).assignUUID();
         }
@@ -82,10 +81,7 @@ final class NextSnapshot implements TableOperations {
     }
 
     private static TableMetadata.Builder from(StoredSnapshot base) {
-        TableMetadata table = base.table();
-        return TableMetadata.buildFrom(table)
-                .upgradeFormatVersion(Math.max(table.formatVersion(), FORMAT_VERSION))
-                .removeProperties(table.properties().keySet())
+        return TableMetadata.buildFrom(base.table())
                 .setProperties(Map.of(TableProperties.METADATA_PREVIOUS_VERSIONS_MAX, "1"))
                 .setBranchSnapshot(base.snapshot().snapshotId(), SnapshotRef.MAIN_BRANCH);
     }
@@ -94,7 +90,7 @@ final class NextSnapshot implements TableOperations {
         return new BaseTable(this, layout.home(), report -> {});
     }
 
-    /** In a table that was attached, the spec without partitions may have any id. */
+    /** A copy without what the file inherited from the manifest that listed it. */
     private DataFile inThisTable(DataFile file) {
         Metrics metrics = new Metrics(
                 file.recordCount(),
@@ -123,8 +119,7 @@ final class NextSnapshot implements TableOperations {
                         .filter(old -> old.snapshotId() != id)
                         .toList())
                 .build();
-        String path = layout.newMetadataFile(token, ".metadata.json");
-        TableMetadataParser.write(alone, io.newOutputFile(path));
+        String path = StoredSnapshot.write(io, alone, suffix -> layout.newMetadataFile(token, suffix));
         return new Snapshot(id, layout.relative(path), schemaId);
     }
 

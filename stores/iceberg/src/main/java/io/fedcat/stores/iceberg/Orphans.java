@@ -42,7 +42,10 @@ final class Orphans {
             }
         }
         for (Retention.Store store : retained) {
-            store.snapshots().forEach(this::spare);
+            // An attached snapshot lists no file of ours, and its owner may have expired it.
+            store.snapshots().stream()
+                    .filter(snapshot -> !snapshot.wasAttached())
+                    .forEach(this::spare);
             store.manifests()
                     .forEach(path -> spare(Listing.loose(io, layout.resolveManifest(path), Layout.rowsOf(path))));
         }

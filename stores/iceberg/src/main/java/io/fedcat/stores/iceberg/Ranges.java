@@ -29,7 +29,9 @@ final class Ranges {
         List<FileField> fields = FileField.of(projection);
         for (int i = 0; i < projection.size(); i++) {
             FileField field = fields.get(i);
-            if (IcebergTypes.hasRange(field.type()) && written.stream().allMatch(schema -> agrees(schema, field))) {
+            if (IcebergTypes.hasRange(field.type())
+                    && written.stream().anyMatch(schema -> schema.findType(field.id()) != null)
+                    && written.stream().allMatch(schema -> agrees(schema, field))) {
                 columns.add(new Bounded(projection.columns().get(i), field.id(), IcebergTypes.of(field.type())));
             }
         }

@@ -1,19 +1,63 @@
 package io.fedcat.stores.iceberg;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.error.StoreException;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.io.FileIO;
 
-/** What a snapshot pointer points to. */
+/**
+ * A snapshot, and the metadata file that describes it. The name of a metadata file that fedcat writes carries a checksum
+ * of the file and of the snapshot's manifest list.
+ */
 record StoredSnapshot(FileIO io, TableMetadata table, Snapshot snapshot) {
-    static StoredSnapshot load(FileIO io, String metadata, long id) {
-        TableMetadata table = readMetadata(io, metadata);
+    /**
+     * Writes the metadata file of a table's current snapshot, and returns its path.
+     *
+     * @param newPath gives a new path with a suffix
+     */
+    static String write(FileIO io, TableMetadata table, UnaryOperator<String> newPath) {
+        byte[] json = TableMetadataParser.toJson(table).getBytes(UTF_8);
+        String path = newPath.apply(suffix(io, json, table.currentSnapshot()));
+        try (OutputStream out = io.newOutputFile(path).create()) {
+            out.write(json);
+        } catch (IOException e) {
+            throw new StoreException("could not write " + path, e);
+        }
+        return path;
+    }
+
+    /** Reads a snapshot that fedcat wrote. */
+    static StoredSnapshot load(FileIO io, String path, long id) {
+        byte[] json = MetadataChecksum.read(io, path);
+        TableMetadata table;
+        try {
+            table = TableMetadataParser.fromJson(path, new String(json, UTF_8));
+        } catch (RuntimeException e) {
+            throw new MissingDataException("could not read " + path, e);
+        }
+        StoredSnapshot stored = of(io, table, id);
+        if (path.matches(".*\\.crc32c-[^/]*") && !path.endsWith(suffix(io, json, stored.snapshot))) {
+            throw new MissingDataException(
+                    "expected %s and its manifest list to match their checksum; found them damaged. Restore them from a copy"
+                            .formatted(path));
+        }
+        return stored;
+    }
+
+    static StoredSnapshot of(FileIO io, TableMetadata table, long id) {
         Snapshot snapshot = table.snapshot(id);
         if (snapshot == null) {
-            throw new MissingDataException("expected snapshot %d in %s; found none".formatted(id, metadata));
+            throw new MissingDataException(
+                    "expected snapshot %d in %s; found none".formatted(id, table.metadataFileLocation()));
         }
         return new StoredSnapshot(io, table, snapshot);
     }
@@ -27,6 +71,13 @@ record StoredSnapshot(FileIO io, TableMetadata table, Snapshot snapshot) {
     }
 
     List<Listing> listings() {
-        return Listing.of(io, table, snapshot);
+        return Listing.of(io, snapshot, table::spec);
+    }
+
+    private static String suffix(FileIO io, byte[] json, Snapshot snapshot) {
+        int checksum = MetadataChecksum.combined(
+                MetadataChecksum.of(json),
+                MetadataChecksum.of(MetadataChecksum.read(io, snapshot.manifestListLocation())));
+        return ".crc32c-" + HexFormat.of().toHexDigits(checksum) + ".metadata.json";
     }
 }

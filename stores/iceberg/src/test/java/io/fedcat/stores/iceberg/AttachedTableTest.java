@@ -1,39 +1,40 @@
 package io.fedcat.stores.iceberg;
 
 import static io.fedcat.stores.contract.FileStoreContract.bounds;
-import static io.fedcat.stores.contract.FileStoreContract.rows;
 import static io.fedcat.stores.contract.FileStoreContract.scan;
 import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
-import io.fedcat.model.change.ColumnSpec;
 import io.fedcat.model.change.SourceSpec;
-import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.FileBounds;
-import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.SourceKind;
-import io.fedcat.stores.ExistingTable;
 import io.fedcat.stores.FileStore;
+import io.fedcat.stores.OwnLocations;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.attach.ColumnMatcher;
 import io.fedcat.stores.contract.Fixture;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Row;
-import io.fedcat.stores.row.RowReader;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.AfterEach;
@@ -44,9 +45,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class AttachedTableTest {
     private static final String FIELD_IDS = ", FIELD_IDS {region: 1, id: 2}";
-    private static final List<ColumnSpec> COLUMNS = List.of(
-            new ColumnSpec("id", ColumnType.parse("long"), true),
-            new ColumnSpec("note", ColumnType.parse("string"), false));
 
     private final Stores stores = new Stores();
 
@@ -60,38 +58,171 @@ class AttachedTableTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3})
-    void itsRowsStayThroughFoldsAndCompactionAndItsFilesAreNeverDeleted(int formatVersion) throws Exception {
-        PlainIceberg theirs = partitionedTable(formatVersion);
+    void itsRowsAreReadAndItsFilesAreNeverDeleted(int formatVersion) throws Exception {
         // A name that looks as if it carried a token.
-        theirs.table()
-                .newAppend()
-                .appendFile(theirs.file("t1-a.parquet", "region=eu", "'eu' region, 700 id", FIELD_IDS))
-                .commit();
+        append(partitionedTable(formatVersion), "t1-a.parquet", 700);
         List<Path> theirFiles = files();
 
-        SourceSpec spec = Stores.inspect(directory.toString()).asSource(Fixture.SOURCE, COLUMNS);
-        assertThat(spec.mapping()).isEqualTo(Map.of("id", "2", "note", "3"));
-        assertThat(spec.fieldOffset()).isEqualTo(3);
-        SourceSpec.ExistingSnapshot existing = Objects.requireNonNull(spec.snapshot());
-        Fixture events =
-                Fixture.of(SourceKind.FILES, spec.location()).map("id", "2").map("note", "3");
-        FileStore store = stores.files(events.table(), events.source());
+        Fixture events = attach();
 
-        Snapshot snapshot = new Snapshot(existing.id(), existing.metadata(), 1);
-        for (int id = 0; id < 2; id++) {
-            Manifest manifest =
-                    store.write(1, events.all(), RowReader.of(rows(id, id + 1))).orElseThrow();
-            snapshot = store.fold(2, events.all(), bounds(snapshot, manifest));
-        }
-        FileBounds current =
-                bounds(store.compact(2, events.all(), snapshot, 1 << 20).orElseThrow());
-        assertThat(store.collect(events.retaining(9, List.of(), current))).isPositive();
-
-        List<Row> expected = new ArrayList<>(rows(0, 2));
-        expected.add(Row.of(Origin.UNKNOWN, -1, 700L, null));
-        assertThat(scan(store, current, events.all())).containsExactlyInAnyOrderElementsOf(expected);
-        store.collect(events.retaining(9, List.of()));
+        assertThat(rowsOf(events)).containsExactly(Row.of(Origin.UNKNOWN, -1, 700L, null));
+        assertThat(store(events).collect(events.retaining(9, List.of()))).isZero();
+        assertThat(store(events).vacate(events.departed(9))).isZero();
         assertThat(files()).isEqualTo(theirFiles);
+    }
+
+    @Test
+    void anAttachmentOutlivesTheMetadataFileThatItWasMadeFrom() throws Exception {
+        PlainIceberg theirs = partitionedTable(2);
+        append(theirs, "a.parquet", 700);
+        Fixture events = attach();
+        String metadata = theirs.current().metadataFileLocation();
+        Snapshot byMetadata = new Snapshot(theirs.current().currentSnapshot().snapshotId(), metadata, 1);
+
+        append(theirs, "b.parquet", 701);
+        Files.delete(Path.of(metadata));
+
+        assertThat(rowsOf(events)).hasSize(1);
+        assertThat(scan(store(events), bounds(byMetadata), events.all())).hasSize(1);
+    }
+
+    @Test
+    void aChangeToAnyOfItsMetadataOrToTheLengthOfAFileFailsTheScan() throws Exception {
+        append(partitionedTable(2), "a.parquet", 700);
+        Fixture events = attach();
+
+        for (Path file : files()) {
+            byte[] whole = Files.readAllBytes(file);
+            if (file.toString().endsWith(".avro")) {
+                // In Avro's header, where nothing but a checksum can notice it.
+                byte[] changed = whole.clone();
+                changed[new String(whole, StandardCharsets.ISO_8859_1).indexOf("\"doc\":\"") + 7] ^= 1;
+                Files.write(file, changed);
+                assertThatThrownBy(() -> rowsOf(events)).hasMessageContaining("found them changed");
+            } else if (file.toString().endsWith(".parquet")) {
+                Files.write(file, Arrays.copyOf(whole, whole.length + 1));
+                assertThatThrownBy(() -> rowsOf(events)).hasMessageContaining("bytes, as its manifest says");
+            }
+            Files.write(file, whole);
+        }
+        assertThat(rowsOf(events)).hasSize(1);
+    }
+
+    @Test
+    void aFileWithMoreRowsThanItsManifestSaysIsRefused() throws Exception {
+        PlainIceberg theirs = partitionedTable(2);
+        theirs.table()
+                .newAppend()
+                .appendFile(theirs.file("a.parquet", "region=eu", "'eu' region, unnest([1, 2]) id", FIELD_IDS))
+                .commit();
+
+        assertRefused(directory.toString(), "1 rows, as its manifest says; found 2");
+    }
+
+    @Test
+    void aColumnIsNeverNullBecauseOfATypo() throws Exception {
+        append(partitionedTable(2), "a.parquet", 700);
+        Fixture events = events();
+
+        assertMismatch(events, Map.of(), List.of(), "'note' finds no field named 'note'", "--absent note");
+        assertMismatch(events, Map.of("note", "regoin"), List.of(), "no field named 'regoin'");
+        assertMismatch(events.change("id", "key", "long"), Map.of(), List.of("note"), "'key' finds no field");
+        assertMismatch(events, Map.of(), List.of("id", "note"), "'id' is a key");
+        assertMismatch(events.drop("id"), Map.of(), List.of("note"), "every column would be null");
+        assertMismatch(events.change("note", "Region", "string"), Map.of(), List.of(), "--map Region=region");
+        assertMismatch(events.change("note", "region", "int"), Map.of(), List.of(), "found string");
+        assertThatThrownBy(() -> match(events, Map.of(), List.of("noet"))).hasMessageContaining("noet");
+        assertThat(match(events, Map.of("note", "region"), List.of()).mapping())
+                .isEqualTo(Map.of("id", "2", "note", "1"));
+    }
+
+    @Test
+    void aKeyThatOlderFilesLackIsRefusedAndSoIsATypeThatNoColumnCanHave() throws Exception {
+        PlainIceberg theirs = partitionedTable(2);
+        append(theirs, "a.parquet", 700);
+        theirs.table()
+                .updateSchema()
+                .addColumn("seal", Types.FixedType.ofLength(4))
+                .addColumn("number", Types.LongType.get())
+                .commit();
+
+        assertMismatch(
+                events().change("note", "seal", "binary"),
+                Map.of("id", "number"),
+                List.of(),
+                "found fixed[4]",
+                "'id' is a key");
+    }
+
+    @Test
+    void aKeyThatIsMappedToNoFieldFailsTheScan() throws Exception {
+        append(partitionedTable(2), "a.parquet", 700);
+
+        assertThatThrownBy(() -> rowsOf(attach().map("id", "9"))).hasMessageContaining("the key 'id' as field 9");
+    }
+
+    @Test
+    void aLaterSnapshotHasTheSameRowsOnlyIfTheOwnerDidNothingButRewrite() throws Exception {
+        PlainIceberg theirs = partitionedTable(2);
+        DataFile first = append(theirs, "a.parquet", 700);
+        Snapshot attached = Objects.requireNonNull(attach().source().files().snapshot());
+        Supplier<Optional<String>> difference =
+                () -> Stores.inspect(directory.toString()).differenceFrom(attached);
+
+        DataFile second = file(theirs, "b.parquet", 700);
+        theirs.table().newRewrite().deleteFile(first).addFile(second).commit();
+        expireAllButTheLast(theirs);
+        assertThat(difference.get()).isEmpty();
+
+        theirs.table()
+                .newOverwrite()
+                .deleteFile(second)
+                .addFile(file(theirs, "c.parquet", 701))
+                .commit();
+        assertThat(difference.get()).get(STRING).contains("the rows differ", "overwrite");
+        expireAllButTheLast(theirs);
+        assertThat(difference.get()).get(STRING).contains("the rows may differ");
+        append(theirs, "d.parquet", 702);
+        assertThat(difference.get()).get(STRING).contains("has 1, and the new one has 2");
+    }
+
+    @Test
+    void aLaterSnapshotKeepsEachColumnsFieldThroughRenamesAndNewFields() throws Exception {
+        PlainIceberg theirs = partitionedTable(2);
+        append(theirs, "a.parquet", 700);
+        Fixture events = attach();
+
+        theirs.table()
+                .updateSchema()
+                .renameColumn("id", "number")
+                .addColumn("weight", Types.StringType.get())
+                .commit();
+
+        assertThat(match(events, Map.of(), List.of()).mapping()).isEqualTo(Map.of("id", "2", "note", "1000000001"));
+    }
+
+    @Test
+    void aLocationThatAnIcebergTablesMaintenanceWouldCleanIsRefused(@TempDir Path elsewhere) throws Exception {
+        PlainIceberg theirs = partitionedTable(2);
+        append(theirs, "a.parquet", 700);
+        Fixture events = attach();
+        theirs.table()
+                .updateProperties()
+                .set("write.data.path", "file:" + elsewhere + "/data")
+                .commit();
+        Path link = Files.createSymbolicLink(elsewhere.resolve("link"), directory.resolve("data"));
+        OwnLocations own = stores.ownLocations();
+        List<String> maintained = own.maintainedByOwners(events.table());
+
+        for (Path inside : List.of(directory, directory.resolve("_fedcat/new"), link.resolve("new"))) {
+            for (SourceKind kind : SourceKind.values()) {
+                assertThatThrownBy(() -> own.require("own", kind, inside.toString(), List.of()))
+                        .hasMessageContaining("remove_orphan_files");
+            }
+        }
+        assertThatThrownBy(() -> own.require("own", SourceKind.FILES, elsewhere + "/data/new", maintained))
+                .hasMessageContaining("remove_orphan_files");
+        own.require("own", SourceKind.FILES, elsewhere + "/data2", maintained);
     }
 
     @Test
@@ -135,34 +266,60 @@ class AttachedTableTest {
     }
 
     @Test
-    void aFieldThatItsColumnCannotHoldIsRefused() throws IOException {
-        partitionedTable(2).table().newAppend().commit();
-        List<ColumnSpec> columns = List.of(new ColumnSpec("region", ColumnType.parse("int"), false));
-
-        assertThatExceptionOfType(StoreException.class)
-                .isThrownBy(() -> Stores.inspect(directory.toString()).asSource("history", columns))
-                .withMessageContaining("found string");
-    }
-
-    @Test
-    void aFieldOfATypeThatNoColumnCanHaveIsRefusedRatherThanReadAsNull() throws IOException {
-        Table theirs = partitionedTable(2).table();
-        theirs.updateSchema().addColumn("seal", Types.FixedType.ofLength(4)).commit();
-        ExistingTable existing = Stores.inspect(directory.toString());
-        List<ColumnSpec> columns = List.of(new ColumnSpec("seal", ColumnType.parse("binary"), false));
-
-        assertThatExceptionOfType(StoreException.class)
-                .isThrownBy(() -> existing.asSource("history", columns))
-                .withMessageContaining("found fixed[4]");
-        assertThat(existing.asSource("history", COLUMNS).mapping()).containsEntry("id", "2");
-    }
-
-    @Test
     void anotherFedcatTablesSnapshotIsRefused() {
         Fixture other = Fixture.of(SourceKind.FILES, directory.toString());
         Snapshot snapshot = stores.files(other.table(), other.source()).fold(1, other.all(), FileBounds.NONE);
 
         assertRefused(directory.resolve(snapshot.metadata()).toString(), "test.events");
+    }
+
+    private Fixture events() {
+        return Fixture.of(SourceKind.FILES, directory.toString());
+    }
+
+    /** The table after the commit that attaches the owner's current snapshot. */
+    private Fixture attach() {
+        SourceSpec spec = match(events(), Map.of(), List.of("note"));
+        Fixture mapped = events();
+        for (Map.Entry<String, String> field : spec.mapping().entrySet()) {
+            mapped = mapped.map(field.getKey(), field.getValue());
+        }
+        SourceSpec.ExistingSnapshot existing = Objects.requireNonNull(spec.snapshot());
+        return new Fixture(mapped.table()
+                .with(mapped.source().with(bounds(new Snapshot(existing.id(), existing.metadata(), 1)))));
+    }
+
+    private SourceSpec match(Fixture events, Map<String, String> fields, List<String> absent) {
+        return new ColumnMatcher(Stores.inspect(directory.toString()), events.table(), fields, absent)
+                .asSource(Fixture.SOURCE);
+    }
+
+    private void assertMismatch(Fixture events, Map<String, String> fields, List<String> absent, String... reasons) {
+        assertThatExceptionOfType(StoreException.class)
+                .isThrownBy(() -> match(events, fields, absent))
+                .withMessageContainingAll(reasons);
+    }
+
+    private FileStore store(Fixture events) {
+        return stores.files(events.table(), events.source());
+    }
+
+    private List<Row> rowsOf(Fixture events) {
+        return scan(store(events), events.source().files(), events.all());
+    }
+
+    private static DataFile append(PlainIceberg theirs, String name, int id) throws Exception {
+        DataFile file = file(theirs, name, id);
+        theirs.table().newAppend().appendFile(file).commit();
+        return file;
+    }
+
+    private static DataFile file(PlainIceberg theirs, String name, int id) throws Exception {
+        return theirs.file(name, "region=eu", "'eu' region, " + id + " id", FIELD_IDS);
+    }
+
+    private static void expireAllButTheLast(PlainIceberg theirs) {
+        theirs.table().expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
     }
 
     private PlainIceberg partitionedTable(int formatVersion) throws IOException {

@@ -162,6 +162,25 @@ class IcebergStoreTest {
     }
 
     @Test
+    void everyByteOfAMetadataFileAndOfItsManifestListIsUnderAChecksum() throws IOException {
+        Snapshot snapshot = store.fold(2, events.all(), bounds(null, write(rows(0, 3))));
+        String metadata = directory.resolve(snapshot.metadata()).toString();
+        String list = StoredSnapshot.load(new LocalFileIO(), metadata, snapshot.id())
+                .snapshot()
+                .manifestListLocation();
+
+        for (String file : List.of(metadata, list)) {
+            try (RandomAccessFile bytes = new RandomAccessFile(file, "rw")) {
+                for (int at = 0; at < bytes.length(); at++) {
+                    flip(bytes, at);
+                    assertMissing(bounds(snapshot));
+                    flip(bytes, at);
+                }
+            }
+        }
+    }
+
+    @Test
     void theCollectorDeletesNothingWhileARetainedManifestIsCutShort() throws IOException {
         Manifest manifest = write(rows(0, 3));
         Path file = Path.of(pathOf(manifest));

@@ -4,6 +4,7 @@ import io.fedcat.stores.Location;
 import io.fedcat.stores.RowStore;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Tenancy;
+import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.jdbc.sqlite.SqliteDatabase;
 import io.fedcat.stores.jdbc.sqlite.SqliteDialect;
 import java.nio.file.Path;
@@ -18,6 +19,7 @@ public final class SqliteProvider implements RowStore.Provider {
     @Override
     public RowStore open(Tenancy tenancy, StoreSettings settings) {
         Path home = tenancy.location().path().resolve(tenancy.directoryName());
+        Disk.requireLocal(home);
         return new JdbcRowStore(tenancy, new SqliteDialect(), setUp -> new SqliteDatabase(home, setUp));
     }
 }

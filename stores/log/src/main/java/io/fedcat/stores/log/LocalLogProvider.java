@@ -4,6 +4,7 @@ import io.fedcat.stores.Location;
 import io.fedcat.stores.LogStore;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Tenancy;
+import io.fedcat.stores.disk.Disk;
 
 /** Opens the log in a directory of the local disk. */
 public final class LocalLogProvider implements LogStore.Provider {
@@ -16,6 +17,7 @@ public final class LocalLogProvider implements LogStore.Provider {
 
     @Override
     public LogStore open(Tenancy tenancy, StoreSettings settings) {
+        Disk.requireLocal(tenancy.location().path());
         return new LocalLog(tenancy, SEGMENT_BYTES);
     }
 }

@@ -9,12 +9,8 @@ import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
 import io.fedcat.stores.row.Values;
-import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.LongStream;
 import org.apache.iceberg.io.FileIO;
 import org.duckdb.DuckDBChunkedResult;
@@ -50,20 +46,6 @@ public final class ParquetReader implements RowReader {
         } catch (SQLException e) {
             local.close();
             throw new StoreException("could not start DuckDB", e);
-        }
-    }
-
-    /** One of these files that has no field ids, or lacks one of those that are needed. */
-    public static Optional<String> anyWithoutFields(List<String> paths, List<Integer> needed) {
-        String query = """
-                SELECT file_name FROM parquet_schema(%s) GROUP BY ALL
-                HAVING count(field_id) = 0 OR NOT list_has_all(list(field_id), %s) LIMIT 1""".formatted(Sql.paths(paths), needed);
-        try (Connection database = Sql.connect();
-                Statement sql = database.createStatement();
-                ResultSet result = sql.executeQuery(query)) {
-            return result.next() ? Optional.of(result.getString(1)) : Optional.empty();
-        } catch (SQLException e) {
-            throw new MissingDataException("could not read a Parquet file", e);
         }
     }
 

@@ -1,0 +1,182 @@
+package io.fedcat.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fedcat.cli.support.ExitCode;
+import io.fedcat.model.change.AttachSource;
+import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.request.Commit;
+import io.fedcat.model.table.TableName;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.RewriteFiles;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.jdbc.JdbcCatalog;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An attached Iceberg table, while its owner maintains it with Iceberg's own API. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@SuppressWarnings("NullAway.Init") // Each test begins by filling the fields.
+class AttachedTableIT extends OnOneNode {
+    private static final String CALLS = "port.calls";
+
+    private Path home;
+    private JdbcCatalog owner;
+    private Table theirs;
+
+    @BeforeEach
+    void createBothTables(@TempDir Path directory) throws IOException, SQLException {
+        home = directory;
+        IcebergTables.partitionedByPort(home.resolve("warehouse"));
+        owner = IcebergTables.catalog(home.resolve("warehouse"));
+        theirs = owner.loadTable(IcebergTables.NAME);
+        Path definition = Files.writeString(home.resolve("table.yaml"), """
+                table: port.calls
+                columns: [{name: id, type: long, key: true}, {name: port, type: string}]
+                sources: [{name: log, kind: log, lanes: 1, location: log}, {name: files, kind: files, location: files}]
+                """);
+        run("table create -f", definition, "--store-dir", home).text();
+        attach("").text();
+    }
+
+    @AfterEach
+    void dropTheTable() {
+        owner.close();
+        run("table drop", CALLS).text();
+    }
+
+    @Test
+    void fedcatWritesNothingWhereTheOwnerRemovesOrphans() throws IOException {
+        List<Path> before = ownersFiles();
+        ingest(3);
+        move("history").assertFailed(ExitCode.REFUSED, "an attached table");
+        String inside = theirs.location() + "/_fedcat";
+        Path source =
+                Files.writeString(home.resolve("source.yaml"), "{name: inside, kind: files, location: " + inside + "}");
+        run("table attach port.calls -f", source).assertFailed(ExitCode.FAILED, "remove_orphan_files");
+
+        move("files").text();
+        run("folder --once", CALLS).text();
+        run("collector --once", CALLS).text();
+        run("verify", CALLS).text();
+
+        // The catalog opens no store, so a commit through the API is saved. The mover is what refuses.
+        TableName name = TableName.parse(CALLS);
+        long schemaId = client.cut(name).join().table().schema().id();
+        client.submit(Commit.of("test", new AttachSource(name, schemaId, SourceSpec.files("inside", inside))))
+                .join()
+                .orThrow();
+        ingest(4);
+        assertThat(move("inside").exitCode()).isNotZero();
+        assertThat(run("verify", CALLS).out()).contains("endangered", "remove_orphan_files");
+
+        assertThat(ownersFiles()).isEqualTo(before);
+        assertThat(ids()).isEqualTo("1 2 3 4");
+    }
+
+    @Test
+    void theOwnerMayDeleteOldMetadataFilesAfterEachCommit() throws IOException, SQLException {
+        Path attached = Path.of(metadata());
+        theirs.updateProperties()
+                .set("write.metadata.delete-after-commit.enabled", "true")
+                .set("write.metadata.previous-versions-max", "1")
+                .commit();
+        IcebergTables.append(home, theirs, 8, "Lagos");
+        IcebergTables.append(home, theirs, 9, "Haifa");
+
+        assertThat(attached).doesNotExist();
+        assertThat(ids()).isEqualTo("1 2");
+    }
+
+    @Test
+    void afterTheOwnerExpiresTheSnapshotTheAttachmentMovesOnOrIsDetached() throws IOException, SQLException {
+        ingest(3);
+        move("files").text();
+        run("folder --once", CALLS).text();
+
+        rewriteAndExpire();
+        run("sql", "FROM port.calls").assertFailed(ExitCode.FAILED, "--source history --replace");
+        run("collector --once", CALLS).text();
+        assertThat(attach("--replace").err()).contains("changed no row");
+        assertThat(ids()).isEqualTo("1 2 3");
+
+        IcebergTables.append(home, theirs, 3, "Busan");
+        attach("--replace").assertFailed(ExitCode.REFUSED, "the attached snapshot has 2, and the new one has 3");
+        attach("--replace --accept-other-rows").text();
+        assertThat(run("verify", CALLS).assertFailed(ExitCode.FAILED, "faults").out())
+                .contains("overlap: 1 row");
+
+        rewriteAndExpire();
+        run("table detach port.calls history").assertFailed(ExitCode.REFUSED, "--discard");
+        run("table detach port.calls history --discard").text();
+        run("collector --once", CALLS).text();
+        assertThat(ids()).isEqualTo("3");
+    }
+
+    private void rewriteAndExpire() throws IOException {
+        RewriteFiles rewrite = theirs.newRewrite()
+                .validateFromSnapshot(theirs.currentSnapshot().snapshotId());
+        try (CloseableIterable<FileScanTask> tasks = theirs.newScan().planFiles()) {
+            for (FileScanTask task : tasks) {
+                DataFile old = task.file();
+                Path path = Path.of(old.location().replaceFirst("^file:", ""));
+                Path copy = Files.copy(path, path.resolveSibling("0" + path.getFileName()));
+                rewrite.deleteFile(old)
+                        .addFile(DataFiles.builder(theirs.spec())
+                                .copy(old)
+                                .withPath(copy.toString())
+                                .build());
+            }
+        }
+        rewrite.commit();
+        theirs.expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+    }
+
+    private Run attach(String options) {
+        return run("table attach-iceberg port.calls " + options, metadata());
+    }
+
+    private String metadata() {
+        return ((HasTableOperations) theirs).operations().refresh().metadataFileLocation();
+    }
+
+    private void ingest(int id) throws IOException {
+        run(
+                        "ingest",
+                        CALLS,
+                        Files.writeString(
+                                home.resolve("row.jsonl"), "{\"id\": %d, \"port\": \"Busan\"}\n".formatted(id)))
+                .text();
+    }
+
+    private static Run move(String to) {
+        return run("mover port.calls --from log --leave 0s --once --to", to);
+    }
+
+    private static String ids() {
+        return run("sql --csv", "SELECT string_agg(id, ' ' ORDER BY id) FROM port.calls")
+                .text()
+                .lines()
+                .toList()
+                .get(1);
+    }
+
+    private List<Path> ownersFiles() throws IOException {
+        try (Stream<Path> all = Files.walk(Path.of(theirs.location()))) {
+            return all.sorted().toList();
+        }
+    }
+}

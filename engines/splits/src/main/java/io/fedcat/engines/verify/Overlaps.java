@@ -1,0 +1,120 @@
+package io.fedcat.engines.verify;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.row.Row;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * Finds keys that are both in an attached table and in another source. Attached rows have no origin, so only their keys
+ * can show that they are counted twice. A table without a key is compared by all its columns.
+ *
+ * <p>It keeps a hash of each key. When there are too many, it keeps half of the hashes, and so on. The same keys are then
+ * sampled in every source, so an overlap of more than a small share of the rows is still found.
+ */
+final class Overlaps {
+    static final int MAX_KEYS = 500_000;
+
+    private final List<Source> sources;
+    private final int[] keyColumns;
+    private final int maxKeys;
+    private final boolean isNeeded;
+
+    /** For each sampled hash, a bit for each source that has it. */
+    private final Map<Long, Integer> seenIn = new HashMap<>();
+
+    /** A hash is sampled if this many of its lowest bits are zero. */
+    private volatile int sampleBits;
+
+    Overlaps(Table table, int maxKeys) {
+        List<Column> columns = table.schema().columns();
+        boolean hasKey = columns.stream().anyMatch(Column::key);
+        this.sources = table.sources();
+        this.keyColumns = IntStream.range(0, columns.size())
+                .filter(i -> !hasKey || columns.get(i).key())
+                .toArray();
+        this.maxKeys = maxKeys;
+        this.isNeeded = sources.size() > 1 && sources.stream().anyMatch(Source::showsAttachedTable);
+    }
+
+    /**
+     * @param source its index among the table's sources
+     * @param row with all of the table's columns
+     */
+    void saw(int source, Row row) {
+        if (isNeeded) {
+            long hash = hashOf(row);
+            if (isSampled(hash)) {
+                record(hash, source);
+            }
+        }
+    }
+
+    synchronized List<Finding> findings() {
+        Map<Integer, Long> keysBySources = new TreeMap<>();
+        seenIn.values().stream()
+                .filter(bits -> Integer.bitCount(bits) > 1)
+                .forEach(bits -> keysBySources.merge(bits, 1L << sampleBits, Long::sum));
+        List<Finding> findings = new ArrayList<>();
+        keysBySources.forEach((bits, keys) -> {
+            List<Source> sharing = IntStream.range(0, sources.size())
+                    .filter(i -> (bits >> i & 1) == 1)
+                    .mapToObj(sources::get)
+                    .toList();
+            if (sharing.stream().anyMatch(Source::showsAttachedTable)) {
+                findings.add(new Finding(
+                        Finding.Kind.OVERLAP,
+                        keys,
+                        "the sources %s have %s%d of their keys in common"
+                                .formatted(
+                                        sharing.stream().map(Source::name).toList(),
+                                        sampleBits > 0 ? "about " : "",
+                                        keys)));
+            }
+        });
+        return findings;
+    }
+
+    private synchronized void record(long hash, int source) {
+        if (isSampled(hash)) {
+            seenIn.merge(hash, 1 << source, (old, added) -> old | added);
+        }
+        while (seenIn.size() > maxKeys) {
+            sampleBits = sampleBits + 1;
+            seenIn.keySet().removeIf(kept -> !isSampled(kept));
+        }
+    }
+
+    private boolean isSampled(long hash) {
+        return Long.numberOfTrailingZeros(hash) >= sampleBits;
+    }
+
+    /** 64 bits, since two of half a million keys would often have the same 32. */
+    private long hashOf(Row row) {
+        long hash = 0;
+        for (int column : keyColumns) {
+            Object value = row.get(column);
+            byte[] bytes = value instanceof byte[] binary
+                    ? binary
+                    : String.valueOf(value).getBytes(UTF_8);
+            for (byte each : bytes) {
+                hash = mix(hash + each);
+            }
+            hash = mix(hash + (value == null ? -1000 : 1000));
+        }
+        return hash;
+    }
+
+    private static long mix(long value) {
+        long mixed = (value ^ (value >>> 32)) * 0x9E3779B97F4A7C15L;
+        return mixed ^ (mixed >>> 29);
+    }
+}

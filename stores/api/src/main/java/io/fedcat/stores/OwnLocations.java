@@ -1,0 +1,84 @@
+package io.fedcat.stores;
+
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.error.StoreException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+
+/**
+ * Checks that fedcat writes inside no Iceberg table. Routine maintenance, such as {@code remove_orphan_files}, deletes
+ * every file under a table's locations that the table does not list.
+ */
+public final class OwnLocations {
+    private final Function<Location, Optional<FileStore.Provider>> providers;
+    private final StoreSettings settings;
+
+    /** A mover asks before every hand-off, and a check on an object store takes several requests. */
+    private final Set<Checked> passed = ConcurrentHashMap.newKeySet();
+
+    private record Checked(String location, List<Source> attached) {}
+
+    public OwnLocations(Function<Location, Optional<FileStore.Provider>> providers, StoreSettings settings) {
+        this.providers = providers;
+        this.settings = settings;
+    }
+
+    /** Checks a source of a table. A location that has passed is checked again only when the attached tables change. */
+    public void require(Table table, Source source) {
+        Checked checked = new Checked(source.location(), attachedTo(table));
+        if (!source.showsAttachedTable() && !passed.contains(checked)) {
+            require(source.name(), source.kind(), source.location(), maintainedByOwners(table));
+            passed.add(checked);
+        }
+    }
+
+    /**
+     * Checks a location that fedcat writes to.
+     *
+     * @param maintained locations that are known to belong to Iceberg tables. Others are looked for above the location.
+     * @throws StoreException if it is inside any of them
+     */
+    public void require(String source, SourceKind kind, String location, List<String> maintained) {
+        Location own = new Location(location);
+        if (kind != SourceKind.FILES && !own.isLocal()) {
+            return;
+        }
+        Optional<String> around = maintained.stream()
+                .filter(other -> own.isWithin(new Location(other)))
+                .findFirst()
+                .or(() -> providers.apply(own).flatMap(provider -> provider.tableAround(own, settings)));
+        if (around.isPresent()) {
+            throw new StoreException(
+                    ("expected '%s' to have a location of its own; found %s, which is within %s. That belongs to an"
+                                    + " Iceberg table, whose remove_orphan_files would delete fedcat's rows. Choose a location outside it")
+                            .formatted(source, location, around.get()));
+        }
+    }
+
+    /** The locations of the Iceberg tables that are attached to a table. */
+    public List<String> maintainedByOwners(Table table) {
+        return attachedTo(table).stream()
+                .flatMap(source -> {
+                    Location location = new Location(source.location());
+                    return providers.apply(location).stream()
+                            .flatMap(provider -> provider
+                                    .maintainedLocations(
+                                            location,
+                                            Objects.requireNonNull(
+                                                    source.files().snapshot()),
+                                            settings)
+                                    .stream());
+                })
+                .toList();
+    }
+
+    private static List<Source> attachedTo(Table table) {
+        return table.sources().stream().filter(Source::showsAttachedTable).toList();
+    }
+}

@@ -1,0 +1,90 @@
+package io.fedcat.stores.iceberg;
+
+import io.fedcat.stores.error.MissingDataException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.io.FileInfo;
+import org.apache.iceberg.io.SupportsPrefixOperations;
+
+/** Finds other people's Iceberg tables by their files, since fedcat has no access to their catalogs. */
+final class OwnerTables {
+    private static final List<String> PATH_PROPERTIES =
+            List.of("write.data.path", "write.metadata.path", "write.object-storage.path", "write.folder-storage.path");
+
+    private static final Pattern VERSIONED_METADATA = Pattern.compile("v?(\\d{1,18})[.-].*metadata\\.json(\\.gz)?");
+    private static final Pattern ANY_METADATA =
+            Pattern.compile(".*\\.metadata\\.json(\\.gz)?|snap-.*\\.avro|.*-m\\d+\\.avro|version-hint\\.text");
+
+    /** One page of a listing. Nearly every file in a table's metadata directory gives the table away. */
+    private static final int MAX_NAMES_SEEN = 1000;
+
+    private OwnerTables() {}
+
+    /** The nearest directory, at or above this one, with Iceberg's files in its {@code metadata} directory. */
+    static Optional<String> around(SupportsPrefixOperations io, String directory) {
+        try {
+            for (String at = directory;
+                    at.contains("/") && !at.endsWith("/");
+                    at = at.substring(0, at.lastIndexOf('/'))) {
+                if (files(io, at + "/metadata/")
+                        .limit(MAX_NAMES_SEEN)
+                        .anyMatch(file ->
+                                ANY_METADATA.matcher(Layout.nameOf(file)).matches())) {
+                    return Optional.of(at);
+                }
+            }
+        } catch (RuntimeException notListable) {
+            // fedcat needs no right to list anything above its own location.
+        }
+        return Optional.empty();
+    }
+
+    static List<String> maintainedLocations(TableMetadata table) {
+        List<String> locations = new ArrayList<>(List.of(table.location()));
+        PATH_PROPERTIES.stream()
+                .map(table.properties()::get)
+                .filter(Objects::nonNull)
+                .forEach(locations::add);
+        return locations;
+    }
+
+    /** The metadata with the highest version in the directory of this file. It is not sure to have been committed. */
+    static Optional<TableMetadata> newestMetadataBeside(SupportsPrefixOperations io, String file) {
+        List<String> newestFirst;
+        try {
+            newestFirst = files(io, file.substring(0, file.lastIndexOf('/') + 1))
+                    .filter(path -> versionOf(path) >= 0)
+                    .sorted(Comparator.comparingLong(OwnerTables::versionOf).reversed())
+                    .limit(3)
+                    .toList();
+        } catch (RuntimeException notListable) {
+            return Optional.empty();
+        }
+        for (String path : newestFirst) {
+            try {
+                return Optional.of(StoredSnapshot.readMetadata(io, path));
+            } catch (MissingDataException e) {
+                // The owner may be writing it at this moment, so the one before it will do.
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static long versionOf(String path) {
+        Matcher name = VERSIONED_METADATA.matcher(Layout.nameOf(path));
+        return name.matches() ? Long.parseLong(name.group(1)) : -1;
+    }
+
+    private static Stream<String> files(SupportsPrefixOperations io, String directory) {
+        return StreamSupport.stream(io.listPrefix(directory).spliterator(), false)
+                .map(FileInfo::location);
+    }
+}
