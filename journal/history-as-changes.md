@@ -1,5 +1,7 @@
 # History as changes, not copies
 
+> **Status.** The encoding is in force. History has since [moved from the heap to disk](history-on-disk.md).
+
 ## The problem
 
 Every version from the horizon on must be readable, for named pins and for the collector, and history must say who changed

@@ -2,7 +2,9 @@ package io.fedcat.catalog;
 
 import io.fedcat.catalog.access.Access;
 import io.fedcat.catalog.access.Rights;
+import io.fedcat.catalog.history.HistoryArchive;
 import io.fedcat.catalog.history.Timeline;
+import io.fedcat.catalog.history.Versions;
 import io.fedcat.catalog.outcomes.Answer;
 import io.fedcat.catalog.outcomes.Outcomes;
 import io.fedcat.catalog.retention.StoreUse;
@@ -35,7 +37,8 @@ import org.jspecify.annotations.Nullable;
  * The state machine, as an immutable value that any thread may read. The same commands always lead to the same catalog.
  *
  * <p>Reads throw {@link CatalogException}. Those that look into the past ({@link #cutAtPin}, {@link #history}, {@link
- * #changesAfter}, {@link #schemas} and {@link #retention}) take time in proportion to the table's commits that they pass.
+ * #changesAfter}, {@link #schemas} and {@link #retention}) take time in proportion to the table's commits that they pass,
+ * and may block on the {@link HistoryArchive}.
  */
 public final class Catalog {
     public static final Catalog EMPTY = new Catalog(State.EMPTY);
@@ -218,6 +221,16 @@ public final class Catalog {
     /** Fails if a restore has lost that version, so that a client which holds it learns that its table went back. */
     public void requireNotLost(long version) {
         state.restores().requireNotLost(version);
+    }
+
+    /** The history of all tables, for a node to move out of the heap. */
+    public Versions versions() {
+        return state.versions();
+    }
+
+    /** The same catalog, which reads its sealed history up to that version from the archive. */
+    public Catalog withHistoryArchived(long version, HistoryArchive archive) {
+        return new Catalog(state.with(state.versions().archivedThrough(version, archive)));
     }
 
     public Access access() {

@@ -15,8 +15,14 @@ public sealed interface Command {
      *
      * @param appliedVersion a version that the leader had applied before it took the stamp
      * @param retentionMs how long the leader wants a served cut to stay readable. It can only raise what is in force.
+     * @param segmentBytes the size at which the newest history is sealed as a segment, which then leaves the heap
      */
-    record Tick(long stampMs, long appliedVersion, long retentionMs) implements Command {}
+    record Tick(long stampMs, long appliedVersion, long retentionMs, long segmentBytes) implements Command {
+        /** A tick that seals no history. */
+        public Tick(long stampMs, long appliedVersion, long retentionMs) {
+            this(stampMs, appliedVersion, retentionMs, Long.MAX_VALUE);
+        }
+    }
 
     /** Gives a new catalog its id. Only the first of these commands has an effect. */
     record Identify(long stampMs, CatalogId id) implements Command {}

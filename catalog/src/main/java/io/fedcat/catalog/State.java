@@ -64,7 +64,7 @@ record State(
         return new State(
                 clockMs,
                 tables.forgetOld(moved.version(), clockMs),
-                versions.forgetBelow(moved.version()),
+                versions.forgetBelow(moved.version()).sealAt(tick.segmentBytes()),
                 claims,
                 pins,
                 moved,
@@ -88,6 +88,10 @@ record State(
 
     State with(Tables newTables) {
         return new State(clockMs, newTables, versions, claims, pins, horizon, outcomes, access, restores);
+    }
+
+    State with(Versions newVersions) {
+        return new State(clockMs, tables, newVersions, claims, pins, horizon, outcomes, access, restores);
     }
 
     State with(Claims newClaims) {

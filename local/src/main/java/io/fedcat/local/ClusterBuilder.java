@@ -24,6 +24,7 @@ public final class ClusterBuilder {
     private int basePort;
     private boolean basePortRequired;
     private Duration retention = Duration.ZERO;
+    private long maxPinnedHistoryMib;
     private long snapshotEvery;
     private Duration electionTimeout = Duration.ZERO;
     private int eventLoops;
@@ -80,6 +81,12 @@ public final class ClusterBuilder {
     /** How long a served cut stays pinned. */
     public ClusterBuilder retention(Duration duration) {
         retention = duration;
+        return this;
+    }
+
+    /** How much history a named pin may keep beyond the retention. */
+    public ClusterBuilder maxPinnedHistoryMib(long mebibytes) {
+        maxPinnedHistoryMib = mebibytes;
         return this;
     }
 
@@ -194,6 +201,7 @@ public final class ClusterBuilder {
                     null,
                     network == null ? Map.of() : network.routesOf(member.name()),
                     retention.toMillis(),
+                    maxPinnedHistoryMib,
                     snapshotEvery,
                     Math.toIntExact(electionTimeout.toMillis()),
                     eventLoops,

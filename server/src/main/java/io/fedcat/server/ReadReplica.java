@@ -3,6 +3,7 @@ package io.fedcat.server;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.server.barrier.Barrier;
 import io.fedcat.server.feed.Subscription;
+import io.fedcat.server.history.RemoteHistory;
 import io.fedcat.server.http.HttpApi;
 import io.fedcat.server.http.Services;
 import io.fedcat.server.http.ThisNode;
@@ -33,8 +34,9 @@ final class ReadReplica {
 
     static ReadReplica start(NodeConfig config) throws IOException {
         Peers peers = new Peers(config);
-        Machine machine = new Machine(config.member(), System::nanoTime);
         Roster roster = Roster.ofReplica(config, peers);
+        RemoteHistory history = new RemoteHistory(peers, roster::votersByNearness);
+        Machine machine = new Machine(config.member(), System::nanoTime, history::offload);
         Subscription subscription = new Subscription(config, peers, roster, machine);
         Barrier barrier = new Barrier(peers.loop(), subscription, machine);
         ThisNode node = new ThisReplica(config, machine, subscription, roster);

@@ -1,5 +1,7 @@
 package io.fedcat.server;
 
+import static java.util.Map.entry;
+
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.server.barrier.Barrier;
 import io.fedcat.server.barrier.Confirmer;
@@ -12,6 +14,7 @@ import io.fedcat.server.feed.Feed;
 import io.fedcat.server.feed.Tail;
 import io.fedcat.server.gate.Gate;
 import io.fedcat.server.gate.Witness;
+import io.fedcat.server.history.HistoryService;
 import io.fedcat.server.http.HttpApi;
 import io.fedcat.server.http.Services;
 import io.fedcat.server.http.ThisNode;
@@ -75,27 +78,18 @@ final class Server {
         Watch watch = Watch.start(config, peers, node::status, raft.machine());
 
         gate.start(disk.term(), disk.position(), disk.voters().isEmpty());
-        peers.listen(Map.of(
-                Verb.RAFT,
-                raft.inbox()::receive,
-                Verb.CONFIRM,
-                confirmer::answer,
-                Verb.LOOK,
-                lookout::answer,
-                Verb.REPORT,
-                recovery::answer,
-                Verb.SUBMIT,
-                forwarder::receiveSubmission,
-                Verb.CHANGE_VOTERS,
-                forwarder::receiveVoterChange,
-                Verb.STATUS,
-                watch.roll()::answer,
-                Verb.ANNOUNCE,
-                roster::answer,
-                Verb.FEED,
-                feed::answerPull,
-                Verb.COPY,
-                feed::answerCopy));
+        peers.listen(Map.ofEntries(
+                entry(Verb.RAFT, raft.inbox()::receive),
+                entry(Verb.CONFIRM, confirmer::answer),
+                entry(Verb.LOOK, lookout::answer),
+                entry(Verb.REPORT, recovery::answer),
+                entry(Verb.SUBMIT, forwarder::receiveSubmission),
+                entry(Verb.CHANGE_VOTERS, forwarder::receiveVoterChange),
+                entry(Verb.STATUS, watch.roll()::answer),
+                entry(Verb.ANNOUNCE, roster::answer),
+                entry(Verb.FEED, feed::answerPull),
+                entry(Verb.COPY, feed::answerCopy),
+                entry(Verb.HISTORY, new HistoryService(raft.machine()::catalog)::answer)));
         recovery.start();
         lookout.start();
         barrier.keepUpWhileIdle();

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** The limit of promise 5.4: a pin that nobody releases cannot fill a node with history. */
 class ForgottenPinIT {
-    /** With the longest author, these leave a quarter of the heap in history. */
+    /** With the longest author, these leave over 32 MiB of history. */
     private static final int COMMITS = 32_000;
 
     private static final int AT_ONCE = 500;
@@ -28,8 +28,8 @@ class ForgottenPinIT {
 
     @Test
     void theLeaderEndsThePinThatHoldsTooMuchAndKeepsTheOther() {
-        FedcatClient client = testbed.client(
-                testbed.cluster(builder -> builder.nodes(1).heap("128m").retention(Duration.ofSeconds(1))));
+        FedcatClient client = testbed.client(testbed.cluster(
+                builder -> builder.nodes(1).heap("128m").maxPinnedHistoryMib(22).retention(Duration.ofSeconds(1))));
         Events events = Events.create(client, 1);
         long token = events.claim(Events.LOG, ClaimKind.WRITE);
         Commit commit = Commit.of("a".repeat(Limits.TEXT_LENGTH), events.publish(token, 0, 0, 0));

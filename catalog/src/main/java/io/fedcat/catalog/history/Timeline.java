@@ -83,7 +83,7 @@ public record Timeline(TableName name, @Nullable Table current, long lastChange,
         boolean onChain = through < lastChange
                 && isKept(through + 1)
                 && current != null
-                && versions.entry(through + 1).touched(current);
+                && versions.entry(through + 1, name).touched(current);
         return onChain ? through + 1 : lastChange;
     }
 
@@ -115,6 +115,6 @@ public record Timeline(TableName name, @Nullable Table current, long lastChange,
     }
 
     private VersionEntry.Part part(long version) {
-        return versions.entry(version).partFor(name);
+        return versions.entry(version, name).partFor(name);
     }
 }

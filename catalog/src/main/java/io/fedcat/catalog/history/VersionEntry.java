@@ -30,16 +30,14 @@ public final class VersionEntry {
     private static final int UNDO_BOUNDS = 2;
 
     /** Dropping many huge tables at once takes a small request, but an entry as large as all of them. */
-    private static final int MOST_BYTES = 64 << 20;
+    private static final int MAX_BYTES = 64 << 20;
 
     private final long version;
     private final byte[] bytes;
-    private final int offset;
 
-    VersionEntry(long version, byte[] bytes, int offset) {
+    VersionEntry(long version, byte[] bytes) {
         this.version = version;
         this.bytes = bytes;
-        this.offset = offset;
     }
 
     /**
@@ -65,7 +63,7 @@ public final class VersionEntry {
         }
         out.number(NAMED).number(effects.size());
         for (Effect effect : effects) {
-            Limits.atMost("bytes of history from one commit", out.size(), MOST_BYTES);
+            Limits.atMost("bytes of history from one commit", out.size(), MAX_BYTES);
             out.text(effect.name.toString())
                     .bytes(writePart(new ByteWriter(), version, effect).toArray());
         }
@@ -84,6 +82,17 @@ public final class VersionEntry {
         return out;
     }
 
+    /** The entry as {@link #encode} made it. The caller must not change the array. */
+    public byte[] encoded() {
+        return bytes;
+    }
+
+    /** The version of the commit before this one to that name, or 0 if there is none or this commit did not touch the name. */
+    public long previous(TableName name) {
+        Part part = find(name, unused -> true);
+        return part == null ? 0 : part.previous;
+    }
+
     /** The part for a name that the commit is known to have touched. */
     Part partFor(TableName name) {
         Part part = find(name, unused -> true);
@@ -100,7 +109,7 @@ public final class VersionEntry {
     }
 
     private @Nullable Part find(TableName name, LongPredicate isItsId) {
-        ByteReader in = new ByteReader(bytes, offset);
+        ByteReader in = new ByteReader(bytes);
         long clockMs = in.number();
         String author = in.text();
         String principal = Values.readPrincipal(in);

@@ -1,33 +1,41 @@
 package io.fedcat.catalog.history;
 
-import static java.util.Objects.requireNonNull;
-
+import io.fedcat.catalog.error.BrokenInvariant;
 import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.table.TableName;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.pcollections.ConsPStack;
 import org.pcollections.TreePMap;
 
 /**
- * The encoded {@link VersionEntry} of every version from the horizon on. Entries are packed into chunks, so that
- * millions of versions are a few thousand objects to the garbage collector, and are forgotten a chunk at a time.
+ * The encoded {@link VersionEntry} of every version from the horizon on.
+ *
+ * <p>New entries gather in the heap, packed into {@link Chunk}s. Once they are large enough they are sealed as a {@link
+ * Segment}, and the node moves them to a {@link HistoryArchive}. So the heap that history needs does not depend on the
+ * rate of commits. Where an entry is kept is no part of the replicated state: it changes no answer and no snapshot.
  */
 public final class Versions {
     public static final Versions EMPTY = after(0);
 
-    private static final int CHUNK_ENTRIES = 256;
     private static final int CHUNK_BYTES = 1 << 20;
 
+    /** A segment is sealed at this size without waiting for a tick, so that its offsets fit in an {@code int}. */
+    private static final int MAX_SEGMENT_BYTES = 64 << 20;
+
     /** By the last version in each. */
+    private final TreePMap<Long, Segment> sealed;
+
+    /** By the last version in each. They hold the entries after the sealed segments, and those not archived yet. */
     private final TreePMap<Long, Chunk> chunks;
 
     /** The entries after the last chunk, too few to make another, newest first. */
@@ -35,17 +43,26 @@ public final class Versions {
 
     private final int looseBytes;
     private final long last;
+    private final HistoryArchive archive;
 
-    private Versions(TreePMap<Long, Chunk> chunks, ConsPStack<byte[]> loose, int looseBytes, long last) {
+    private Versions(
+            TreePMap<Long, Segment> sealed,
+            TreePMap<Long, Chunk> chunks,
+            ConsPStack<byte[]> loose,
+            int looseBytes,
+            long last,
+            HistoryArchive archive) {
+        this.sealed = sealed;
         this.chunks = chunks;
         this.loose = loose;
         this.looseBytes = looseBytes;
         this.last = last;
+        this.archive = archive;
     }
 
     /** No entries, but the next one follows that version. */
     public static Versions after(long last) {
-        return new Versions(TreePMap.empty(), ConsPStack.empty(), 0, last);
+        return new Versions(TreePMap.empty(), TreePMap.empty(), ConsPStack.empty(), 0, last, HistoryArchive.NONE);
     }
 
     /** The catalog's version. */
@@ -55,13 +72,19 @@ public final class Versions {
 
     /** The oldest version whose entry is kept. */
     public long first() {
-        return chunks.isEmpty()
-                ? firstLoose()
-                : chunks.firstKey() - chunks.firstEntry().getValue().size() + 1;
+        return sealed.isEmpty()
+                ? firstUnsealed()
+                : sealed.firstEntry().getValue().first();
     }
 
-    private long firstLoose() {
-        return last - loose.size() + 1;
+    /** The sealed segments, oldest first. */
+    public Collection<Segment> segments() {
+        return sealed.values();
+    }
+
+    /** The last version in a sealed segment, or 0 if there is none. */
+    public long lastSealed() {
+        return sealed.isEmpty() ? 0 : sealed.lastKey();
     }
 
     public void requireReached(long version) {
@@ -73,99 +96,144 @@ public final class Versions {
 
     /** Adds the entry of the next version. */
     public Versions plus(byte[] entry) {
-        ConsPStack<byte[]> more = loose.plus(entry);
-        int bytes = looseBytes + entry.length;
-        return more.size() < CHUNK_ENTRIES && bytes < CHUNK_BYTES
-                ? new Versions(chunks, more, bytes, last + 1)
-                : new Versions(
-                        chunks.plus(last + 1, Chunk.of(oldestFirst(more), bytes)), ConsPStack.empty(), 0, last + 1);
+        Versions more = new Versions(sealed, chunks, loose.plus(entry), looseBytes + entry.length, last + 1, archive);
+        if (more.looseBytes >= CHUNK_BYTES) {
+            return more.packed().sealAt(MAX_SEGMENT_BYTES);
+        }
+        return more.loose.size() < Chunk.MAX_ENTRIES ? more : more.packed();
     }
 
+    /** Seals the entries after the last segment as a new segment, if they take at least that many bytes. */
+    public Versions sealAt(long segmentBytes) {
+        long bytes = looseBytes;
+        for (Chunk chunk : unsealedChunks().values()) {
+            bytes += chunk.bytes();
+        }
+        if (bytes < Math.max(1, segmentBytes)) {
+            return this;
+        }
+        Segment segment = new Segment(firstUnsealed(), last, Math.toIntExact(bytes));
+        return new Versions(sealed.plus(last, segment), packed().chunks, ConsPStack.empty(), 0, last, archive);
+    }
+
+    /** Forgets whole segments and whole unsealed chunks. */
     public Versions forgetBelow(long horizon) {
-        return new Versions(chunks.tailMap(horizon), loose, looseBytes, last);
+        TreePMap<Long, Segment> kept = sealed.tailMap(horizon);
+        long first = kept.isEmpty() ? horizon : kept.firstEntry().getValue().first();
+        return new Versions(kept, chunks.tailMap(first), loose, looseBytes, last, archive);
     }
 
-    /** The oldest version from which the entries below {@code end} fit in so many bytes, to the nearest chunk. */
+    /** The same history, without the heap's copy of the sealed entries up to that version. The archive must hold them. */
+    public Versions archivedThrough(long version, HistoryArchive holder) {
+        return new Versions(
+                sealed, chunks.tailMap(Math.min(version, lastSealed()), false), loose, looseBytes, last, holder);
+    }
+
+    /** Gives the entries of a segment that is not archived yet, oldest first. */
+    public void forEachEntryOf(Segment segment, Consumer<byte[]> visitor) {
+        for (Chunk chunk :
+                chunks.subMap(segment.first(), true, segment.last(), true).values()) {
+            for (int i = 0; i < chunk.size(); i++) {
+                visitor.accept(chunk.entry(i));
+            }
+        }
+    }
+
+    /** The oldest version from which the entries below {@code end} fit in so many bytes, to the nearest segment or chunk. */
     public long reachBack(long end, long bytes) {
         long left = bytes;
-        for (Map.Entry<Long, Chunk> chunk : chunks.headMap(end).descendingMap().entrySet()) {
-            left -= chunk.getValue().bytes.length;
+        for (Map.Entry<Long, Chunk> chunk :
+                unsealedChunks().headMap(end).descendingMap().entrySet()) {
+            left -= chunk.getValue().bytes();
             if (left < 0) {
                 return chunk.getKey() + 1;
+            }
+        }
+        for (Segment segment : sealed.headMap(end).descendingMap().values()) {
+            left -= segment.bytes();
+            if (left < 0) {
+                return segment.last() + 1;
             }
         }
         return 0;
     }
 
-    VersionEntry entry(long version) {
+    /** The entry of a version up to {@link #last}, for a walk through that table's commits. It may block on the archive. */
+    public VersionEntry entry(long version, TableName table) {
         if (version >= firstLoose()) {
-            return new VersionEntry(version, loose.get((int) (last - version)), 0);
+            return new VersionEntry(version, loose.get((int) (last - version)));
         }
-        Map.Entry<Long, Chunk> found = requireNonNull(chunks.ceilingEntry(version));
-        Chunk chunk = found.getValue();
+        Map.Entry<Long, Chunk> found = chunks.ceilingEntry(version);
+        long index = found == null ? -1 : found.getValue().size() - 1 - (found.getKey() - version);
         return new VersionEntry(
-                version, chunk.bytes, chunk.offsets[chunk.size() - 1 - (int) (found.getKey() - version)]);
+                version,
+                found == null || index < 0
+                        ? archive.entry(version, table)
+                        : found.getValue().entry((int) index));
     }
 
+    private TreePMap<Long, Chunk> unsealedChunks() {
+        return chunks.tailMap(lastSealed(), false);
+    }
+
+    private long firstUnsealed() {
+        Map.Entry<Long, Chunk> oldest = chunks.higherEntry(lastSealed());
+        return oldest == null
+                ? firstLoose()
+                : oldest.getKey() - oldest.getValue().size() + 1;
+    }
+
+    private long firstLoose() {
+        return last - loose.size() + 1;
+    }
+
+    private Versions packed() {
+        return loose.isEmpty()
+                ? this
+                : new Versions(
+                        sealed,
+                        chunks.plus(last, Chunk.of(oldestLooseFirst(), looseBytes)),
+                        ConsPStack.empty(),
+                        0,
+                        last,
+                        archive);
+    }
+
+    private List<byte[]> oldestLooseFirst() {
+        List<byte[]> reversed = new ArrayList<>(loose);
+        Collections.reverse(reversed);
+        return reversed;
+    }
+
+    /** Writes the sealed segments by their bounds alone, so a snapshot's size does not depend on the rate of commits. */
     public void write(FrameWriter out) throws IOException {
         out.item().number(first());
-        out.items(chunks.values(), (item, chunk) -> chunk.write(item));
-        out.items(oldestFirst(loose), ByteWriter::bytes);
+        out.items(
+                sealed.values(), (item, segment) -> item.number(segment.size()).number(segment.bytes()));
+        out.items(unsealedChunks().values(), (item, chunk) -> chunk.write(item));
+        out.items(oldestLooseFirst(), ByteWriter::bytes);
     }
 
+    /** The sealed entries cannot be read until {@link #archivedThrough} has named the archive that holds them. */
     public static Versions read(FrameReader in) throws IOException {
         long last = in.item().number() - 1;
+        TreePMap<Long, Segment> sealed = TreePMap.empty();
+        for (int[] sizeAndBytes :
+                in.items(item -> new int[] {item.upTo(Integer.MAX_VALUE), item.upTo(Integer.MAX_VALUE)})) {
+            BrokenInvariant.unless(sizeAndBytes[0] > 0, "a version in each segment", "the history");
+            Segment segment = new Segment(last + 1, last + sizeAndBytes[0], sizeAndBytes[1]);
+            last = segment.last();
+            sealed = sealed.plus(last, segment);
+        }
         TreePMap<Long, Chunk> chunks = TreePMap.empty();
         for (Chunk chunk : in.items(Chunk::read)) {
             last += chunk.size();
             chunks = chunks.plus(last, chunk);
         }
-        Versions read = new Versions(chunks, ConsPStack.empty(), 0, last);
+        Versions read = new Versions(sealed, chunks, ConsPStack.empty(), 0, last, HistoryArchive.NONE);
         for (byte[] entry : in.items(ByteReader::bytes)) {
             read = read.plus(entry);
         }
         return read;
-    }
-
-    private static List<byte[]> oldestFirst(ConsPStack<byte[]> entries) {
-        List<byte[]> reversed = new ArrayList<>(entries);
-        Collections.reverse(reversed);
-        return reversed;
-    }
-
-    private static final class Chunk {
-        private final byte[] bytes;
-        private final int[] offsets;
-
-        private Chunk(byte[] bytes, int[] offsets) {
-            this.bytes = bytes;
-            this.offsets = offsets;
-        }
-
-        static Chunk of(List<byte[]> entries, int totalBytes) {
-            ByteBuffer bytes = ByteBuffer.allocate(totalBytes);
-            int[] offsets = new int[entries.size()];
-            for (int i = 0; i < entries.size(); i++) {
-                offsets[i] = bytes.position();
-                bytes.put(entries.get(i));
-            }
-            return new Chunk(bytes.array(), offsets);
-        }
-
-        int size() {
-            return offsets.length;
-        }
-
-        void write(ByteWriter out) {
-            out.bytes(bytes).number(offsets.length);
-            Arrays.stream(offsets).forEach(out::number);
-        }
-
-        static Chunk read(ByteReader in) {
-            byte[] bytes = in.bytes();
-            int[] offsets = new int[in.upTo(CHUNK_ENTRIES)];
-            Arrays.setAll(offsets, i -> in.upTo(bytes.length));
-            return new Chunk(bytes, offsets);
-        }
     }
 }

@@ -20,6 +20,8 @@ public enum Verb {
     FEED,
     /** A read replica's request for the whole catalog. */
     COPY,
+    /** A read replica's request for entries of the sealed history, which it does not keep. */
+    HISTORY,
     /** A follower's question: do you lead, or have you too lost sight of the leader? */
     LOOK
 }

@@ -18,6 +18,7 @@ import io.fedcat.server.disk.DiskState;
 import io.fedcat.server.disk.Lineup;
 import io.fedcat.server.disk.Position;
 import io.fedcat.server.feed.Tail;
+import io.fedcat.server.history.HistoryFiles;
 import io.fedcat.server.process.Halt;
 import io.fedcat.server.state.Entries;
 import io.fedcat.server.state.Leadership;
@@ -29,6 +30,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 
@@ -47,6 +50,7 @@ final class MachineDriver extends StateMachineAdapter {
 
     private final Machine machine;
     private final SkipList skipList;
+    private final HistoryFiles history;
     private final Tail tail;
     private final Node node;
     private final DiskState disk;
@@ -62,6 +66,7 @@ final class MachineDriver extends StateMachineAdapter {
     MachineDriver(
             Machine machine,
             SkipList skipList,
+            HistoryFiles history,
             Tail tail,
             Node node,
             DiskState disk,
@@ -69,6 +74,7 @@ final class MachineDriver extends StateMachineAdapter {
             long snapshotEvery) {
         this.machine = machine;
         this.skipList = skipList;
+        this.history = history;
         this.tail = tail;
         this.node = node;
         this.disk = disk;
@@ -133,7 +139,9 @@ final class MachineDriver extends StateMachineAdapter {
     @Override
     public void onSnapshotSave(SnapshotWriter writer, Closure done) {
         Catalog catalog = machine.catalog();
+        CompletableFuture<Map<String, Integer>> historyFiles = history.linkInto(Path.of(writer.getPath()), catalog);
         snapshotThread.execute(() -> {
+            historyFiles.join().forEach((name, checksum) -> SnapshotStore.addFile(writer, name, checksum));
             Path file = SnapshotFile.in(writer);
             try {
                 SnapshotFile.write(catalog, writer);
@@ -152,7 +160,8 @@ final class MachineDriver extends StateMachineAdapter {
             SnapshotMeta meta = SnapshotStore.checkedMeta(reader);
             snapshotBytes = Files.size(file);
             tail.restartAfter(meta.getLastIncludedIndex());
-            machine.restore(meta.getLastIncludedIndex(), SnapshotFile.read(reader));
+            machine.restore(
+                    meta.getLastIncludedIndex(), history.adopt(Path.of(reader.getPath()), SnapshotFile.read(reader)));
             disk.snapshotStored(
                     new Position(meta.getLastIncludedTerm(), meta.getLastIncludedIndex()),
                     new Lineup(PeerIds.parse(meta.getPeersList()), PeerIds.parse(meta.getOldPeersList())));

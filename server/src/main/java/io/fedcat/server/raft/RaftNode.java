@@ -22,6 +22,7 @@ import io.fedcat.server.disk.DataDirectory;
 import io.fedcat.server.disk.DiskState;
 import io.fedcat.server.feed.Tail;
 import io.fedcat.server.gate.Gate;
+import io.fedcat.server.history.HistoryFiles;
 import io.fedcat.server.peer.Peers;
 import io.fedcat.server.state.Leadership;
 import io.fedcat.server.state.Machine;
@@ -66,11 +67,12 @@ public final class RaftNode {
         System.setProperty("jraft.byte_buf.size", Integer.toString(BYTES_PER_MESSAGE));
         PeerId self = PeerIds.of(config.member());
         Node node = RaftServiceFactory.createRaftNode(GROUP, self);
-        Machine machine = new Machine(config.member(), System::nanoTime);
+        HistoryFiles history = new HistoryFiles(directory.subdirectory("history"));
+        Machine machine = new Machine(config.member(), System::nanoTime, history::offload);
         RaftOutbox outbox = new RaftOutbox(config.member(), peers, gate, disk);
         NodeOptions options = new RaftClient.Options(outbox);
         SkipList skipList = new SkipList(Path.of(config.dataDir()));
-        options.setFsm(new MachineDriver(machine, skipList, tail, node, disk, outbox, config.snapshotEvery()));
+        options.setFsm(new MachineDriver(machine, skipList, history, tail, node, disk, outbox, config.snapshotEvery()));
         options.setServiceFactory(new Stores(config.member(), disk, gate));
         options.setInitialConf(PeerIds.configuration(directory.founders()));
         options.setLogUri(directory.subdirectory(LOG).toString());
@@ -88,6 +90,7 @@ public final class RaftNode {
     private static void tune(NodeOptions options, int electionTimeoutMs) {
         options.setElectionTimeoutMs(electionTimeoutMs);
         options.setSnapshotIntervalSecs(0); // MachineDriver goes by the log's growth instead.
+        options.setFilterBeforeCopyRemote(true); // A follower copies only the files of history that it lacks.
         options.setTimerPoolSize(2);
         options.setRpcProcessorThreadPoolSize(3 * LIBRARY_THREADS);
         RaftOptions tuning = options.getRaftOptions();

@@ -27,10 +27,23 @@ final class SnapshotStore extends LocalSnapshotStorage {
         SnapshotMeta meta = reader.load();
         if (meta == null
                 || !(reader.getFileMeta(SnapshotFile.NAME) instanceof LocalFileMeta file)
-                || !file.getChecksum().equals(checksum(meta))) {
+                || !file.getChecksum().equals(Long.toString(checksum(meta)))) {
             throw new IOException("Its description fails its checksum.");
         }
         return meta;
+    }
+
+    /** Lists a file in a snapshot. A follower whose own snapshot has a file of that name and checksum does not copy it. */
+    static void addFile(SnapshotWriter writer, String name, long checksum) {
+        writer.addFile(
+                name,
+                LocalFileMeta.newBuilder().setChecksum(Long.toString(checksum)).build());
+    }
+
+    /** Never resumes an interrupted copy, because after one failure the library lists files that it did not finish. */
+    @Override
+    public @Nullable SnapshotWriter create(boolean unusedFromEmpty) {
+        return super.create(true);
     }
 
     /** Only for snapshots that this node takes itself. The library makes its copies another way. */
@@ -42,19 +55,15 @@ final class SnapshotStore extends LocalSnapshotStorage {
                 : new LocalSnapshotWriter(emptied.getPath(), this, options) {
                     @Override
                     public boolean saveMeta(SnapshotMeta meta) {
-                        addFile(
-                                SnapshotFile.NAME,
-                                LocalFileMeta.newBuilder()
-                                        .setChecksum(checksum(meta))
-                                        .build());
+                        SnapshotStore.addFile(this, SnapshotFile.NAME, checksum(meta));
                         return super.saveMeta(meta);
                     }
                 };
     }
 
-    private static String checksum(SnapshotMeta meta) {
+    private static long checksum(SnapshotMeta meta) {
         CRC32C crc = new CRC32C();
         crc.update(meta.toByteArray());
-        return Long.toString(crc.getValue());
+        return crc.getValue();
     }
 }

@@ -91,6 +91,15 @@ public final class Roster {
         return loggedVoters == null ? reportedVoters : loggedVoters.get();
     }
 
+    /** The voters that were heard from lately and have caught up, beginning with those in this node's zone. */
+    public List<Member> votersByNearness() {
+        return present.stream()
+                .filter(Presence::canFeed)
+                .sorted(Comparator.comparing(voter -> !voter.zone().equals(config.zoneName())))
+                .map(Presence::member)
+                .toList();
+    }
+
     /** The read replicas that have caught up and were heard from lately. */
     public List<Member> replicas() {
         return serving().map(Presence::member).toList();

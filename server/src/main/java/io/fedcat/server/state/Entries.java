@@ -26,6 +26,7 @@ public final class Entries {
         return header(tick.stampMs(), TICK, 0)
                 .number(tick.appliedVersion())
                 .number(tick.retentionMs())
+                .number(tick.segmentBytes())
                 .toArray();
     }
 
@@ -62,7 +63,7 @@ public final class Entries {
         int kind = in.upTo(IDENTIFY);
         long stampMs = in.number();
         return switch (kind) {
-            case TICK -> List.of(new Command.Tick(stampMs, in.number(), in.number()));
+            case TICK -> List.of(new Command.Tick(stampMs, in.number(), in.number(), in.number()));
             case END_PINS -> List.of(new Command.EndPins(stampMs, in.number()));
             case IDENTIFY -> List.of(new Command.Identify(stampMs, new CatalogId(in.number())));
             default -> {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +25,7 @@ public final class Machine {
 
     private final Member self;
     private final LongSupplier nanos;
+    private final UnaryOperator<Catalog> offloadHistory;
     private final Watchers watchers = new Watchers();
     private final Refusals refusals = new Refusals();
     private final List<LeaderListener> leaderListeners = new CopyOnWriteArrayList<>();
@@ -35,7 +37,14 @@ public final class Machine {
     private volatile @Nullable Leadership leadership;
     private volatile CompletableFuture<Void> nextLeader = new CompletableFuture<>();
 
+    /** A machine that keeps all its history in the heap. */
     public Machine(Member self, LongSupplier nanos) {
+        this(self, nanos, UnaryOperator.identity());
+    }
+
+    /** @param offloadHistory gives the same catalog with less of its history in the heap, without blocking */
+    public Machine(Member self, LongSupplier nanos, UnaryOperator<Catalog> offloadHistory) {
+        this.offloadHistory = offloadHistory;
         this.self = self;
         this.nanos = nanos;
     }
@@ -109,7 +118,7 @@ public final class Machine {
             results.add(new Result(step.answer(), next.clock().clockMs()));
             step.changed().forEach(changed::add);
         }
-        Applied entry = new Applied(index, next);
+        Applied entry = new Applied(index, offloadHistory.apply(next));
         if (own != null) {
             own.applied(entry);
         }
@@ -119,7 +128,7 @@ public final class Machine {
     }
 
     public void restore(long index, Catalog restored) {
-        publish(new Applied(index, restored));
+        publish(new Applied(index, offloadHistory.apply(restored)));
         LOG.info("Loaded a snapshot of version {}, at entry {}", restored.version(), index);
     }
 

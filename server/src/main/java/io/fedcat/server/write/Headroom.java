@@ -76,11 +76,6 @@ final class Headroom {
         return Math.min(bytes, Limits.DEFINED_BYTES_PER_COMMIT);
     }
 
-    /** How much history named pins may keep beyond the retention. */
-    long mostPinnedBytes() {
-        return mostBytes / 4;
-    }
-
     /** Renewals, releases, pins and dropping tables always pass: they keep work alive, or make room. */
     void admit(Request<?> request, long bytes) {
         if (request instanceof AcquireClaim
@@ -88,7 +83,7 @@ final class Headroom {
                         && !commit.changes().stream().allMatch(DropTable.class::isInstance))) {
             if (unmeasuredBytes.get() >= freeBytes) {
                 throw ErrorCode.OVERLOADED.exception(
-                        "the leader is short of memory. Give the nodes larger heaps, release old pins, or wait for the horizon to free history.");
+                        "the leader is short of memory. Give the nodes larger heaps, or drop tables.");
             }
             unmeasuredBytes.addAndGet(bytes);
         }

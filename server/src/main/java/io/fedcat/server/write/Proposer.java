@@ -31,7 +31,14 @@ public final class Proposer {
 
     private static final long TICK_MS = 250;
 
+    /** Every snapshot writes the unsealed history again, so a segment holds about the commits between two snapshots. */
+    private static final long HISTORY_BYTES_PER_COMMIT = 80;
+
+    private static final long MAX_SEGMENT_BYTES = 16 << 20;
+
     private final long retentionMs;
+    private final long segmentBytes;
+    private final long maxPinnedHistoryMib;
     private final RaftNode raft;
     private final Machine machine;
     private final Headroom headroom = new Headroom(OldHeap.OF_THIS_PROCESS);
@@ -40,6 +47,8 @@ public final class Proposer {
 
     public Proposer(NodeConfig config, RaftNode raft) {
         this.retentionMs = config.retentionMs();
+        this.segmentBytes = Math.min(MAX_SEGMENT_BYTES, HISTORY_BYTES_PER_COMMIT * config.snapshotEvery());
+        this.maxPinnedHistoryMib = config.maxPinnedHistoryMib();
         this.raft = raft;
         this.machine = raft.machine();
         this.batcher = new Batcher(raft);
@@ -96,17 +105,16 @@ public final class Proposer {
         }
         // The version first: the tick says that the versions before it were superseded by the time of its stamp.
         long version = leadership.holdBack().revealed().catalog().version();
-        Command.Tick tick = new Command.Tick(leadership.stampMs(), version, retentionMs);
+        Command.Tick tick = new Command.Tick(leadership.stampMs(), version, retentionMs, segmentBytes);
         return raft.propose(leadership, Entries.tick(tick)).thenApply(results -> results.get(0));
     }
 
-    /** A pin keeps all history since its version. One that was forgotten must not fill the heap and stop every commit. */
+    /** A pin keeps all history since its version. One that was forgotten must not fill the disks and stop the voters. */
     private void endCostlyPins() {
         Leadership leadership = machine.leadership();
-        List<Pin> costly = machine.catalog().pinsHoldingOver(headroom.mostPinnedBytes());
+        List<Pin> costly = machine.catalog().pinsHoldingOver(maxPinnedHistoryMib << 20);
         if (leadership != null && !costly.isEmpty()) {
-            costly.forEach(pin ->
-                    LOG.warn("Ending {}, which holds over {} MiB of history", pin, headroom.mostPinnedBytes() >> 20));
+            costly.forEach(pin -> LOG.warn("Ending {}, which holds over {} MiB of history", pin, maxPinnedHistoryMib));
             Command.EndPins end = new Command.EndPins(
                     leadership.stampMs(), costly.get(costly.size() - 1).version() + 1);
             var unused = raft.propose(leadership, Entries.endPins(end));

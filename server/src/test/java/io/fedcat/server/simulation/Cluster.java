@@ -48,6 +48,7 @@ final class Cluster {
                     0,
                     0,
                     0,
+                    0,
                     false,
                     null,
                     null,

@@ -65,6 +65,7 @@ final class LiveNode {
                 1000,
                 0,
                 0,
+                0,
                 1,
                 false,
                 null,
