@@ -32,7 +32,7 @@ public final class DataDirectory implements AutoCloseable {
 
     /**
      * @param founders the first voters, if this directory was made by founding
-     * @param checksum of the founders. The rest is compared with the configuration
+     * @param checksum of the cluster, the member and the founders, so that damage is not taken for a mistake in the configuration
      */
     record Identity(
             int format,
@@ -60,7 +60,14 @@ public final class DataDirectory implements AutoCloseable {
                 throw new IOException("Another process is using " + path + ". Stop it first.");
             }
             if (!Files.exists(path.resolve(IDENTITY))) {
-                mark(new Identity(FORMAT, config.cluster(), config.member(), founders, checksum(founders)), contents);
+                mark(
+                        new Identity(
+                                FORMAT,
+                                config.cluster(),
+                                config.member(),
+                                founders,
+                                checksum(config.cluster(), config.member(), founders)),
+                        contents);
             } else if (!founders.isEmpty()) {
                 throw new IOException(
                         path + " belongs to a cluster already. Founding happens once; just start the node.");
@@ -146,7 +153,7 @@ public final class DataDirectory implements AutoCloseable {
             throw new IOException("Expected disk format %d in %s; found %d. Run the release that wrote it."
                     .formatted(FORMAT, path, found.format()));
         }
-        if (found.checksum() != checksum(found.founders())) {
+        if (found.checksum() != checksum(found.cluster(), found.member(), found.founders())) {
             throw damaged(null);
         }
         if (!found.cluster().equals(config.cluster()) || !found.member().equals(config.member())) {
@@ -161,9 +168,9 @@ public final class DataDirectory implements AutoCloseable {
         return new DamagedDataException(path.resolve(IDENTITY).toString(), cause);
     }
 
-    private static long checksum(List<Member> founders) {
+    private static long checksum(String cluster, Member member, List<Member> founders) {
         CRC32C crc = new CRC32C();
-        crc.update(Json.write(founders));
+        crc.update(Json.write(List.of(cluster, member, founders)));
         return crc.getValue();
     }
 }
