@@ -686,7 +686,7 @@ components:
           schema: {$ref: "#/components/schemas/Problem"}
     Unavailable: {description: "`unavailable` or `overloaded`. Retry, on any node.", content: *problem}
     Malformed: {description: "`malformed`. This attempt changed nothing.", content: *problem}
-    TooLarge: {description: "`too_large`. This attempt changed nothing. A body may have 4 MiB.", content: *problem}
+    TooLarge: {description: "`too_large`. This attempt changed nothing. A body may have 4 MiB, or 16 KiB if it is about a pin.", content: *problem}
     IdReused: {description: "`id_reused`. The id belongs to a different request. Nothing changed.", content: *problem}
     NotFound: {description: "`unknown_table` or `unknown_pin`.", content: *problem}
     Conflict: {description: "`future_version`, `quarantined` or `bad_membership`.", content: *problem}

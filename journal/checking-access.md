@@ -28,7 +28,7 @@ would not work on a follower just after it was made. The price is that strangers
 **Writes are checked in the state machine.** On the node that takes a write, the check would race with a revocation, and a
 403 would not be a refusal: another copy of the write may be in the log. In log order it is an ordinary refusal, and
 a retry gets the first outcome even if the grant has gone since. The price is a log entry for each forbidden write, hence
-the quota on writes.
+the quota on writes. That price proved too high, and writes are now [checked where they enter](forbidden-writes.md) as well.
 
 **The first admin is in a file.** A node that waits for `vouch` has applied nothing, so it knows no key. A key in the
 catalog could not authorize the one command that is needed when there is no majority.

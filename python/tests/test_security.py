@@ -2,7 +2,7 @@ import os
 import unittest
 from unittest.mock import patch
 
-from fedcat import CatalogError, Client, Refused, Unavailable, Unknown
+from fedcat import CatalogError, Client, Unavailable, Unknown
 
 from .cluster import PATIENCE, Cluster, fedcat
 from .test_client import create
@@ -25,9 +25,9 @@ class SecurityTest(unittest.TestCase):
     def test_a_credential_does_what_it_was_granted_and_no_more(self):
         client = self.client(self.reader)
         self.assertEqual(client.cut("jobs.events").table.name, "jobs.events")
-        outcome = client.commit(create("jobs.other"))
-        self.assertIsInstance(outcome, Refused)
-        self.assertEqual(outcome.code, "forbidden")
+        with self.assertRaisesRegex(CatalogError, "^forbidden"):
+            client.commit(create("jobs.other"))
+        self.assertIsInstance(client.commit(create("jobs.other"), request_id=client.new_request_id()), Unknown)
 
     def test_a_wrong_credential_is_an_error_but_leaves_a_retry_unknown(self):
         stranger = self.client("wrong")

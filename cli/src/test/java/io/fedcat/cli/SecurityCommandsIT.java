@@ -166,7 +166,7 @@ class SecurityCommandsIT {
         as(key("editor", "alter", "drop"), "commit -f", definition).text();
 
         Path row = Files.write(dir.resolve("row.jsonl"), Json.write(Map.of("select", 1, "from", HOSTILE)));
-        as(analyst, "ingest drop.table --source rows", row).assertFailed(ExitCode.REFUSED, "write on drop.table");
+        as(analyst, "ingest drop.table --source rows", row).assertFailed(ExitCode.REFUSED, "grant of write");
         for (String step : List.of(
                 "ingest drop.table " + row,
                 "mover drop.table --once --from log --to rows --leave 0s",

@@ -3,6 +3,7 @@ package io.fedcat.client;
 import io.fedcat.client.transport.Loop;
 import io.fedcat.model.claim.Claim;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.error.Problem;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.Receipt;
 import io.fedcat.model.request.RenewClaims;
@@ -11,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Renews held claims three times a lifetime. Those that fall due together share a request. */
 final class ClaimKeeper {
@@ -63,7 +65,7 @@ final class ClaimKeeper {
                 .whenComplete((outcome, failure) -> loop.execute(() -> {
                     if (outcome instanceof Outcome.Saved<Receipt.Renewed> saved) {
                         renewed(batch, new HashSet<>(saved.receipt().ended()));
-                    } else if (outcome instanceof Outcome.Refused<?> refused && refused.code() == ErrorCode.FORBIDDEN) {
+                    } else if (isForbidden(outcome, failure)) {
                         renewed(batch, batch.stream().map(HeldClaim::token).collect(Collectors.toSet()));
                     } else if (failure != null) {
                         // Its credential was turned down, which takes longer to mend than an election does.
@@ -73,6 +75,13 @@ final class ClaimKeeper {
                         batch.forEach(this::fallDue);
                     }
                 }));
+    }
+
+    /** The node that takes a renewal checks the grant, and the state machine checks it again. */
+    private static boolean isForbidden(@Nullable Outcome<?> outcome, @Nullable Throwable failure) {
+        return failure != null
+                ? Problem.of(failure).code() == ErrorCode.FORBIDDEN
+                : outcome instanceof Outcome.Refused<?> refused && refused.code() == ErrorCode.FORBIDDEN;
     }
 
     private void renewed(List<HeldClaim> batch, Set<Long> ended) {

@@ -100,14 +100,22 @@ public final class FedcatClient implements AutoCloseable {
         cuts.forget(table);
     }
 
-    /** Sends a commit, or a request about claims or pins, under a new id. */
+    /**
+     * Sends a commit, or a request about claims or pins, under a new id. If the principal lacks the grant, the future fails
+     * as {@code forbidden}, or the outcome is unknown if a copy that was sent may have applied.
+     */
     public <R extends Receipt> CompletableFuture<Outcome<R>> submit(Request<R> request) {
         return writer.submit(request);
     }
 
     /** Sends a request under a given id: one from {@link #newRequestId}, or from an unknown outcome. */
     public <R extends Receipt> CompletableFuture<Outcome<R>> submit(RequestId id, Request<R> request) {
-        return writer.submit(id, request);
+        return writer.submit(id, request, false);
+    }
+
+    /** Like {@link #submit(Request)}, under an id from {@link #newRequestId} that nothing has been sent under yet. */
+    public <R extends Receipt> CompletableFuture<Outcome<R>> submitNew(RequestId id, Request<R> request) {
+        return writer.submit(id, request, true);
     }
 
     /** An id for a caller that must record it before sending. It should be used within minutes. */

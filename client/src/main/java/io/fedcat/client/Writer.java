@@ -6,6 +6,7 @@ import io.fedcat.client.transport.Query;
 import io.fedcat.client.transport.Reply;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
 import io.fedcat.model.report.Clock;
 import io.fedcat.model.request.AcquireClaim;
@@ -59,7 +60,7 @@ final class Writer {
 
     <R extends Receipt> CompletableFuture<Outcome<R>> submit(Request<R> request) {
         return newId().handle((id, failure) -> failure == null
-                        ? submit(id, request)
+                        ? submit(id, request, true)
                         : Reply.isDenial(failure)
                                 ? CompletableFuture.<Outcome<R>>failedFuture(failure)
                                 : CompletableFuture.completedFuture(
@@ -67,7 +68,8 @@ final class Writer {
                 .thenCompose(outcome -> outcome);
     }
 
-    <R extends Receipt> CompletableFuture<Outcome<R>> submit(RequestId id, Request<R> request) {
+    /** @param isNew whether nothing has been sent under the id before. If so, a 403 proves that the request did not apply */
+    <R extends Receipt> CompletableFuture<Outcome<R>> submit(RequestId id, Request<R> request, boolean isNew) {
         byte[] submission;
         try {
             submission = Submission.encode(id, request);
@@ -77,8 +79,14 @@ final class Writer {
         long startedAtNanos = System.nanoTime();
         Supplier<CompletableFuture<Reply>> call =
                 () -> caller.callAfterWaiting(Call.submit(submission), startedAtNanos);
-        return inTurn(request, call)
-                .handle((reply, failure) -> failure == null ? outcomeOf(reply) : unknown(id, failure));
+        return inTurn(request, call).handle((reply, failure) -> {
+            if (failure != null) {
+                return unknown(id, failure);
+            }
+            return !isNew && reply.status() == ErrorCode.FORBIDDEN.httpStatus()
+                    ? unknown(id, new CatalogException(reply.problem()))
+                    : outcomeOf(reply);
+        });
     }
 
     private CompletableFuture<Reply> inTurn(Request<?> request, Supplier<CompletableFuture<Reply>> call) {

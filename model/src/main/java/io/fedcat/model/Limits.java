@@ -7,6 +7,10 @@ import java.util.List;
 /** The sizes that the catalog accepts. They keep any one request from exhausting a node. */
 public final class Limits {
     public static final int REQUEST_BYTES = 4 << 20;
+
+    /** Any reader may send a request about a pin. This is room for its two texts, with every character escaped. */
+    public static final int PIN_REQUEST_BYTES = 16 << 10;
+
     public static final int NAME_LENGTH = 128;
     public static final int TEXT_LENGTH = 1024;
     public static final int CHANGES_PER_COMMIT = 1024;

@@ -14,6 +14,7 @@ import io.fedcat.model.Limits;
 import io.fedcat.model.access.Grant;
 import io.fedcat.model.access.Privilege;
 import io.fedcat.model.access.Scope;
+import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.request.ReleasePin;
 import io.fedcat.model.request.RequestId;
 import io.fedcat.model.request.Submission;
@@ -71,6 +72,7 @@ class QuotasIT {
                 testbed.cluster(builder -> builder.nodes(1).heap("256m").secured());
         LocalNode node = cluster.node(0);
         String greedy = keyOf(cluster, "greedy");
+        byte[] commit = headOfCommit();
         int bytes = Limits.REQUEST_BYTES;
 
         // Together they would take more than the whole heap.
@@ -80,7 +82,7 @@ class QuotasIT {
             http.getOutputStream().write(new byte[bytes - 1]);
             RawStream stream = testbed.closing(RawStream.open(node, greedy));
             try {
-                stream.send(ByteBuffer.allocate(bytes).putInt(bytes).array());
+                stream.send(ByteBuffer.allocate(bytes).putInt(bytes).put(commit).array());
             } catch (IOException closedForLackOfRoom) {
                 stream.close();
             }
@@ -98,9 +100,21 @@ class QuotasIT {
     }
 
     private static byte[] post(String credential, int bytes) {
-        return "POST /v1/pins HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
+        return "POST /v1/commits HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
                 .formatted(credential, bytes)
                 .getBytes(UTF_8);
+    }
+
+    /** The start of a frame that a node must keep until it is whole: its id, the kind of a write, a flag, a request id, and the kind of a commit. */
+    private static byte[] headOfCommit() {
+        return new ByteWriter()
+                .number(1)
+                .number(1)
+                .flag(false)
+                .number(0)
+                .text("id")
+                .number(0)
+                .toArray();
     }
 
     /** A scanner takes a reset for the end. */
@@ -112,7 +126,7 @@ class QuotasIT {
 
     private static String keyOf(LocalCluster cluster, String principal) {
         return requireNonNull(
-                cluster.addKey(new Grant(principal, Privilege.READ, Scope.ALL)).get(Credentials.CREDENTIAL));
+                cluster.addKey(new Grant(principal, Privilege.WRITE, Scope.ALL)).get(Credentials.CREDENTIAL));
     }
 
     private static List<Integer> statusesOfWrites(RawStream stream, int count) throws IOException {

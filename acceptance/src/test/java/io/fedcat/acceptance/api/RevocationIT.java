@@ -32,17 +32,24 @@ import io.fedcat.model.request.AcquireClaim;
 import io.fedcat.model.request.ChangeAccess;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.Outcome;
+import io.fedcat.model.request.Receipt;
 import io.fedcat.model.request.ReleasePin;
+import io.fedcat.model.request.RenewClaims;
+import io.fedcat.model.request.Request;
+import io.fedcat.model.request.RequestId;
+import io.fedcat.model.request.Submission;
 import io.fedcat.model.request.TakePin;
 import io.fedcat.model.stream.StreamRequest;
 import io.fedcat.model.stream.Wanted;
 import io.fedcat.model.table.TableName;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -105,6 +112,46 @@ class RevocationIT {
                 .forEach(answer -> assertThat(answer.join().status())
                         .as("%s", answer.join())
                         .isIn(401, 503));
+    }
+
+    @Test
+    void aFollowerThatLagsLetsInAWriteUnderAGrantThatWasJustSaved() throws IOException {
+        LocalNode follower = cluster.followers().get(0);
+        String key = secured.key("dee", READ, "*");
+        Http http = new Http(follower);
+        Grant write = new Grant("dee", WRITE, Scope.ALL);
+        RenewClaims renewal = new RenewClaims(List.of(Long.MAX_VALUE));
+        cluster.network().delay(cluster.leader(), follower, Duration.ofMillis(100));
+
+        try (RawStream stream = RawStream.open(follower, key)) {
+            for (IntSupplier route : List.<IntSupplier>of(
+                    () -> http.ask(Call.post(renewal).showing(key)).status(), () -> writeOn(stream, renewal))) {
+                assertThat(route.getAsInt()).isEqualTo(403);
+                secured.save(ChangeAccess.addGrants(write));
+                assertThat(route.getAsInt()).isEqualTo(200);
+                secured.save(ChangeAccess.removeGrants(write));
+                // The follower may still let it in, but the leader does not log it.
+                assertThat(route.getAsInt()).isEqualTo(403);
+            }
+        }
+    }
+
+    @Test
+    void aSavedWriteIsUnknownToARetryThatHasLostTheGrant() {
+        String key = secured.key("fay", Privilege.ALTER, "fay");
+        secured.grant("fay", READ, "fay");
+        FedcatClient client = secured.client(() -> key);
+        Commit create = Commit.of("fay", Events.definition(TableName.parse("fay.t"), 1));
+        RequestId id = client.newRequestId().join();
+        Receipt.Committed saved = client.submitNew(id, create).join().orThrow();
+        Grant alter = new Grant("fay", Privilege.ALTER, new Scope("fay"));
+
+        secured.save(ChangeAccess.removeGrants(alter));
+        assertThat(client.submit(id, create).join()).isInstanceOf(Outcome.Unknown.class);
+        assertFails(client.submit(create), ErrorCode.FORBIDDEN);
+
+        secured.save(ChangeAccess.addGrants(alter));
+        assertThat(client.submit(id, create).join().orThrow()).isEqualTo(saved);
     }
 
     @Test
@@ -192,6 +239,19 @@ class RevocationIT {
         stream.send(1, StreamRequest.Kind.CUT, WANTED);
         int status = stream.receive().status();
         return status == 503 ? cutOn(stream) : status;
+    }
+
+    private static int writeOn(RawStream stream, Request<?> write) {
+        try {
+            stream.send(
+                    1,
+                    StreamRequest.Kind.WRITE,
+                    Submission.encode(secured.operator().newRequestId().join(), write));
+            int status = stream.receive().status();
+            return status == 503 ? writeOn(stream, write) : status;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static void assertFails(CompletableFuture<?> call, ErrorCode code) {

@@ -7,9 +7,13 @@ import java.util.stream.Stream;
 import org.pcollections.TreePMap;
 import org.pcollections.TreePSet;
 
-/** The grants to one principal or group, by the text of their scopes. */
-record Holdings(TreePMap<String, TreePSet<Privilege>> byScope) {
-    static final Holdings NONE = new Holdings(TreePMap.empty());
+/**
+ * The grants to one principal or group, by the text of their scopes.
+ *
+ * @param counts how many of the grants are of each privilege
+ */
+record Holdings(TreePMap<String, TreePSet<Privilege>> byScope, TreePMap<Privilege, Integer> counts) {
+    static final Holdings NONE = new Holdings(TreePMap.empty(), TreePMap.empty());
 
     boolean isEmpty() {
         return byScope.isEmpty();
@@ -30,23 +34,30 @@ record Holdings(TreePMap<String, TreePSet<Privilege>> byScope) {
     }
 
     boolean allowsSomewhere(Privilege wanted) {
-        return byScope.keySet().stream().anyMatch(scope -> allows(wanted, scope));
+        return counts.entrySet().stream()
+                .anyMatch(held -> held.getValue() > 0 && held.getKey().includes(wanted));
     }
 
+    /** @param grant one that is not held yet */
     Holdings with(Grant grant) {
         String scope = grant.scope().text();
-        return new Holdings(byScope.plus(scope, on(scope).plus(grant.privilege())));
+        return new Holdings(byScope.plus(scope, on(scope).plus(grant.privilege())), counting(grant, 1));
     }
 
+    /** @param grant one that is held */
     Holdings without(Grant grant) {
         String scope = grant.scope().text();
         TreePSet<Privilege> rest = on(scope).minus(grant.privilege());
-        return new Holdings(rest.isEmpty() ? byScope.minus(scope) : byScope.plus(scope, rest));
+        return new Holdings(rest.isEmpty() ? byScope.minus(scope) : byScope.plus(scope, rest), counting(grant, -1));
     }
 
     Stream<Grant> grantsTo(String grantee) {
         return byScope.keySet().stream()
                 .flatMap(scope -> on(scope).stream().map(privilege -> new Grant(grantee, privilege, new Scope(scope))));
+    }
+
+    private TreePMap<Privilege, Integer> counting(Grant grant, int change) {
+        return counts.plus(grant.privilege(), counts.getOrDefault(grant.privilege(), 0) + change);
     }
 
     private TreePSet<Privilege> on(String scope) {

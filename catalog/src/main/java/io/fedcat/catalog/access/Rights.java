@@ -66,9 +66,20 @@ public final class Rights {
         }
     }
 
-    void requireSomewhere(Privilege privilege) {
-        if (!unlimited && held.stream().noneMatch(each -> each.allowsSomewhere(privilege))) {
+    public void requireSomewhere(Privilege privilege) {
+        if (!hasSomewhere(privilege)) {
             throw lacking(privilege + " on some table");
+        }
+    }
+
+    /** Whether it may make any commit at all. */
+    public boolean mayCommit() {
+        return hasSomewhere(Privilege.WRITE) || hasSomewhere(Privilege.ALTER);
+    }
+
+    public void requireToCommit() {
+        if (!mayCommit()) {
+            throw lacking("write or alter on some table");
         }
     }
 
@@ -84,6 +95,10 @@ public final class Rights {
             throw ErrorCode.FORBIDDEN.exception(
                     "expected the operator's key; found a credential of '%s'", identity.principal());
         }
+    }
+
+    private boolean hasSomewhere(Privilege privilege) {
+        return unlimited || held.stream().anyMatch(each -> each.allowsSomewhere(privilege));
     }
 
     private boolean holds(Privilege privilege, String scope) {

@@ -17,13 +17,20 @@ public final class Pins {
     public static final Pins EMPTY = new Pins(
             TreePMap.empty(),
             orderedBy(Comparator.comparingLong(Pin::expiresAtMs)),
-            orderedBy(Comparator.comparingLong(Pin::version)));
+            orderedBy(Comparator.comparingLong(Pin::version)),
+            TreePMap.empty());
 
     private final TreePMap<String, Pin> byName;
     private final TreePSet<Pin> byExpiry;
     private final TreePSet<Pin> byVersion;
+    private final TreePMap<String, Integer> countByPrincipal;
 
-    private Pins(TreePMap<String, Pin> byName, TreePSet<Pin> byExpiry, TreePSet<Pin> byVersion) {
+    private Pins(
+            TreePMap<String, Pin> byName,
+            TreePSet<Pin> byExpiry,
+            TreePSet<Pin> byVersion,
+            TreePMap<String, Integer> countByPrincipal) {
+        this.countByPrincipal = countByPrincipal;
         this.byName = byName;
         this.byExpiry = byExpiry;
         this.byVersion = byVersion;
@@ -46,6 +53,10 @@ public final class Pins {
     /** In the order of their names. */
     public List<Pin> all() {
         return List.copyOf(byName.values());
+    }
+
+    public int countOf(String principal) {
+        return countByPrincipal.getOrDefault(principal, 0);
     }
 
     /** The lowest pinned version, or {@link Long#MAX_VALUE}. */
@@ -73,7 +84,7 @@ public final class Pins {
                     held.name(), held.holder(), held.version());
         }
         Limits.atMost("pins", byName.size() + 1L, Limits.PINS);
-        return new Pins(byName.plus(pin.name(), pin), byExpiry.plus(pin), byVersion.plus(pin));
+        return new Pins(byName.plus(pin.name(), pin), byExpiry.plus(pin), byVersion.plus(pin), counting(pin, 1));
     }
 
     /** Never shortens the pin: cuts read through it were promised the time that it had. */
@@ -86,7 +97,7 @@ public final class Pins {
 
     public Pins release(String name) {
         Pin pin = get(name);
-        return new Pins(byName.minus(name), byExpiry.minus(pin), byVersion.minus(pin));
+        return new Pins(byName.minus(name), byExpiry.minus(pin), byVersion.minus(pin), counting(pin, -1));
     }
 
     public Pins expire(long clockMs) {
@@ -95,6 +106,15 @@ public final class Pins {
             rest = rest.release(rest.byExpiry.first().name());
         }
         return rest;
+    }
+
+    private TreePMap<String, Integer> counting(Pin pin, int change) {
+        String principal = pin.principal();
+        if (principal == null) {
+            return countByPrincipal;
+        }
+        int count = countOf(principal) + change;
+        return count == 0 ? countByPrincipal.minus(principal) : countByPrincipal.plus(principal, count);
     }
 
     public void write(FrameWriter out) throws IOException {

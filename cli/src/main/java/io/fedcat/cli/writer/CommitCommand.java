@@ -30,7 +30,8 @@ public final class CommitCommand extends CatalogCommand implements Callable<Inte
     public Integer call() throws IOException {
         Commit commit = file.read(Commit.class);
         RequestId requestId = id == null ? catalog().newRequestId().join() : id;
-        Outcome<Receipt.Committed> outcome = catalog().submit(requestId, commit).join();
+        Outcome<Receipt.Committed> outcome =
+                (id == null ? catalog().submitNew(requestId, commit) : catalog().submit(id, commit)).join();
         if (outcome instanceof Outcome.Unknown<?> unknown) {
             throw CommandFailure.of(
                     unknown,

@@ -44,6 +44,7 @@ final class Exchange {
     private @Nullable NodeConnections first;
     private @Nullable NodeConnections last;
     private @Nullable ScheduledFuture<?> timer;
+    private int copiesNotForbidden;
     private int failures;
 
     /** The failures that were a read's being told {@code overloaded}. */
@@ -91,6 +92,7 @@ final class Exchange {
             first = first == null ? node : first;
             last = node;
             asked.add(node);
+            copiesNotForbidden++;
             node.send(call, nodes.wantsNews()).onComplete((reply, failure) -> answered(node, reply, failure));
         }
     }
@@ -109,6 +111,13 @@ final class Exchange {
         if (result.isDone()) {
             if (decided) {
                 nodes.answeredLate(node);
+            }
+            return;
+        }
+        // A 403 speaks only of its own copy of a write. It is the call's reply only if every copy has got one.
+        if (decided && reply.status() == ErrorCode.FORBIDDEN.httpStatus() && --copiesNotForbidden > 0) {
+            if (asked.isEmpty()) {
+                fail(new CatalogException(reply.problem()));
             }
             return;
         }

@@ -1,5 +1,6 @@
 package io.fedcat.model.request;
 
+import io.fedcat.model.Limits;
 import java.util.List;
 
 /** The kinds of request, with where each is posted. The Raft log stores the ordinal, so new kinds go at the end. */
@@ -39,5 +40,14 @@ public enum RequestKind {
 
     public String path() {
         return path;
+    }
+
+    public boolean isAboutPin() {
+        return this == TAKE_PIN || this == RENEW_PIN || this == RELEASE_PIN;
+    }
+
+    /** The largest body that a request of this kind may have. */
+    public int maxBytes() {
+        return isAboutPin() ? Limits.PIN_REQUEST_BYTES : Limits.REQUEST_BYTES;
     }
 }

@@ -40,6 +40,7 @@ public final class Submission {
     private Submission(byte[] bytes) {
         ByteReader in = new ByteReader(bytes);
         RequestKind kind = readKind(in);
+        Limits.atMost("bytes in a request", in.remaining(), kind.maxBytes());
         this.request = kind == RequestKind.COMMIT ? readCommit(in) : Json.read(in.rest(), kind.type());
         this.key = Key.of(bytes);
         this.bytes = bytes;

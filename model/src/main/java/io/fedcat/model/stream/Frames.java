@@ -21,6 +21,9 @@ public final class Frames {
 
     private int partialBytes;
 
+    /** How much is still to come of a frame that has been discarded. */
+    private int discarding;
+
     public Frames(int mostBytes) {
         this(mostBytes, 0);
     }
@@ -42,8 +45,10 @@ public final class Frames {
 
     /** Likewise, for the first {@code count} bytes of an array, which the caller may then use again. */
     public void feed(byte[] bytes, int count, Consumer<ByteReader> frames) {
+        int discarded = Math.min(discarding, count);
+        discarding -= discarded;
         boolean joined = partialBytes > 0;
-        ByteBuffer in = joined ? afterPartial(bytes, count) : ByteBuffer.wrap(bytes, 0, count);
+        ByteBuffer in = joined ? afterPartial(bytes, count) : ByteBuffer.wrap(bytes, discarded, count - discarded);
         while (in.remaining() >= Integer.BYTES) {
             int length = (int) Limits.between("the length of a frame", in.getInt(in.position()), 0, mostBytes);
             int start = in.position() + Integer.BYTES;
@@ -62,6 +67,23 @@ public final class Frames {
     /** How much it holds of a frame that has not all arrived. */
     public int unfinishedBytes() {
         return partialBytes;
+    }
+
+    /** The length of the frame that has not all arrived. At least its first four bytes must have. */
+    public int unfinishedLength() {
+        return ByteBuffer.wrap(partial).getInt();
+    }
+
+    /** Reads what has arrived of that frame, after its length. */
+    public ByteReader peekUnfinished() {
+        return new ByteReader(partial, Integer.BYTES, partialBytes);
+    }
+
+    /** Drops that frame, and the rest of it as it arrives. */
+    public void discardUnfinished() {
+        discarding = Integer.BYTES + unfinishedLength() - partialBytes;
+        partial = NOTHING;
+        partialBytes = 0;
     }
 
     private ByteBuffer afterPartial(byte[] bytes, int count) {

@@ -27,6 +27,11 @@ public record StreamRequest(long id, Kind kind, boolean wantsNodes, byte[] body)
         return new StreamRequest(frame.number(), frame.oneOf(KINDS), frame.flag(), frame.rest());
     }
 
+    /** Reads the fields before the body, which stays in the frame. The result's own body is empty. */
+    public static StreamRequest readHead(ByteReader frame) {
+        return new StreamRequest(frame.number(), frame.oneOf(KINDS), frame.flag(), new byte[0]);
+    }
+
     public void write(ByteWriter out) {
         out.frame(frame ->
                 frame.number(id).number(KINDS.indexOf(kind)).flag(wantsNodes).raw(body));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.model.codec.ByteWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -36,5 +37,29 @@ class FramesTest {
         }
 
         assertThat(received).isEqualTo(sent);
+    }
+
+    @Property
+    void aDiscardedFrameLeavesItsNeighboursWhole(@ForAll long seed) {
+        Random random = new Random(seed);
+        ByteWriter out = new ByteWriter();
+        for (int id = 0; id < 5; id++) {
+            new StreamRequest(id, StreamRequest.Kind.WRITE, false, new byte[id % 2 == 0 ? 10 : 900]).write(out);
+        }
+        byte[] stream = out.toArray();
+
+        List<Long> received = new ArrayList<>();
+        Frames frames = new Frames(1000);
+        for (int from = 0, to; from < stream.length; from = to) {
+            to = Math.min(stream.length, from + 1 + random.nextInt(300));
+            frames.feed(
+                    Arrays.copyOfRange(stream, from, to),
+                    frame -> received.add(StreamRequest.read(frame).id()));
+            if (frames.unfinishedBytes() > 100) {
+                frames.discardUnfinished();
+            }
+        }
+
+        assertThat(received).containsExactly(0L, 2L, 4L);
     }
 }

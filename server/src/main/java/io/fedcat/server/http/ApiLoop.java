@@ -64,7 +64,14 @@ final class ApiLoop extends VerticleBase {
         Entrance entrance = shared.security == null
                 ? new OpenEntrance(new BrowserGuard(shared.config))
                 : new GuardedEntrance(context, shared.security, services.machine(), reads);
-        Writes writes = new Writes(context, shared.config, entrance, shared.intake, services, shared.metrics);
+        Writes writes = new Writes(
+                context,
+                shared.config,
+                entrance,
+                new GrantCheck(services.machine(), reads),
+                shared.intake,
+                services,
+                shared.metrics);
         Router router = router(
                 entrance,
                 new CallStream.Endpoints(
@@ -105,7 +112,7 @@ final class ApiLoop extends VerticleBase {
                     entrance,
                     "POST",
                     kind.path(),
-                    Need.ANY_GRANT,
+                    Need.of(kind),
                     exchange -> endpoints.writes().submit(exchange, kind));
         }
         router.route()

@@ -14,20 +14,22 @@ import io.vertx.core.http.HttpServerRequest;
  * and dropped, so that the client gets its error rather than a reset.
  */
 final class Body {
+    private final int maxBytes;
     private final Intake.Share share;
     private final Promise<byte[]> whole = Promise.promise();
     private Buffer soFar = Buffer.buffer();
 
-    private Body(Intake.Share share) {
+    private Body(int maxBytes, Intake.Share share) {
+        this.maxBytes = maxBytes;
         this.share = share;
     }
 
-    static Future<byte[]> of(HttpServerRequest request, Intake.Share share) {
+    static Future<byte[]> of(HttpServerRequest request, int maxBytes, Intake.Share share) {
+        Body body = new Body(maxBytes, share);
         String announced = request.getHeader(HttpHeaders.CONTENT_LENGTH);
         if (announced != null) {
-            checkSize(Exchange.parseNumber("a length", announced));
+            body.checkSize(Exchange.parseNumber("a length", announced));
         }
-        Body body = new Body(share);
         request.handler(body::append)
                 .end()
                 .onSuccess(unused -> body.whole.tryComplete(body.soFar.getBytes()))
@@ -55,7 +57,7 @@ final class Body {
         share.release();
     }
 
-    private static void checkSize(long bytes) {
-        Limits.atMost("bytes in a request", bytes, Limits.REQUEST_BYTES);
+    private void checkSize(long bytes) {
+        Limits.atMost("bytes in a request", bytes, maxBytes);
     }
 }

@@ -1,12 +1,12 @@
 package io.fedcat.server.http;
 
 import io.fedcat.catalog.access.Rights;
+import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
-import io.fedcat.model.request.Submission;
 import io.fedcat.model.stream.Frames;
 import io.fedcat.model.stream.Outbox;
 import io.fedcat.model.stream.StreamReply;
@@ -14,6 +14,7 @@ import io.fedcat.model.stream.StreamReply.Hints;
 import io.fedcat.model.stream.StreamRequest;
 import io.fedcat.model.stream.Wanted;
 import io.fedcat.server.security.Visitor;
+import io.fedcat.server.write.Verdict;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
@@ -21,6 +22,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.WriteBufferWaterMark;
+import io.vertx.core.Future;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.internal.net.NetSocketInternal;
@@ -48,6 +50,8 @@ final class CallStream extends ChannelInboundHandlerAdapter {
     private final Intake.Share unfinished;
     private final ReplyMemory.Reservation encoding;
     private final ReplyMemory.Reservation unsent;
+    private final RejectionPause pause;
+    private final StreamWrites writes;
     private long unsentBytes;
     private int unanswered;
 
@@ -66,6 +70,8 @@ final class CallStream extends ChannelInboundHandlerAdapter {
         this.unfinished = endpoints.writes.shareFor(upgraded);
         this.channel = end.channel();
         this.endpoints = endpoints;
+        this.pause = new RejectionPause(channel.eventLoop(), this::regulate);
+        this.writes = new StreamWrites(endpoints.writes, visitor, pause);
         this.outbox = new Outbox(endpoints.loop, out -> send(end, out));
         this.encoding = upgraded.newReservation();
         this.unsent = upgraded.newReservation();
@@ -126,9 +132,25 @@ final class CallStream extends ChannelInboundHandlerAdapter {
     private void receive(byte[] bytes) {
         try {
             frames.feed(bytes, frame -> serve(StreamRequest.read(frame)));
+            screenUnfinished();
             unfinished.hold(channel.isActive() ? frames.unfinishedBytes() : 0);
         } catch (CatalogException unreadableOrTooMuch) {
             channel.close();
+        }
+    }
+
+    /** Answers a frame that is still arriving if its head alone dooms it, so that the rest need not be kept. */
+    private void screenUnfinished() {
+        if (frames.unfinishedBytes() < StreamWrites.MAX_HEAD_BYTES) {
+            return;
+        }
+        ByteReader frame = frames.peekUnfinished();
+        StreamRequest head = StreamRequest.readHead(frame);
+        Future<Verdict> rejection = writes.screen(head.kind(), frame, frames.unfinishedLength());
+        if (rejection != null) {
+            frames.discardUnfinished();
+            unanswered++;
+            rejection.onFailure(failure -> refuse(head, failure));
         }
     }
 
@@ -173,14 +195,13 @@ final class CallStream extends ChannelInboundHandlerAdapter {
     }
 
     private void write(StreamRequest request) {
-        Writes writes = endpoints.writes;
-        writes.submit(visitor, request.body().length, () -> Submission.decode(request.body()))
+        writes.submit(request.body())
                 .onComplete(
                         verdict -> reply(
                                 request,
                                 verdict.httpStatus(),
                                 verdict.clockMs(),
-                                writes.leaderUrl(),
+                                endpoints.writes.leaderUrl(),
                                 body -> body.raw(verdict.json())),
                         failure -> refuse(request, failure));
     }
@@ -226,7 +247,7 @@ final class CallStream extends ChannelInboundHandlerAdapter {
     }
 
     private void regulate() {
-        boolean hasRoom = unanswered < MOST_UNANSWERED && channel.isWritable();
+        boolean hasRoom = unanswered < MOST_UNANSWERED && channel.isWritable() && !pause.isPaused();
         if (hasRoom != channel.config().isAutoRead()) {
             channel.config().setAutoRead(hasRoom);
         }

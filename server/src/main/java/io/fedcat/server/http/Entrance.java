@@ -1,6 +1,7 @@
 package io.fedcat.server.http;
 
 import io.fedcat.model.access.Identity;
+import io.fedcat.model.request.RequestKind;
 import io.fedcat.server.security.Need;
 import io.fedcat.server.security.Visitor;
 import io.vertx.core.Vertx;
@@ -18,6 +19,6 @@ interface Entrance {
     /** Passes the request on if its sender has what the route needs, and answers it otherwise. */
     void admit(Exchange exchange, Need need, Consumer<Exchange> endpoint);
 
-    /** Whether the write is allowed is for the state machine to say. */
-    Identity senderOfWrite(Visitor visitor);
+    /** Counts the write against its sender's quotas. It does not check whether the write is allowed. */
+    Identity senderOfWrite(Visitor visitor, RequestKind kind, int bytes);
 }

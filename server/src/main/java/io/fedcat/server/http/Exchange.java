@@ -75,6 +75,7 @@ final class Exchange {
     void comesFrom(Visitor sender, Need routeNeeds) {
         visitor = sender;
         need = routeNeeds;
+        rights = sender.equals(Visitor.ANYONE) ? Rights.OF_ANYONE : Rights.OF_STRANGER;
     }
 
     boolean isFromStranger() {

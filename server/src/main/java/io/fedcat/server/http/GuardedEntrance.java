@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.fedcat.model.access.Identity;
 import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.request.RequestKind;
 import io.fedcat.server.security.Need;
 import io.fedcat.server.security.Security;
 import io.fedcat.server.security.Visitor;
@@ -130,9 +131,9 @@ final class GuardedEntrance implements Entrance {
     }
 
     @Override
-    public Identity senderOfWrite(Visitor visitor) {
+    public Identity senderOfWrite(Visitor visitor, RequestKind kind, int bytes) {
         Identity sender = visitor.rightsIn(machine.catalog()).identity();
-        security.quotas().writes(sender);
+        security.quotas().writes(sender, kind, bytes);
         return sender;
     }
 

@@ -1,7 +1,7 @@
 package io.fedcat.server.http;
 
+import io.fedcat.catalog.access.Rights;
 import io.fedcat.model.Limits;
-import io.fedcat.model.access.Identity;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import java.util.HashMap;
@@ -10,23 +10,28 @@ import java.util.Map;
 /**
  * The memory for large requests, from their first bytes until their answers. Each is within its limit, but a few hundred
  * that are never finished would fill the heap. A principal may hold only as much as is left, so others always find some.
+ *
+ * <p>Principals that cannot commit have a smaller pool of their own, so however many they are, they take nothing from writers.
  */
 final class Intake {
     /** Less than a connection costs anyway. Most requests are smaller, and take no lock. */
     private static final int UNCOUNTED_BYTES = 4 << 10;
 
-    private final Map<String, Long> heldBy = new HashMap<>();
-
     /** A request takes several times its bytes, as buffers double and it is parsed. */
-    private long freeBytes =
-            Math.max(8L * Limits.REQUEST_BYTES, Runtime.getRuntime().maxMemory() / 12);
+    private final Pool writers =
+            new Pool(Math.max(8L * Limits.REQUEST_BYTES, Runtime.getRuntime().maxMemory() / 12));
+
+    private final Pool readers =
+            new Pool(Math.max(Limits.REQUEST_BYTES, Runtime.getRuntime().maxMemory() / 100));
 
     /** What one request or stream holds. One event loop uses it. */
-    final class Share {
+    static final class Share {
+        private final Pool pool;
         private final String principal;
         private long held;
 
-        private Share(String principal) {
+        private Share(Pool pool, String principal) {
+            this.pool = pool;
             this.principal = principal;
         }
 
@@ -34,7 +39,7 @@ final class Intake {
         void hold(long bytes) {
             long counted = bytes > UNCOUNTED_BYTES ? bytes : 0;
             if (counted != held) {
-                add(principal, counted - held);
+                pool.add(principal, counted - held);
                 held = counted;
             }
         }
@@ -44,16 +49,26 @@ final class Intake {
         }
     }
 
-    Share shareFor(Identity sender) {
-        return new Share(sender.principal());
+    Share shareFor(Rights sender) {
+        return new Share(
+                sender.mayCommit() ? writers : readers, sender.identity().principal());
     }
 
-    private synchronized void add(String principal, long bytes) {
-        long own = heldBy.getOrDefault(principal, 0L) + bytes;
-        if (bytes > 0 && own > freeBytes - bytes) {
-            throw ErrorCode.OVERLOADED.exception("this node has no room for more large requests at once");
+    private static final class Pool {
+        private final Map<String, Long> heldBy = new HashMap<>();
+        private long freeBytes;
+
+        Pool(long bytes) {
+            freeBytes = bytes;
         }
-        freeBytes -= bytes;
-        heldBy.compute(principal, (unused, before) -> own == 0 ? null : own);
+
+        synchronized void add(String principal, long bytes) {
+            long own = heldBy.getOrDefault(principal, 0L) + bytes;
+            if (bytes > 0 && own > freeBytes - bytes) {
+                throw ErrorCode.OVERLOADED.exception("this node has no room for more large requests at once");
+            }
+            freeBytes -= bytes;
+            heldBy.compute(principal, (unused, before) -> own == 0 ? null : own);
+        }
     }
 }

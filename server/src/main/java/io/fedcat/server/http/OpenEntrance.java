@@ -1,6 +1,7 @@
 package io.fedcat.server.http;
 
 import io.fedcat.model.access.Identity;
+import io.fedcat.model.request.RequestKind;
 import io.fedcat.server.security.Need;
 import io.fedcat.server.security.Visitor;
 import io.vertx.core.Vertx;
@@ -29,7 +30,7 @@ record OpenEntrance(BrowserGuard browsers) implements Entrance {
     }
 
     @Override
-    public Identity senderOfWrite(Visitor visitor) {
+    public Identity senderOfWrite(Visitor visitor, RequestKind kind, int bytes) {
         return Identity.ANYONE;
     }
 }

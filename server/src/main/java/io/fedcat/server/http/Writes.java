@@ -1,13 +1,18 @@
 package io.fedcat.server.http;
 
+import io.fedcat.catalog.access.RequiredGrants;
+import io.fedcat.catalog.access.Rights;
 import io.fedcat.model.Headers;
 import io.fedcat.model.access.Identity;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.codec.Json;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.error.Problem;
 import io.fedcat.model.request.RequestId;
 import io.fedcat.model.request.RequestKind;
 import io.fedcat.model.request.Submission;
+import io.fedcat.server.security.Need;
 import io.fedcat.server.security.Visitor;
 import io.fedcat.server.write.Forwarder;
 import io.fedcat.server.write.Verdict;
@@ -19,7 +24,9 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerResponse;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Takes commits and the other requests, and passes them towards the log. */
 final class Writes {
@@ -32,14 +39,23 @@ final class Writes {
     private final Executor onLoop;
     private final NodeConfig config;
     private final Entrance entrance;
+    private final GrantCheck grants;
     private final Intake intake;
     private final Services services;
     private final Metrics metrics;
     private final Deadlines deadlines;
 
-    Writes(Context loop, NodeConfig config, Entrance entrance, Intake intake, Services services, Metrics metrics) {
+    Writes(
+            Context loop,
+            NodeConfig config,
+            Entrance entrance,
+            GrantCheck grants,
+            Intake intake,
+            Services services,
+            Metrics metrics) {
         this.config = config;
         this.entrance = entrance;
+        this.grants = grants;
         this.intake = intake;
         this.loop = loop;
         this.onLoop = task -> loop.runOnContext(unused -> task.run());
@@ -54,26 +70,40 @@ final class Writes {
                 ? RequestId.parse(given)
                 : RequestId.random(services.machine().catalog().clock().clockMs());
         exchange.request().response().putHeader(Headers.REQUEST_ID, id.toString());
-        Body.of(exchange.request(), shareFor(exchange))
-                .compose(body ->
-                        submit(exchange.visitor(), body.length, () -> Submission.of(id, Json.read(body, kind.type()))))
+        Body.of(exchange.request(), kind.maxBytes(), shareFor(exchange))
+                .compose(body -> submit(
+                        exchange.visitor(), kind, body.length, () -> Submission.of(id, Json.read(body, kind.type()))))
                 .onSuccess(verdict -> reply(exchange, verdict))
                 .onFailure(exchange::fail);
     }
 
-    Future<Verdict> submit(Visitor visitor, int bytes, Supplier<Submission> parse) {
-        Identity sender = entrance.senderOfWrite(visitor);
-        Intake.Share share = intake.shareFor(sender);
+    /** A sender that may make no write of this kind is turned away before the write is parsed. */
+    Future<Verdict> submit(Visitor visitor, RequestKind kind, int bytes, Supplier<Submission> parse) {
+        Identity sender = entrance.senderOfWrite(visitor, kind, bytes);
+        Intake.Share share = intake.shareFor(visitor.rightsIn(services.machine().catalog()));
         share.hold(bytes);
-        Future<Submission> parsed = bytes <= LARGEST_ON_LOOP
-                ? Future.succeededFuture().map(unused -> parse.get())
-                : loop.executeBlocking(parse::get, false);
-        return parsed.compose(submission -> submit(sender, submission)).andThen(unused -> share.release());
+        return grants.require(visitor, Need.of(kind)::require)
+                .compose(allowed -> bytes <= LARGEST_ON_LOOP
+                        ? Future.succeededFuture(parse.get())
+                        : loop.executeBlocking(parse::get, false))
+                .compose(submission -> submitIfAllowed(visitor, sender, submission))
+                .andThen(unused -> share.release());
+    }
+
+    /**
+     * For a write that is still arriving, and so cannot wait for the barrier without holding memory.
+     *
+     * @return null if the sender may make some write of this kind. Otherwise the write is to be dropped, and this answers it
+     */
+    @Nullable
+    Future<Verdict> denialOf(Visitor visitor, RequestKind kind) {
+        Consumer<Rights> check = Need.of(kind)::require;
+        return grants.passesLocally(visitor, check) ? null : grants.confirmDenial(visitor, check);
     }
 
     /** Room for what is still arriving on its connection. */
     Intake.Share shareFor(Exchange exchange) {
-        return intake.shareFor(exchange.rights().identity());
+        return intake.shareFor(exchange.rights());
     }
 
     /** Empty if this node knows of no leader. Every outcome carries it, so it is not made by parsing a URI. */
@@ -98,7 +128,22 @@ final class Writes {
         exchange.jsonLater(forwarder().change(change), loop);
     }
 
-    private Future<Verdict> submit(Identity sender, Submission submission) {
+    /** The leader checks a forwarded write too, but it may have been deposed, so its denial is confirmed here. */
+    private Future<Verdict> submitIfAllowed(Visitor visitor, Identity sender, Submission submission) {
+        Consumer<Rights> check = rights -> RequiredGrants.check(rights, submission.request());
+        return grants.require(visitor, check)
+                .compose(allowed -> forward(sender, submission)
+                        .recover(failure -> isDenial(failure)
+                                ? grants.confirmDenial(visitor, check)
+                                : Future.failedFuture(failure)));
+    }
+
+    private static boolean isDenial(Throwable failure) {
+        ErrorCode code = Problem.of(failure).code();
+        return code == ErrorCode.FORBIDDEN || code == ErrorCode.UNAUTHENTICATED;
+    }
+
+    private Future<Verdict> forward(Identity sender, Submission submission) {
         long takenAtNanos = System.nanoTime();
         return promptly(forwarder().submit(sender, submission, onLoop))
                 .onSuccess(verdict ->

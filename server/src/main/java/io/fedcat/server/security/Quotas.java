@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.fedcat.model.access.Identity;
 import io.fedcat.model.cluster.SecurityConfig;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.request.RequestKind;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -13,12 +14,22 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class Quotas {
     private static final long SECOND_NANOS = SECONDS.toNanos(1);
 
+    /** Any reader may send these. Each takes a place in the log, in the leader's queue for renewals, and among the outcomes. */
+    private static final int MAX_PIN_REQUESTS_PER_S = 1000;
+
+    /** A usual request about a pin is smaller. A larger one counts as several. */
+    private static final int BYTES_PER_PIN_REQUEST = 256;
+
     private final SecurityConfig limits;
     private final AtomicInteger connections = new AtomicInteger();
     private final Map<String, Integer> connectionsOf = new ConcurrentHashMap<>();
-    private volatile Second second = new Second(System.nanoTime(), new ConcurrentHashMap<>());
+    private volatile Second second = new Second();
 
-    private record Second(long startNanos, Map<String, AtomicInteger> writesOf) {}
+    private record Second(long startNanos, Map<String, AtomicInteger> writesOf, Map<String, AtomicInteger> pinsOf) {
+        Second() {
+            this(System.nanoTime(), new ConcurrentHashMap<>(), new ConcurrentHashMap<>());
+        }
+    }
 
     public Quotas(SecurityConfig limits) {
         this.limits = limits;
@@ -49,19 +60,27 @@ public final class Quotas {
     }
 
     /** Threads that start a new second together may each lose a count, which does no harm. */
-    public void writes(Identity who) {
+    public void writes(Identity who, RequestKind kind, int bytes) {
         Second now = second;
         if (System.nanoTime() - now.startNanos >= SECOND_NANOS) {
-            now = new Second(System.nanoTime(), new ConcurrentHashMap<>());
+            now = new Second();
             second = now;
         }
-        int count = now.writesOf
-                .computeIfAbsent(who.principal(), unused -> new AtomicInteger())
-                .incrementAndGet();
-        if (count > limits.writesPerS() && !who.equals(Identity.OPERATOR)) {
+        if (passes(now.writesOf, who, 1, limits.writesPerS())) {
             throw ErrorCode.OVERLOADED.exception(
                     "'%s' has sent this node %d writes within a second, which is its writes_per_s",
                     who.principal(), limits.writesPerS());
         }
+        if (kind.isAboutPin() && passes(now.pinsOf, who, 1 + bytes / BYTES_PER_PIN_REQUEST, MAX_PIN_REQUESTS_PER_S)) {
+            throw ErrorCode.OVERLOADED.exception(
+                    "'%s' has used up its %d requests about pins to this node for this second",
+                    who.principal(), MAX_PIN_REQUESTS_PER_S);
+        }
+    }
+
+    private static boolean passes(Map<String, AtomicInteger> counts, Identity who, int weight, long limit) {
+        int count = counts.computeIfAbsent(who.principal(), unused -> new AtomicInteger())
+                .addAndGet(weight);
+        return count > limit && !who.equals(Identity.OPERATOR);
     }
 }

@@ -2,6 +2,7 @@ package io.fedcat.server.write;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fedcat.catalog.access.RequiredGrants;
 import io.fedcat.model.access.Identity;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.Voters;
@@ -13,6 +14,7 @@ import io.fedcat.model.request.Submission;
 import io.fedcat.server.peer.Peers;
 import io.fedcat.server.peer.Verb;
 import io.fedcat.server.state.Machine;
+import io.fedcat.server.state.Result;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -77,13 +79,20 @@ public final class Forwarder {
 
     public CompletableFuture<byte[]> receiveSubmission(Member unusedSender, byte[] bytes) {
         return CompletableFuture.completedFuture(new ByteReader(bytes))
-                .thenComposeAsync(
-                        in -> office().proposer().submit(Identity.read(in), Submission.decode(in.rest())), worker)
+                .thenComposeAsync(in -> proposeForwarded(Identity.read(in), Submission.decode(in.rest())), worker)
                 .thenApplyAsync(result -> Verdict.of(result).encode(), worker);
     }
 
     public CompletableFuture<byte[]> receiveVoterChange(Member unusedSender, byte[] json) {
         return changeHere(Json.read(json, VoterChange.class)).thenApply(Json::write);
+    }
+
+    /** The node that forwarded the write has checked its grants, but may lag and not know of a revocation. */
+    private CompletableFuture<Result> proposeForwarded(Identity sender, Submission submission) {
+        if (machine.leadership() != null) {
+            RequiredGrants.check(machine.catalog().access().rightsOf(sender), submission.request());
+        }
+        return office().proposer().submit(sender, submission);
     }
 
     private CompletableFuture<Voters> changeHere(VoterChange change) {

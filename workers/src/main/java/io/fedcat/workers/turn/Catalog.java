@@ -55,7 +55,7 @@ public final class Catalog {
     <R extends Receipt> Outcome<R> settle(Request<R> request, Consumer<Outcome.Unknown<R>> onRetry) {
         Patience patience = new Patience(context.patience());
         RequestId id = await(context.client().newRequestId());
-        Outcome<R> outcome = await(context.client().submit(id, request));
+        Outcome<R> outcome = await(context.client().submitNew(id, request));
         while (outcome instanceof Outcome.Unknown<R> unknown && !unknown.forgotten() && patience.pause()) {
             onRetry.accept(unknown);
             outcome = await(context.client().submit(id, request));

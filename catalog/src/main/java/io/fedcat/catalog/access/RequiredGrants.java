@@ -1,0 +1,52 @@
+package io.fedcat.catalog.access;
+
+import io.fedcat.model.access.Privilege;
+import io.fedcat.model.access.Scope;
+import io.fedcat.model.change.Change;
+import io.fedcat.model.change.Fenced;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.request.AcquireClaim;
+import io.fedcat.model.request.ChangeAccess;
+import io.fedcat.model.request.Commit;
+import io.fedcat.model.request.LiftQuarantine;
+import io.fedcat.model.request.Request;
+import io.fedcat.model.request.RequestKind;
+
+/**
+ * The grants that a write needs, as far as the request alone tells. A node checks them where the write enters, and the
+ * state machine checks them again as a part of {@link Permission}.
+ */
+public final class RequiredGrants {
+    private RequiredGrants() {}
+
+    /**
+     * The switch has no default, so that a new kind of request cannot be left unchecked.
+     *
+     * @throws CatalogException {@code forbidden}
+     */
+    public static void check(Rights rights, Request<?> request) {
+        Runnable check = switch (RequestKind.of(request)) {
+            case COMMIT -> () -> ((Commit) request).changes().forEach(change -> checkChange(rights, change));
+            case ACQUIRE_CLAIM -> () -> rights.require(Privilege.WRITE, ((AcquireClaim) request).table());
+            case RENEW_CLAIMS, RELEASE_CLAIM -> () -> rights.requireSomewhere(Privilege.WRITE);
+            case TAKE_PIN, RENEW_PIN, RELEASE_PIN -> () -> rights.requireSomewhere(Privilege.READ);
+            case CHANGE_ACCESS -> () -> checkAccess(rights, (ChangeAccess) request);
+            case LIFT_QUARANTINE ->
+                () -> ((LiftQuarantine) request).tables().forEach(table -> rights.require(Privilege.ADMIN, table));
+        };
+        check.run();
+    }
+
+    private static void checkChange(Rights rights, Change change) {
+        rights.require(change instanceof Fenced ? Privilege.WRITE : Privilege.ALTER, change.table());
+    }
+
+    /** A key acts as its principal in every namespace, so only an admin of them all may make one. */
+    private static void checkAccess(Rights rights, ChangeAccess change) {
+        if (!change.addKeys().isEmpty() || !change.removeKeys().isEmpty()) {
+            rights.require(Privilege.ADMIN, Scope.ALL);
+        }
+        change.addGrants().forEach(grant -> rights.require(Privilege.ADMIN, grant.scope()));
+        change.removeGrants().forEach(grant -> rights.require(Privilege.ADMIN, grant.scope()));
+    }
+}
