@@ -903,7 +903,7 @@ components:
         to: {$ref: "#/components/schemas/Number"}
         revision: {$ref: "#/components/schemas/Number", description: "In a row store, the revision that was extended or copied. In the publish of a log, the epoch of the last position."}
     Publish:
-      description: Raises each lane's `end`, and in a row store its revision by one. It needs a write claim on the lanes.
+      description: Raises each lane's `end`, and in a row store its revision, to the token or by one if that is higher. It needs a write claim on the lanes.
       type: object
       required: [type, table, source, token, ranges]
       properties:
@@ -915,7 +915,7 @@ components:
         ranges: {$ref: "#/components/schemas/LaneRanges"}
         identity: {$ref: "#/components/schemas/Text", description: "Of the log. The first one is recorded, and another is refused (`wrong_log`). Without it the ranges' epochs are ignored."}
     Correct:
-      description: Shows updates and deletions in one row-store lane, by raising its revision by one. It needs a write claim.
+      description: Shows updates and deletions in one row-store lane, by raising its revision, to the token or by one if that is higher. It needs a write claim.
       type: object
       required: [type, table, source, token, schema_id, lane, end, revision, positions]
       properties:

@@ -50,17 +50,29 @@ class ContinuityTest {
     void aRowStoreIsExtendedFromItsEndAndRevision() {
         f.publish("rows", 0, 10);
         long token = f.claim("rows", WRITE);
+        long revision = f.lanes("rows").revision().get(0);
         Function<LaneRange, Publish> publish =
                 range -> new Publish(EVENTS, "rows", token, f.schemaId(), List.of(range));
 
-        f.refuse(BOUND_BEHIND, publish.apply(new LaneRange(0, 9, 12, 1)), "end");
+        f.refuse(BOUND_BEHIND, publish.apply(new LaneRange(0, 9, 12, revision)), "end");
         f.refuse(BOUND_BEHIND, publish.apply(new LaneRange(0, 10, 12, 0)), "revision");
-        f.refuse(BOUND_AHEAD, publish.apply(new LaneRange(0, 10, 12, 2)), "revision");
-        f.refuse(BOUND_BEHIND, new Correct(EVENTS, "rows", token, f.schemaId(), 0, 9, 1, List.of(3L)), "end");
+        f.refuse(BOUND_AHEAD, publish.apply(new LaneRange(0, 10, 12, revision + 1)), "revision");
+        f.refuse(BOUND_BEHIND, new Correct(EVENTS, "rows", token, f.schemaId(), 0, 9, revision, List.of(3L)), "end");
         f.refuse(BOUND_BEHIND, new Correct(EVENTS, "rows", token, f.schemaId(), 0, 10, 0, List.of(3L)), "revision");
-        f.save(publish.apply(new LaneRange(0, 10, 12, 1)));
+        f.save(publish.apply(new LaneRange(0, 10, 12, revision)));
 
-        assertThat(f.lanes("rows").revision().get(0)).isEqualTo(2);
+        assertThat(f.lanes("rows").revision().get(0)).isGreaterThan(revision);
+    }
+
+    @Test
+    void aRevisionIsNumberedByTheClaimThatWroteIt() {
+        f.claim("log", WRITE);
+        long token = f.claim("rows", WRITE);
+
+        f.save(new Publish(EVENTS, "rows", token, f.schemaId(), List.of(new LaneRange(0, 0, 10, 0))));
+        assertThat(f.lanes("rows").revision().get(0)).isEqualTo(token).isGreaterThan(1);
+        f.save(new Correct(EVENTS, "rows", token, f.schemaId(), 0, 10, token, List.of(3L)));
+        assertThat(f.lanes("rows").revision().get(0)).isEqualTo(token + 1);
     }
 
     @Test

@@ -57,7 +57,11 @@ class CorrectionTest {
     void aHandOffCannotDodgeCorrectionsByNamingAFutureRevision() {
         f.refuse(
                 BOUND_AHEAD,
-                f.handOff("rows", f.claim("rows", MOVE), f.schemaId(), new LaneRange(0, 0, 100, 2)),
+                f.handOff(
+                        "rows",
+                        f.claim("rows", MOVE),
+                        f.schemaId(),
+                        new LaneRange(0, 0, 100, f.lanes("rows").revision().get(0) + 1)),
                 "revision");
     }
 

@@ -120,7 +120,9 @@ class SchemaChangeTest {
 
         f.refuse(SCHEMA_CHANGED, f.handOff("log", f.claim("log", MOVE), old, LaneRange.of(0, 0, 11)), "'note'");
         f.refuse(SCHEMA_CHANGED, f.handOff("rows", f.claim("rows", MOVE), old, f.prefix("rows", 0, 10)));
-        f.refuse(SCHEMA_CHANGED, new Correct(EVENTS, "rows", f.claim("rows", WRITE), old, 0, 10, 2, List.of(3L)));
+        long revision = f.lanes("rows").revision().get(0);
+        f.refuse(
+                SCHEMA_CHANGED, new Correct(EVENTS, "rows", f.claim("rows", WRITE), old, 0, 10, revision, List.of(3L)));
         f.save(f.handOff("log", f.claim("log", MOVE), old, LaneRange.of(0, 0, 10)));
     }
 

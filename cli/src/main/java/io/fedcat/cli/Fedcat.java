@@ -28,6 +28,7 @@ import io.fedcat.cli.worker.FolderCommand;
 import io.fedcat.cli.worker.IngestCommand;
 import io.fedcat.cli.worker.MoverCommand;
 import io.fedcat.cli.worker.PublisherCommand;
+import io.fedcat.cli.worker.SalvageCommand;
 import io.fedcat.cli.writer.ClaimCommand;
 import io.fedcat.cli.writer.ClockCommand;
 import io.fedcat.cli.writer.CommitCommand;
@@ -69,6 +70,7 @@ public final class Fedcat {
             SchemaCommand.class,
             CutCommand.class,
             IngestCommand.class,
+            SalvageCommand.class,
             CorrectCommand.class,
             PublisherCommand.class,
             MoverCommand.class,

@@ -51,7 +51,7 @@ class FrozenWorkerIT extends OnOneTable {
         }
     }
 
-    /** Its successor gets the very revision that it staged, and a later file that it must not overwrite. */
+    /** Its successor stages on the same committed revision, and gets a later file that it must not overwrite. */
     @ParameterizedTest
     @EnumSource(names = {"CLAIMED", "STAGED"})
     void aFencedCorrectorsRowsNeverShow(Step step) throws IOException {

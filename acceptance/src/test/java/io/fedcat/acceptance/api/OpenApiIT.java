@@ -123,9 +123,15 @@ class OpenApiIT {
                 events.publish(logWriter, 1, 0, 100),
                 events.handOff(logMover, 0, 0, 60),
                 new HandOff(TABLE, LOG, logMover, 1, ten, new Destination.ToRows(ROWS, rowWriter, ten)),
-                new Correct(TABLE, ROWS, rowWriter, 1, 1, 10, 1, List.of(3L)),
+                new Correct(TABLE, ROWS, rowWriter, 1, 1, 10, rowWriter, List.of(3L)),
                 new Seal(TABLE, ROWS, rowMover, 1, 5),
-                new HandOff(TABLE, ROWS, rowMover, 1, List.of(new LaneRange(1, 0, 5, 2)), new Destination.Nowhere()));
+                new HandOff(
+                        TABLE,
+                        ROWS,
+                        rowMover,
+                        1,
+                        List.of(new LaneRange(1, 0, 5, rowWriter + 1)),
+                        new Destination.Nowhere()));
         commit(new Fold(TABLE, FILES, folder, 1, null, List.of(), -7, FileToken.prefix(folder) + "a.json"));
         commit(new Fold(TABLE, FILES, folder, 1, -7L, List.of(), 8, FileToken.prefix(folder) + "b.json"));
         commit(events.alter(

@@ -113,13 +113,13 @@ class ConsistentCutsIT extends SharedCluster {
         long mover = events.claim(ROWS, MOVE);
         events.save(new Publish(events.name(), ROWS, writer, schema, List.of(new LaneRange(0, 0, 10, 0))));
 
-        events.save(new Correct(events.name(), ROWS, writer, schema, 0, 10, 1, List.of(3L)));
-        assertRefused(events.commit(rowsToFiles(events, mover, 1)), ErrorCode.RANGE_CORRECTED);
+        events.save(new Correct(events.name(), ROWS, writer, schema, 0, 10, writer, List.of(3L)));
+        assertRefused(events.commit(rowsToFiles(events, mover, writer)), ErrorCode.RANGE_CORRECTED);
 
-        Correct late = new Correct(events.name(), ROWS, writer, schema, 0, 10, 2, List.of(4L));
+        Correct late = new Correct(events.name(), ROWS, writer, schema, 0, 10, writer + 1, List.of(4L));
         events.save(new Seal(events.name(), ROWS, mover, 0, 10));
         assertRefused(events.commit(late), ErrorCode.ROW_SEALED);
-        events.save(rowsToFiles(events, mover, 2));
+        events.save(rowsToFiles(events, mover, writer + 1));
         assertRefused(events.commit(late), ErrorCode.ROW_LEFT);
     }
 

@@ -46,7 +46,7 @@ final class Corrections {
         SchemaFit.require(state.table(), source, correct.schemaId())
                 .requireNoNewValues(state.marks(source.name()), lane, correct.revision());
 
-        long revision = correct.revision() + 1;
+        long revision = LaneBounds.revisionAfter(correct.revision(), correct.token());
         draft.put(state.with(source.with(new LaneBounds(
                         bounds.start(), bounds.end(), bounds.revision().with(lane, revision))))
                 .withRowLane(source.name(), lane, rowLane.written(lowest, revision)));

@@ -49,8 +49,9 @@ final class Publishes {
             end.set(lane, range.to());
             if (rows) {
                 Continuity.requireAt(source, lane, "revision", revision.get(lane), range.revision());
-                revision.set(lane, range.revision() + 1);
-                RowLane written = state.rowLane(source.name(), lane).written(range.from(), range.revision() + 1);
+                long next = LaneBounds.revisionAfter(range.revision(), token);
+                revision.set(lane, next);
+                RowLane written = state.rowLane(source.name(), lane).written(range.from(), next);
                 state = state.withRowLane(source.name(), lane, written);
             }
         }

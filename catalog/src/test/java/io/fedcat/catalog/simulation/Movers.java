@@ -6,6 +6,7 @@ import io.fedcat.model.change.HandOff;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.claim.FileToken;
+import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
@@ -106,7 +107,12 @@ final class Movers {
                                 && Writers.extendsLane(now, target, range)),
                 after -> {
                     for (int i = 0; i < departure.rows.size(); i++) {
-                        world.stores.revise(target, lane, range.revision() + 1, end + i, departure.rows.get(i));
+                        world.stores.revise(
+                                target,
+                                lane,
+                                LaneBounds.revisionAfter(range.revision(), token),
+                                end + i,
+                                departure.rows.get(i));
                     }
                 });
     }

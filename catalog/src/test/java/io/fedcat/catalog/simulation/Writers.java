@@ -9,6 +9,7 @@ import io.fedcat.model.change.Seal;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.Schema;
+import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
@@ -77,7 +78,7 @@ final class Writers {
                     if (log) {
                         showRecords(after, after.source(source.name()), range);
                     } else {
-                        insertRows(dice, cut, source, range);
+                        insertRows(dice, cut, source, range, LaneBounds.revisionAfter(range.revision(), token));
                     }
                 }));
     }
@@ -98,10 +99,10 @@ final class Writers {
         }
     }
 
-    private void insertRows(Dice dice, Table cut, Source source, LaneRange range) {
+    private void insertRows(Dice dice, Table cut, Source source, LaneRange range, long revision) {
         for (long position = range.from(); position < range.to(); position++) {
             Row row = newRow(dice, cut.schema());
-            world.stores.revise(source, range.lane(), range.revision() + 1, position, row);
+            world.stores.revise(source, range.lane(), revision, position, row);
             world.truth(cut.name()).insert(row);
         }
     }
@@ -143,7 +144,8 @@ final class Writers {
                                 && extendsLane(now, source, new LaneRange(lane, end, end, revision))
                                 && Collections.min(positions) >= firstOpenPosition(now, source, lane),
                         fresh && world.isUndisturbed(now, source, cut.schema().id())),
-                after -> targets.forEach(target -> rewrite(dice, cut, source, target, revision + 1))));
+                after -> targets.forEach(
+                        target -> rewrite(dice, cut, source, target, LaneBounds.revisionAfter(revision, token)))));
     }
 
     private void rewrite(Dice dice, Table cut, Source source, StoredRow target, long revision) {

@@ -5,7 +5,8 @@ import io.fedcat.model.table.TableName;
 import java.util.List;
 
 /**
- * Makes updates and deletions in one row-store lane visible, by raising its revision by one.
+ * Makes updates and deletions in one row-store lane visible, by raising its revision as {@link
+ * io.fedcat.model.table.LaneBounds#revisionAfter} describes.
  *
  * @param token of a write claim on the lane
  * @param schemaId the schema that the rows were read and rewritten under

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Makes new rows visible: each lane's {@code end} goes from {@code from} to {@code to}. In a row store each range also
- * names the lane's current revision, which goes up by one.
+ * names the lane's current revision, which rises as {@link io.fedcat.model.table.LaneBounds#revisionAfter} describes.
  *
  * @param token of a write claim on the lanes
  * @param schemaId the schema that a row store's rows were written under. A log ignores it.

@@ -33,6 +33,17 @@ public record LaneBounds(
         return lane < revision.size() ? revision.get(lane) : 0;
     }
 
+    /**
+     * The revision that a row-store lane has after a commit under the write claim {@code token}. It is the token itself,
+     * unless the lane has already reached that number because one claim made several commits.
+     *
+     * <p>Tokens are never issued twice, so a writer that takes a new claim for each staging never gives a committed revision
+     * the number of an abandoned one. A store that has lost the committed revision therefore cannot show the other instead.
+     */
+    public static long revisionAfter(long revision, long token) {
+        return Math.max(revision + 1, token);
+    }
+
     public int count() {
         return start.size();
     }

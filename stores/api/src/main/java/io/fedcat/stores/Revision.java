@@ -1,5 +1,6 @@
 package io.fedcat.stores;
 
+import io.fedcat.model.table.LaneBounds;
 import io.fedcat.stores.row.Row;
 import java.util.List;
 
@@ -7,10 +8,13 @@ import java.util.List;
  * The next revision of one row-store lane. Its writer must read the lane's bounds after its claim was granted, and may
  * stage again only once it knows the outcome of its last commit. Every revision must be staged, even one with no rows.
  *
+ * <p>A writer should take a new claim for each staging, as all of fedcat's do. The revision's number is then unique, so a store
+ * that has lost the revision cannot mistake an abandoned staging for it.
+ *
  * @param token of the write claim on the lane
  * @param attempt higher than that of the writer's earlier stagings under this token
  * @param end the lane's committed {@code end}
- * @param base the lane's committed revision. This one is {@code base + 1}.
+ * @param base the lane's committed revision.
  * @param rows those from {@code end} on are new, and one below it replaces the row at its position
  * @param deleted positions below {@code end}
  */
@@ -18,6 +22,11 @@ public record Revision(long token, long attempt, int lane, long end, long base, 
     public Revision {
         rows = List.copyOf(rows);
         deleted = List.copyOf(deleted);
+    }
+
+    /** The lane's revision once this one is committed. */
+    public long number() {
+        return LaneBounds.revisionAfter(base, token);
     }
 
     /** The lane's {@code end} once this revision is committed. */

@@ -17,6 +17,7 @@ public interface RowStore extends LaneStore {
      * @param columns all of the table's columns, in which the rows have their values
      * @throws io.fedcat.stores.error.FencedException if the lane has seen a later writer, or later bounds
      * @throws io.fedcat.stores.error.MisfitException if a row does not fit the columns
+     * @throws io.fedcat.stores.error.MissingDataException if the store has lost the committed revision
      */
     void stage(Revision revision, Projection columns);
 
@@ -36,6 +37,26 @@ public interface RowStore extends LaneStore {
      * @param columns all of the table's columns
      */
     void rewind(long token, int lane, long revision, Projection columns);
+
+    /**
+     * Checks that the store has a committed revision, without reading its rows.
+     *
+     * @throws io.fedcat.stores.error.MissingDataException if it does not, as after a failover to a standby that lagged
+     */
+    void requireRevision(int lane, long revision);
+
+    /**
+     * Stages a revision that holds whatever is left of a lane that has lost writes or has damaged rows. A publish of no rows
+     * then makes it visible. Every position whose row cannot be read becomes a deleted row.
+     *
+     * @param token of the write claim on the lane
+     * @param shown all that the lane should show, read after the claim was granted
+     * @param keepLastWrite whether to keep the last staging that reached the store, if the committed revision is lost. The
+     *     store cannot tell whether that staging was committed.
+     * @param columns all of the table's columns
+     * @return how many positions were given up
+     */
+    long salvage(long token, LaneRange shown, boolean keepLastWrite, Projection columns);
 
     /** Found by {@link java.util.ServiceLoader}. */
     interface Provider extends StoreProvider<RowStore> {}

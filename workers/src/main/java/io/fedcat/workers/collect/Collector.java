@@ -1,9 +1,11 @@
 package io.fedcat.workers.collect;
 
 import io.fedcat.model.retention.Retention;
+import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Tenancy;
+import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
@@ -40,6 +42,9 @@ public final class Collector extends Worker {
             // The retention may be of other sources than these, or of an earlier table of this name.
             return true;
         }
+        if (found.filter(this::hasLostWrites).isPresent()) {
+            return false;
+        }
         found.ifPresent(table -> table.sources()
                 .forEach(source -> free(
                         source.name(),
@@ -54,6 +59,28 @@ public final class Collector extends Worker {
                             retention,
                             () -> context.stores().vacate(retention.catalogId(), context.table(), source))) {
                 vacated.add(source);
+            }
+        }
+        return false;
+    }
+
+    /** If a row store has lost writes, what the table's other stores still hold may be the only copy of some rows. */
+    private boolean hasLostWrites(Table table) {
+        for (Source source : table.sources()) {
+            try {
+                for (int lane = 0;
+                        source.kind() == SourceKind.ROWS
+                                && lane < source.lanes().count();
+                        lane++) {
+                    context.stores()
+                            .rows(table, source)
+                            .requireRevision(lane, source.lanes().revision().get(lane));
+                }
+            } catch (MissingDataException e) {
+                context.reportFailure(new StoreException("collected nothing of " + table.name(), e));
+                return true;
+            } catch (StoreException e) {
+                // A store that is down is reported when it is collected, and does not hold up the others.
             }
         }
         return false;

@@ -114,6 +114,12 @@ public final class RowWriter implements AutoCloseable {
                 new Revision(turn.token(), ATTEMPT, lane, end, bounds.revision().get(lane), rows, deleted), columns);
     }
 
+    /** Stages what is left of a lane, and returns how many positions were given up. See {@link RowStore#salvage}. */
+    public long salvage(int lane, boolean keepLastWrite) {
+        return store.salvage(
+                turn.token(), LaneRange.shownBy(source, lane), keepLastWrite, Projection.all(table, source));
+    }
+
     @Override
     public void close() {
         turn.close();

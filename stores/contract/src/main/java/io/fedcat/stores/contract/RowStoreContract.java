@@ -88,13 +88,14 @@ public abstract class RowStoreContract extends StoreContract {
         store.rewind(100, 0, 1, events.all());
         assertThatExceptionOfType(FencedException.class).isThrownBy(() -> stage(2, 2, 1, List.of()));
         stage(101, 2, 1, rows(2, 3, "new"));
-        stage(101, 3, 2, List.of());
+        stage(101, 3, 101, List.of());
         store.rewind(100, 0, 1, events.all());
 
-        assertThat(read(0, 3, 3)).containsExactly(row(0, "first"), row(1, "first"), row(2, "new"));
+        assertThat(read(0, 3, 102)).containsExactly(row(0, "first"), row(1, "first"), row(2, "new"));
         events = events.add(3, "weight", "string");
-        stage(101, 3, 3, List.of(Row.of(ORIGIN, 3, 3L, "last", "heavy")));
-        assertThat(column(0, store.read(range(2, 4, 4), events.only("weight")))).containsExactly(null, "heavy");
+        stage(101, 3, 102, List.of(Row.of(ORIGIN, 3, 3L, "last", "heavy")));
+        assertThat(column(0, store.read(range(2, 4, 103), events.only("weight"))))
+                .containsExactly(null, "heavy");
     }
 
     @Test
@@ -162,6 +163,45 @@ public abstract class RowStoreContract extends StoreContract {
         assertMissing(() -> stage(1, 2, 2, rows(2, 3, "after a lost revision")));
     }
 
+    /** Token 7 staged a deletion that was refused. What token 8 then saved never reached this copy of the store. */
+    @Test
+    void anAbandonedStagingIsNotMistakenForALostRevision() {
+        stage(5, 0, 0, rows(0, 3, "first"));
+        stage(7, 3, 5, List.of(), 1L);
+
+        assertLost(() -> read(0, 3, 8));
+        assertLost(() -> store.find(range(0, 3, 8), events.all(), List.of(101L)));
+        assertLost(() -> store.positionAt(range(0, 3, 8), Instant.EPOCH));
+        assertLost(() -> store.requireRevision(0, 8));
+        assertLost(() -> store.requireRevision(1, 8));
+        assertLost(() -> stage(9, 3, 8, rows(3, 4, "on top")));
+        assertLost(() -> store.collect(retaining(2, 8)));
+        assertThat(read(0, 3, 5)).isEqualTo(rows(0, 3, "first"));
+    }
+
+    @Test
+    void aSalvageKeepsWhatIsKnownToBeCommittedAndTheLastWriteOnlyOnRequest() {
+        stage(5, 0, 0, rows(0, 3, "first"));
+        stage(7, 3, 5, List.of(row(0, "last"), row(3, "last")), 1L);
+
+        assertThat(store.salvage(9, range(0, 6, 8), true, events.all())).isEqualTo(2);
+        assertThat(read(0, 6, 9)).containsExactly(row(0, "last"), row(2, "first"), row(3, "last"));
+        stage(10, 6, 9, rows(6, 7, "abandoned"));
+
+        assertThat(store.salvage(12, range(0, 8, 11), false, events.all())).isEqualTo(2);
+        stage(13, 8, 12, rows(8, 9, "next"));
+        assertThat(read(2, 9, 13)).containsExactly(row(2, "first"), row(3, "last"), row(8, "next"));
+        assertLost(() -> read(0, 6, 8));
+    }
+
+    @Test
+    void aScanPassesOverWholePagesOfDeletedRows() {
+        stage(1, 0, 0, rows(0, 5000, "first"));
+        stage(1, 5000, 1, List.of(), LongStream.range(0, 4999).boxed().toArray(Long[]::new));
+
+        assertThat(read(0, 5000, 2)).containsExactly(row(4999, "first"));
+    }
+
     @Test
     void collectingFreesOldPositionsAndRevisionsAndNoMore() {
         stage(1, 0, 0, rows(0, 20_000, "first"));
@@ -207,10 +247,10 @@ public abstract class RowStoreContract extends StoreContract {
         RowStore fresh = open(again);
         fresh.stage(new Revision(6, 1, 0, 0, 0, rows(0, 2, "again"), List.of()), again.all());
 
-        fresh.collect(retaining(3, 1));
-        assertThat(fresh.read(range(0, 2, 1), again.all()).toList()).isEqualTo(rows(0, 2, "again"));
-        fresh.collect(again.retaining(LaneVector.of(2), LaneVector.of(1)));
-        assertThat(read(0, 3, 1)).isEqualTo(rows(0, 3, "dropped"));
+        fresh.collect(retaining(3, 5));
+        assertThat(fresh.read(range(0, 2, 6), again.all()).toList()).isEqualTo(rows(0, 2, "again"));
+        fresh.collect(again.retaining(LaneVector.of(2), LaneVector.of(6)));
+        assertThat(read(0, 3, 5)).isEqualTo(rows(0, 3, "dropped"));
     }
 
     @Test
@@ -233,7 +273,7 @@ public abstract class RowStoreContract extends StoreContract {
         assertThat(open(events).vacate(events.departed(2))).isPositive();
         assertThat(open(events).vacate(events.departed(2))).isZero();
 
-        assertMissing(() -> store.read(range(0, 3, 1), events.all()).toList());
+        assertMissing(() -> store.read(range(0, 3, 2), events.all()).toList());
         assertThat(open(audit).read(range(0, 2, 1), audit.all()).toList()).isEqualTo(rows(0, 2, "other"));
     }
 
@@ -266,6 +306,12 @@ public abstract class RowStoreContract extends StoreContract {
 
     private RowStore open(Fixture fixture) {
         return anotherProcess().rows(fixture.table(), fixture.source());
+    }
+
+    private static void assertLost(ThrowingCallable use) {
+        assertThatExceptionOfType(MissingDataException.class)
+                .isThrownBy(use)
+                .withMessageContaining("lost committed writes");
     }
 
     private static void assertMissing(ThrowingCallable use) {

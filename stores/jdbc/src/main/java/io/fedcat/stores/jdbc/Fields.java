@@ -2,13 +2,16 @@ package io.fedcat.stores.jdbc;
 
 import io.fedcat.model.table.Field;
 import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Projection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
@@ -17,7 +20,15 @@ import java.util.stream.Collectors;
  */
 final class Fields {
     private final Transaction sql;
-    private final Map<String, State> states = new HashMap<>();
+    private final Map<String, Entry> entries = new TreeMap<>();
+    private int lastNumber;
+
+    /**
+     * @param number stands for the field in the checksums of rows. No other field of the lane ever has it.
+     * @param definition of its SQL column
+     * @param state the name of a {@link State}. It stays text, since a damaged one must reach the checksum.
+     */
+    private record Entry(int number, String definition, String state) {}
 
     private enum State {
         PLAIN,
@@ -25,23 +36,44 @@ final class Fields {
         DROPPED
     }
 
-    Fields(Transaction sql) throws SQLException {
+    /** @param lastNumber the highest that a field of the lane has had */
+    Fields(Transaction sql, int lastNumber) throws SQLException {
         this.sql = sql;
-        sql.query(row -> Map.entry(row.getString(1), State.valueOf(row.getString(2))), "SELECT name, state FROM fields")
-                .forEach(field -> states.put(field.getKey(), field.getValue()));
+        this.lastNumber = lastNumber;
+        sql.query(
+                        row -> Map.entry(text(row, 1), new Entry(row.getInt(2), text(row, 3), text(row, 4))),
+                        "SELECT name, number, definition, state FROM fields")
+                .forEach(field -> entries.put(field.getKey(), field.getValue()));
     }
 
     static void create(Transaction sql) throws SQLException {
-        sql.execute("CREATE TABLE fields (name TEXT PRIMARY KEY, state TEXT NOT NULL)");
+        sql.execute("CREATE TABLE fields (name TEXT PRIMARY KEY, number INTEGER, definition TEXT, state TEXT)");
+    }
+
+    int lastNumber() {
+        return lastNumber;
+    }
+
+    /** A field that went missing would read as null, so the lane's checksum covers them all. */
+    void addTo(Checksum checksum) {
+        entries.forEach((name, entry) ->
+                checksum.add(name).add(entry.number()).add(entry.definition()).add(entry.state()));
+    }
+
+    /** The number of each column's field, or 0 if the lane does not have the field yet. */
+    int[] numbers(Projection columns) {
+        return columns.fields().stream()
+                .map(field -> entries.get(field.name()))
+                .mapToInt(entry -> entry == null ? 0 : entry.number())
+                .toArray();
     }
 
     /** The SQL for a field's value. */
     String expression(Field field) {
-        State state = states.get(field.name());
-        if (state == State.DROPPED) {
+        if (is(field.name(), State.DROPPED)) {
             throw new MissingDataException("the field '%s' has been collected".formatted(field.name()));
         }
-        return state == null ? "NULL" : quote(field.name());
+        return entries.containsKey(field.name()) ? quote(field.name()) : "NULL";
     }
 
     /** Gives every column a place, and the key an index. */
@@ -49,13 +81,18 @@ final class Fields {
         List<String> key = new ArrayList<>();
         for (int i = 0; i < columns.size(); i++) {
             String name = columns.fields().get(i).name();
-            if (!states.containsKey(name)) {
-                sql.execute("ALTER TABLE versions ADD COLUMN "
-                        + sql.dialect()
-                                .column(quote(name), columns.columns().get(i).type()));
-                set(name, State.PLAIN);
+            String definition =
+                    sql.dialect().column(quote(name), columns.columns().get(i).type());
+            Entry known = entries.get(name);
+            if (known == null) {
+                sql.execute("ALTER TABLE versions ADD COLUMN " + definition);
+                put(name, new Entry(++lastNumber, definition, State.PLAIN.name()));
+            } else if (!known.definition().equals(definition)) {
+                // The database would convert the values, and round doubles into a column of whole numbers.
+                throw new StoreException("expected the field %s for the column '%s'; found %s. Remap the column"
+                        .formatted(definition, columns.columns().get(i).name(), known.definition()));
             }
-            if (columns.columns().get(i).key() && states.get(name) != State.DROPPED) {
+            if (columns.columns().get(i).key() && !is(name, State.DROPPED)) {
                 key.add(name);
             }
         }
@@ -71,13 +108,13 @@ final class Fields {
 
     /** The fields that take up room and are not among {@code mapped}. */
     List<String> unused(Set<String> mapped) {
-        return states.keySet().stream()
-                .filter(name -> states.get(name) != State.DROPPED && !mapped.contains(name))
+        return entries.keySet().stream()
+                .filter(name -> !is(name, State.DROPPED) && !mapped.contains(name))
                 .toList();
     }
 
     void drop(String name) throws SQLException {
-        if (states.get(name) == State.INDEXED) {
+        if (is(name, State.INDEXED)) {
             dropIndex();
         }
         sql.execute("ALTER TABLE versions DROP COLUMN " + quote(name));
@@ -92,6 +129,7 @@ final class Fields {
         for (String name : named(State.DROPPED)) {
             if (!mapped.contains(name)) {
                 sql.execute("DELETE FROM fields WHERE name = ?", name);
+                entries.remove(name);
             }
         }
     }
@@ -104,17 +142,31 @@ final class Fields {
     }
 
     private Set<String> named(State state) {
-        return states.keySet().stream()
-                .filter(name -> states.get(name) == state)
-                .collect(Collectors.toSet());
+        return entries.keySet().stream().filter(name -> is(name, state)).collect(Collectors.toSet());
+    }
+
+    private boolean is(String name, State state) {
+        Entry entry = entries.get(name);
+        return entry != null && entry.state().equals(state.name());
     }
 
     private void set(String name, State state) throws SQLException {
+        Entry entry = Objects.requireNonNull(entries.get(name));
+        put(name, new Entry(entry.number(), entry.definition(), state.name()));
+    }
+
+    private void put(String name, Entry entry) throws SQLException {
         sql.execute(
-                "INSERT INTO fields VALUES (?, ?) ON CONFLICT (name) DO UPDATE SET state = excluded.state",
+                "INSERT INTO fields VALUES (?, ?, ?, ?) ON CONFLICT (name) DO UPDATE SET state = excluded.state",
                 name,
-                state.name());
-        states.put(name, state);
+                entry.number(),
+                entry.definition(),
+                entry.state());
+        entries.put(name, entry);
+    }
+
+    private static String text(ResultSet row, int column) throws SQLException {
+        return String.valueOf(row.getString(column));
     }
 
     private static String quote(String name) {

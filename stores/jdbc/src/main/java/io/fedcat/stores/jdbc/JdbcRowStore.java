@@ -8,6 +8,7 @@ import io.fedcat.model.table.LaneVector;
 import io.fedcat.stores.Revision;
 import io.fedcat.stores.RowStore;
 import io.fedcat.stores.Tenancy;
+import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.jdbc.sql.Database;
 import io.fedcat.stores.jdbc.sql.Dialect;
@@ -45,19 +46,43 @@ final class JdbcRowStore implements RowStore {
         List<StoredRow> rows = revision.rows().stream()
                 .map(row -> StoredRow.of(row, revision.lane(), columns))
                 .toList();
-        database.write(revision.lane(), connection -> versions(connection).stage(revision, rows, columns));
+        if (revision.base() > 0) {
+            // A write would create the lane, and hide that it is missing.
+            requireLane(revision.lane(), revision.base());
+        }
+        database.write(
+                revision.lane(),
+                connection -> stagings(revision.lane(), connection).stage(revision, rows, columns));
     }
 
     @Override
     public void rewind(long token, int lane, long revision, Projection columns) {
         if (database.exists(lane)) {
-            database.write(lane, connection -> versions(connection).rewind(token, revision, columns));
+            database.write(lane, connection -> stagings(lane, connection).rewind(token, revision, columns));
         }
     }
 
     @Override
+    public void requireRevision(int lane, long revision) {
+        if (revision > 0) {
+            requireLane(lane, revision);
+            database.read(lane, connection -> lane(lane, connection).requireRevision(revision));
+        }
+    }
+
+    @Override
+    public long salvage(long token, LaneRange shown, boolean keepLastWrite, Projection columns) {
+        AtomicLong givenUp = new AtomicLong();
+        database.write(
+                shown.lane(),
+                connection ->
+                        givenUp.set(stagings(shown.lane(), connection).salvage(token, shown, keepLastWrite, columns)));
+        return givenUp.get();
+    }
+
+    @Override
     public RowReader read(LaneRange range, Projection columns) {
-        return new PagedReader(range, columns, (rest, limit) -> select(rest, columns, Map.of(), limit));
+        return new PagedReader(range, columns, page -> read(page, versions -> versions.read(page, columns)));
     }
 
     @Override
@@ -74,7 +99,12 @@ final class JdbcRowStore implements RowStore {
                     columns.fields().get(columns.columns().indexOf(column)),
                     StoredRow.store(Values.fit(key.get(i), column.type())));
         }
-        return new PagedReader(range, columns, (rest, limit) -> select(rest, columns, wanted, limit)).toList();
+        if (range.length() <= 0) {
+            return List.of();
+        }
+        return read(range, versions -> versions.find(range, columns, wanted)).stream()
+                .map(row -> row.toRow(range.lane(), columns))
+                .toList();
     }
 
     @Override
@@ -82,7 +112,7 @@ final class JdbcRowStore implements RowStore {
         if (range.length() <= 0) {
             return range.to();
         }
-        return database.read(range.lane(), connection -> versions(connection).positionAt(range, time.toEpochMilli()));
+        return read(range, versions -> versions.positionAt(range, time.toEpochMilli()));
     }
 
     @Override
@@ -114,17 +144,43 @@ final class JdbcRowStore implements RowStore {
 
     private long collect(int lane, Versions.Kept kept) {
         AtomicLong deleted = new AtomicLong();
-        if (database.read(lane, connection -> versions(connection).hasGarbage(kept))) {
-            database.write(lane, connection -> deleted.set(versions(connection).collect(kept)));
+        if (database.read(lane, connection -> versions(lane, connection).hasGarbage(kept))) {
+            database.write(
+                    lane, connection -> deleted.set(versions(lane, connection).collect(kept)));
         }
         return deleted.get();
     }
 
-    private List<StoredRow> select(LaneRange range, Projection columns, Map<Field, Object> wanted, int limit) {
-        return database.read(range.lane(), connection -> versions(connection).read(range, columns, wanted, limit));
+    private void requireLane(int lane, long revision) {
+        if (!database.exists(lane)) {
+            throw LaneState.lostWrites(lane, revision, "found no such lane at " + tenancy.location());
+        }
     }
 
-    private Versions versions(Connection connection) throws SQLException {
-        return new Versions(new Transaction(connection, dialect));
+    private <T> T read(LaneRange range, Reading<T> reading) {
+        try {
+            return database.read(range.lane(), connection -> reading.apply(versions(range.lane(), connection)));
+        } catch (MissingDataException e) {
+            requireLane(range.lane(), range.revision());
+            throw e;
+        }
+    }
+
+    private LaneState lane(int lane, Connection connection) throws SQLException {
+        return new LaneState(new Transaction(connection, dialect), lane);
+    }
+
+    private Versions versions(int lane, Connection connection) throws SQLException {
+        Transaction sql = new Transaction(connection, dialect);
+        return new Versions(sql, new LaneState(sql, lane));
+    }
+
+    private Stagings stagings(int lane, Connection connection) throws SQLException {
+        Transaction sql = new Transaction(connection, dialect);
+        return new Stagings(sql, new LaneState(sql, lane));
+    }
+
+    private interface Reading<T> {
+        T apply(Versions versions) throws SQLException;
     }
 }

@@ -5,6 +5,7 @@ import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,20 +13,16 @@ import org.jspecify.annotations.Nullable;
  * never changes, and each page checks that it is still there.
  */
 final class PagedReader implements RowReader {
-    private static final int PAGE_ROWS = 2048;
+    static final int PAGE_POSITIONS = 2048;
 
     private final Projection columns;
-    private final Pages pages;
+    private final Function<LaneRange, List<StoredRow>> pages;
 
     private LaneRange rest;
     private List<StoredRow> page = List.of();
     private int index;
 
-    interface Pages {
-        List<StoredRow> first(LaneRange range, int limit);
-    }
-
-    PagedReader(LaneRange range, Projection columns, Pages pages) {
+    PagedReader(LaneRange range, Projection columns, Function<LaneRange, List<StoredRow>> pages) {
         this.rest = range;
         this.columns = columns;
         this.pages = pages;
@@ -33,16 +30,14 @@ final class PagedReader implements RowReader {
 
     @Override
     public @Nullable Row next() {
-        if (index == page.size() && rest.length() > 0) {
-            page = pages.first(rest, PAGE_ROWS);
+        while (index == page.size()) {
+            if (rest.length() <= 0) {
+                return null;
+            }
+            LaneRange next = rest.upTo(rest.from() + PAGE_POSITIONS);
+            page = pages.apply(next);
             index = 0;
-            rest = rest.onFrom(
-                    page.size() < PAGE_ROWS
-                            ? rest.to()
-                            : page.get(PAGE_ROWS - 1).position() + 1);
-        }
-        if (index == page.size()) {
-            return null;
+            rest = rest.onFrom(next.to());
         }
         // Converted before moving on, so that a row that does not fit cannot be skipped by asking again.
         Row row = page.get(index).toRow(rest.lane(), columns);

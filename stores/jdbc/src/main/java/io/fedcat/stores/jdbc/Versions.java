@@ -2,96 +2,96 @@ package io.fedcat.stores.jdbc;
 
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.Field;
-import io.fedcat.stores.Revision;
-import io.fedcat.stores.error.MissingDataException;
-import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.jdbc.RowCodec.Version;
 import io.fedcat.stores.row.Projection;
-import io.fedcat.stores.row.Row;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of one lane, within one transaction. Each version of a row is visible at the revisions from its {@code since}
- * up to, but not at, its {@code until}.
+ * Reads and collects the rows of one lane, within one transaction. Each version of a row is visible at the revisions from its
+ * {@code since} up to, but not at, its {@code until}.
+ *
+ * <p>At every revision, every position has exactly one visible version, because a deleted row has a version too. So a scan
+ * notices a row that another program has removed.
  */
 final class Versions {
+    private static final String VISIBLE = """
+            fedcat_position >= ? AND fedcat_position < ?
+                AND fedcat_since <= ? AND (fedcat_until IS NULL OR fedcat_until > ?)""";
+
     private final Transaction sql;
     private final LaneState state;
-    private final Fields fields;
 
-    Versions(Transaction sql) throws SQLException {
+    /** What the versions from the horizon to {@code version} use of the lane. */
+    record Kept(long version, long start, long revision, Set<String> fields) {}
+
+    Versions(Transaction sql, LaneState state) {
         this.sql = sql;
-        this.state = LaneState.read(sql);
-        this.fields = new Fields(sql);
+        this.state = state;
     }
 
     static void create(Transaction sql) throws SQLException {
         LaneState.create(sql);
-        Fields.create(sql);
         sql.execute("""
                 CREATE TABLE versions (
                     fedcat_position BIGINT, fedcat_since BIGINT, fedcat_until BIGINT,
                     fedcat_origin_source TEXT, fedcat_origin_lane INTEGER, fedcat_origin_position BIGINT,
+                    fedcat_value_checksums BYTEA, fedcat_checksum BIGINT,
                     PRIMARY KEY (fedcat_position, fedcat_since)) %s""".formatted(sql.dialect().orderedTableOptions()));
         sql.execute("CREATE INDEX superseded ON versions (fedcat_until) WHERE fedcat_until IS NOT NULL");
         sql.execute("CREATE TABLE arrivals (end_position BIGINT PRIMARY KEY, first_position BIGINT, time_ms BIGINT)");
     }
 
-    void stage(Revision next, List<StoredRow> rows, Projection columns) throws SQLException {
-        state.admit(sql, next, columns.schemaId());
-        fields.provideFor(columns);
-        eraseUncommitted(next);
-        supersede(next);
-        List<String> names = select(columns);
-        if (Set.copyOf(names).size() < names.size()) {
-            throw new StoreException("expected each column to have a field of its own in '%s'; remap one of them"
-                    .formatted(columns.source()));
+    /** Every row of a range, which must be small enough to hold in memory. */
+    List<StoredRow> read(LaneRange range, Projection columns) throws SQLException {
+        state.requireRange(range);
+        List<Version> versions = visible(range, columns, Map.of());
+        SortedMap<Long, String> damage = damage(range, versions);
+        if (!damage.isEmpty()) {
+            throw damaged(range, damage.firstKey(), damage.get(damage.firstKey()));
         }
-        sql.executeEach(
-                "INSERT INTO versions (fedcat_since, %s) VALUES (%s, %s)"
-                        .formatted(
-                                String.join(", ", names),
-                                next.base() + 1,
-                                String.join(", ", Collections.nCopies(names.size(), "?"))),
-                rows.stream().map(StoredRow::parameters).toList());
-        if (next.newEnd() > next.end()) {
-            sql.execute("INSERT INTO arrivals VALUES (?, ?, ?)", next.newEnd(), next.end(), System.currentTimeMillis());
-        }
+        return rows(versions);
     }
 
-    void rewind(long token, long revision, Projection columns) throws SQLException {
-        if (state.token() < token) {
-            state.rewind(sql, token, revision);
-            fields.forgetAllBut(columns.fields().stream().map(Field::name).collect(Collectors.toSet()));
+    /** The rows of a range whose fields have the {@code wanted} values. */
+    List<StoredRow> find(LaneRange range, Projection columns, Map<Field, Object> wanted) throws SQLException {
+        state.requireRange(range);
+        List<Version> versions = visible(range, columns, wanted);
+        for (Version version : versions) {
+            if (version.damage() != null) {
+                throw damaged(range, version.position(), version.damage());
+            }
         }
+        return rows(versions);
     }
 
-    /** The first {@code limit} rows of a range whose fields have the {@code wanted} values. */
-    List<StoredRow> read(LaneRange range, Projection columns, Map<Field, Object> wanted, int limit)
-            throws SQLException {
-        state.checkHolds(range);
-        List<Object> parameters =
-                new ArrayList<>(List.of(range.from(), range.to(), range.revision(), range.revision()));
-        StringBuilder conditions = new StringBuilder();
-        wanted.forEach((field, value) -> {
-            conditions.append(" AND ").append(fields.expression(field)).append(" = ?");
-            parameters.add(value);
-        });
-        String query = """
-                SELECT %s FROM versions
-                WHERE fedcat_position >= ? AND fedcat_position < ?
-                    AND fedcat_since <= ? AND (fedcat_until IS NULL OR fedcat_until > ?) %s
-                ORDER BY fedcat_position LIMIT %s""".formatted(String.join(", ", select(columns)), conditions, limit);
-        return sql.query(row -> StoredRow.read(row, columns.size(), sql.dialect()), query, parameters.toArray());
+    /** The positions of a range that do not have exactly one sound version, each with what is wrong. */
+    SortedMap<Long, String> findDamage(LaneRange range, Projection columns) throws SQLException {
+        SortedMap<Long, String> damage = new TreeMap<>();
+        for (long from = range.from(); from < range.to(); from += PagedReader.PAGE_POSITIONS) {
+            LaneRange page = range.onFrom(from).upTo(from + PagedReader.PAGE_POSITIONS);
+            damage.putAll(damage(page, visible(page, columns, Map.of())));
+        }
+        return damage;
+    }
+
+    /** The versions with which a revision replaced earlier ones. */
+    List<Version> replacements(long revision, Projection columns) throws SQLException {
+        return select(
+                columns,
+                "fedcat_since = ? AND fedcat_position IN (SELECT fedcat_position FROM versions WHERE fedcat_until = ?)",
+                List.of(revision, revision));
     }
 
     long positionAt(LaneRange range, long timeMs) throws SQLException {
+        state.requireRevision(range.revision());
         List<Long> first = sql.query(
                 row -> row.getLong(1),
                 "SELECT first_position FROM arrivals WHERE end_position > ? AND time_ms >= ? ORDER BY end_position LIMIT 1",
@@ -101,12 +101,17 @@ final class Versions {
     }
 
     /** Whether {@link #collect} would do anything. */
-    boolean hasGarbage(Kept kept) {
+    boolean hasGarbage(Kept kept) throws SQLException {
         // A retention from before the lane's schema may lack a new field, or be of a dropped table of the same name.
-        return kept.version() >= state.schemaId()
-                && (kept.start() > state.keptPosition()
-                        || kept.revision() > state.keptRevision()
-                        || !fields.unused(kept.fields()).isEmpty());
+        if (kept.version() < state.schemaId()) {
+            return false;
+        }
+        if (kept.revision() > state.newestUpTo(Long.MAX_VALUE).revision()) {
+            state.requireRevision(kept.revision());
+        }
+        return kept.start() > state.keptPosition()
+                || kept.revision() > state.keptRevision()
+                || !state.fields().unused(kept.fields()).isEmpty();
     }
 
     /** Returns how many versions of rows it deleted. */
@@ -114,47 +119,63 @@ final class Versions {
         if (!hasGarbage(kept)) {
             return 0;
         }
-        state.keepFrom(sql, kept.start(), kept.revision());
+        state.keepFrom(kept.start(), kept.revision());
         long deleted = sql.execute("DELETE FROM versions WHERE fedcat_position < ?", kept.start());
         deleted += sql.execute("DELETE FROM versions WHERE fedcat_until <= ?", kept.revision());
         sql.execute("DELETE FROM arrivals WHERE end_position <= ?", kept.start());
-        for (String name : fields.unused(kept.fields())) {
-            fields.drop(name);
+        for (String name : state.fields().unused(kept.fields())) {
+            state.fields().drop(name);
         }
+        state.save();
         return deleted;
     }
 
-    /** What the versions from the horizon to {@code version} use of the lane. */
-    record Kept(long version, long start, long revision, Set<String> fields) {}
-
-    private void eraseUncommitted(Revision next) throws SQLException {
-        sql.execute("DELETE FROM versions WHERE fedcat_position >= ?", next.end());
-        sql.execute("DELETE FROM arrivals WHERE end_position > ?", next.end());
-        // A corrected row is found through the version that it superseded, which spares an index.
-        sql.execute("""
-                DELETE FROM versions WHERE fedcat_since > ?
-                    AND fedcat_position IN (SELECT fedcat_position FROM versions WHERE fedcat_until > ?)""", next.base(), next.base());
-        sql.execute("UPDATE versions SET fedcat_until = NULL WHERE fedcat_until > ?", next.base());
+    private List<Version> visible(LaneRange range, Projection columns, Map<Field, Object> wanted) throws SQLException {
+        List<Object> parameters =
+                new ArrayList<>(List.of(range.from(), range.to(), range.revision(), range.revision()));
+        StringBuilder condition = new StringBuilder(VISIBLE);
+        wanted.forEach((field, value) -> {
+            condition.append(" AND ").append(state.fields().expression(field)).append(" = ?");
+            parameters.add(value);
+        });
+        return select(columns, condition.toString(), parameters);
     }
 
-    private void supersede(Revision next) throws SQLException {
-        Stream<Long> replaced = next.rows().stream().map(Row::position).filter(position -> position < next.end());
-        List<Long> positions = Stream.concat(replaced, next.deleted().stream()).toList();
-        int[] changed = sql.executeEach(
-                "UPDATE versions SET fedcat_until = ? WHERE fedcat_position = ? AND fedcat_until IS NULL",
-                positions.stream()
-                        .map(position -> new Object[] {next.base() + 1, position})
-                        .toList());
-        for (int i = 0; i < changed.length; i++) {
-            if (changed[i] != 1) {
-                throw new MissingDataException("expected a row to correct at position %d of lane %d; found none"
-                        .formatted(positions.get(i), next.lane()));
+    private List<Version> select(Projection columns, String condition, List<Object> parameters) throws SQLException {
+        RowCodec codec = new RowCodec(sql.dialect(), state.fields(), columns);
+        String query = "SELECT %s FROM versions WHERE %s ORDER BY fedcat_position"
+                .formatted(String.join(", ", codec.expressions()), condition);
+        return sql.query(codec::decode, query, parameters.toArray());
+    }
+
+    private static SortedMap<Long, String> damage(LaneRange range, List<Version> versions) {
+        SortedMap<Long, String> damage = new TreeMap<>();
+        long expected = range.from();
+        for (Version version : versions) {
+            long position = version.position();
+            if (position < expected || position >= range.to()) {
+                damage.put(position, "is there twice, or out of place");
+                continue;
             }
+            while (expected < position) {
+                damage.put(expected++, "is missing");
+            }
+            if (version.damage() != null) {
+                damage.put(position, version.damage());
+            }
+            expected++;
         }
+        while (expected < range.to()) {
+            damage.put(expected++, "is missing");
+        }
+        return damage;
     }
 
-    private List<String> select(Projection columns) {
-        return Stream.concat(StoredRow.HEAD.stream(), columns.fields().stream().map(fields::expression))
-                .toList();
+    private static List<StoredRow> rows(List<Version> versions) {
+        return versions.stream().map(Version::row).filter(Objects::nonNull).toList();
+    }
+
+    private static RuntimeException damaged(LaneRange range, long position, @Nullable String how) {
+        return LaneState.damaged(range.lane(), "the row at position " + position + " " + how);
     }
 }

@@ -38,22 +38,33 @@ class FrozenWriterIT {
                         new ChildProcess(directory, Writer.class, directory.toString(), Long.toString(base))) {
                     stale.readLine();
                     stale.freeze();
-                    Revision replacement = revision(2 * base + 2, 1, base, "replacement");
+                    Revision replacement = revision(replacementOf(base), 1, base, "replacement");
                     store.stage(replacement, events.all());
                     committed.addAll(replacement.rows());
 
                     stale.thaw();
                     assertThat(stale.readLine()).isEqualTo("fenced");
                 }
-                LaneRange all = new LaneRange(0, 0, committed.size(), base + 1);
+                LaneRange all = new LaneRange(0, 0, committed.size(), replacementOf(base));
                 assertThat(store.read(all, events.all()).toList()).isEqualTo(committed);
             }
         }
     }
 
+    /** The token of a round's replacement, which is also the revision that the round commits. */
+    static long replacementOf(long round) {
+        return 2 * round + 2;
+    }
+
     static Revision revision(long token, long attempt, long base, String note) {
         return new Revision(
-                token, attempt, 0, base * BATCH, base, rows(base * BATCH, (base + 1) * BATCH, note), List.of());
+                token,
+                attempt,
+                0,
+                base * BATCH,
+                replacementOf(base - 1),
+                rows(base * BATCH, (base + 1) * BATCH, note),
+                List.of());
     }
 
     /** Stages one revision again and again, as if each of its commits were refused. */

@@ -121,14 +121,15 @@ class PostgresLongIT extends RowStoreContract {
                 stale.freeze();
                 caught += advisoryLocks();
 
-                Revision replacement = FrozenWriterIT.revision(2L * base + 2, 1, base, "replacement");
+                Revision replacement =
+                        FrozenWriterIT.revision(FrozenWriterIT.replacementOf(base), 1, base, "replacement");
                 store.stage(replacement, events.all());
                 committed.addAll(replacement.rows());
                 stale.thaw();
 
                 assertThat(stale.readLine()).isEqualTo("fenced");
             }
-            LaneRange all = new LaneRange(0, 0, committed.size(), base + 1);
+            LaneRange all = new LaneRange(0, 0, committed.size(), FrozenWriterIT.replacementOf(base));
             assertThat(store.read(all, events.all()).toList()).isEqualTo(committed);
         }
     }

@@ -62,7 +62,7 @@ public final class Replay {
     public Table decide(Change change, long version) {
         Table next;
         if (change instanceof Publish publish) {
-            next = table.with(published(table.source(publish.source()), publish.ranges()));
+            next = table.with(published(table.source(publish.source()), publish));
         } else if (change instanceof Correct correct) {
             next = table.with(corrected(table.source(correct.source()), correct));
         } else if (change instanceof HandOff handOff) {
@@ -92,7 +92,8 @@ public final class Replay {
         }
         table = next;
         if (change instanceof Correct correct) {
-            correct.positions().forEach(row -> corrected.put(row, correct.revision() + 1));
+            correct.positions()
+                    .forEach(row -> corrected.put(row, LaneBounds.revisionAfter(correct.revision(), correct.token())));
         } else if (change instanceof HandOff handOff
                 && table.source(handOff.source()).kind() == SourceKind.ROWS) {
             corrected.headMap(handOff.ranges().get(0).to()).clear();
@@ -119,15 +120,15 @@ public final class Replay {
         return after;
     }
 
-    private static Source published(Source source, List<LaneRange> ranges) {
+    private static Source published(Source source, Publish publish) {
         LaneBounds lanes = source.lanes();
         LaneVector.Editor end = lanes.end().edit(lanes.count());
         LaneVector revision = lanes.revision();
-        for (LaneRange range : ranges) {
+        for (LaneRange range : publish.ranges()) {
             require(range.from() == end.get(range.lane()), ErrorCode.BOUND_BEHIND, range);
             end.set(range.lane(), range.to());
             if (source.kind() == SourceKind.ROWS) {
-                revision = raised(revision, range.lane(), range.revision(), range);
+                revision = raised(revision, range.lane(), range.revision(), publish.token(), range);
             }
         }
         return source.with(new LaneBounds(lanes.start(), end.build(), revision));
@@ -138,7 +139,9 @@ public final class Replay {
         long start = lanes.start().get(correct.lane());
         require(correct.positions().stream().allMatch(row -> row >= start), ErrorCode.ROW_LEFT, correct);
         return source.with(new LaneBounds(
-                lanes.start(), lanes.end(), raised(lanes.revision(), correct.lane(), correct.revision(), correct)));
+                lanes.start(),
+                lanes.end(),
+                raised(lanes.revision(), correct.lane(), correct.revision(), correct.token(), correct)));
     }
 
     private Table handedOff(HandOff handOff) {
@@ -178,9 +181,9 @@ public final class Replay {
         return source.with(new FileBounds(new Snapshot(fold.snapshotId(), fold.metadata(), fold.schemaId()), left));
     }
 
-    private static LaneVector raised(LaneVector revision, int lane, long expected, Object change) {
+    private static LaneVector raised(LaneVector revision, int lane, long expected, long token, Object change) {
         require(revision.get(lane) == expected, ErrorCode.BOUND_BEHIND, change);
-        return revision.with(lane, expected + 1);
+        return revision.with(lane, LaneBounds.revisionAfter(expected, token));
     }
 
     private static void require(boolean holds, ErrorCode code, Object change) {

@@ -7,6 +7,7 @@ import io.fedcat.model.change.Correct;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.Publish;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.table.LaneBounds;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -91,7 +92,7 @@ final class RowWriter {
                 end = range.to();
                 filled.complete(null);
             }
-            ended(refusal);
+            ended(token, refusal);
         });
     }
 
@@ -106,12 +107,12 @@ final class RowWriter {
                     default -> toCorrect.addFirst(row);
                 }
             });
-            ended(refusal);
+            ended(token, refusal);
         });
     }
 
-    private void ended(Optional<ErrorCode> refusal) {
-        refusal.ifPresentOrElse(claim::dropIfEnded, () -> revision++);
+    private void ended(long token, Optional<ErrorCode> refusal) {
+        refusal.ifPresentOrElse(claim::dropIfEnded, () -> revision = LaneBounds.revisionAfter(revision, token));
         busy = false;
         advance();
     }

@@ -145,10 +145,10 @@ class VersionsTest {
         story.grant(3, Tables.ROWS, ClaimKind.WRITE);
         story.grant(4, Tables.ROWS, ClaimKind.MOVE);
         story.commit(2, Story.publish(Tables.ROWS, 3, 0, 10));
-        story.commit(3, new Correct(Story.TABLE, Tables.ROWS, 3, 1, 0, 10, 1, List.of(5L)));
-        story.commit(4, Story.toFiles(Tables.ROWS, 4, new LaneRange(0, 0, 5, 1)));
+        story.commit(3, new Correct(Story.TABLE, Tables.ROWS, 3, 1, 0, 10, 3, List.of(5L)));
+        story.commit(4, Story.toFiles(Tables.ROWS, 4, new LaneRange(0, 0, 5, 3)));
         assertThat(story.broken()).isEmpty();
-        story.commit(5, Story.toFiles(Tables.ROWS, 4, new LaneRange(0, 5, 10, 1)));
+        story.commit(5, Story.toFiles(Tables.ROWS, 4, new LaneRange(0, 5, 10, 3)));
         assertThat(story.broken()).containsExactly(Promise.MOVES_CHANGE_NO_ROW);
     }
 

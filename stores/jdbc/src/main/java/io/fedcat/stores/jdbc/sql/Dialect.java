@@ -7,7 +7,7 @@ public interface Dialect {
     /** What follows the columns of a table that is read in the order of its primary key. */
     String orderedTableOptions();
 
-    /** The definition of a column that also holds every type that {@code type} widens to. */
+    /** The definition of a column that also holds every type that {@code type} widens to, and changes none of their values. */
     String column(String quotedName, ColumnType type);
 
     /** What to store for a value that the database cannot keep as it is. */

@@ -31,7 +31,7 @@ final class BoundRules {
         this.breaches = breaches;
     }
 
-    TableState publish(TableState state, String sourceName, List<LaneRange> ranges) {
+    TableState publish(TableState state, String sourceName, long token, List<LaneRange> ranges) {
         Source source = state.table().source(sourceName);
         LaneVector end = source.lanes().end();
         LaneVector revision = source.lanes().revision();
@@ -41,7 +41,7 @@ final class BoundRules {
             end = end.with(lane, range.to());
             if (source.kind() == SourceKind.ROWS) {
                 expectEqual(Promise.MOVES_CHANGE_NO_ROW, "revision", lane, revision.get(lane), range.revision());
-                revision = revision.with(lane, revision.get(lane) + 1);
+                revision = revision.with(lane, revisionAfter(revision.get(lane), token));
             }
         }
         return state.with(sourceName, new LaneBounds(source.lanes().start(), end, revision));
@@ -58,10 +58,15 @@ final class BoundRules {
                         new Breach(Promise.MOVES_CHANGE_NO_ROW, "position " + position + " had left the row store"));
             }
             corrected.add(new TableState.Corrected(
-                    lane, position, source.lanes().revision().get(lane) + 1));
+                    lane, position, revisionAfter(source.lanes().revision().get(lane), correct.token())));
         }
         LaneRange noNewRows = new LaneRange(lane, correct.end(), correct.end(), correct.revision());
-        return publish(state.with(corrected, state.seals()), source.name(), List.of(noNewRows));
+        return publish(state.with(corrected, state.seals()), source.name(), correct.token(), List.of(noNewRows));
+    }
+
+    /** A write raises a lane's revision to the writer's token, and by at least one. */
+    private static long revisionAfter(long revision, long token) {
+        return token > revision ? token : revision + 1;
     }
 
     TableState handOff(TableState before, HandOff handOff) {
@@ -70,7 +75,7 @@ final class BoundRules {
             state = leave(state, handOff, range);
         }
         if (handOff.into() instanceof Destination.ToRows rows) {
-            return publish(state, rows.source(), rows.ranges());
+            return publish(state, rows.source(), rows.token(), rows.ranges());
         }
         if (handOff.into() instanceof Destination.ToFiles into) {
             FileBounds files = state.table().source(into.source()).files();

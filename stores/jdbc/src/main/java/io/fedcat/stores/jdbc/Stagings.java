@@ -1,0 +1,168 @@
+package io.fedcat.stores.jdbc;
+
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.table.Field;
+import io.fedcat.model.table.LaneBounds;
+import io.fedcat.stores.Revision;
+import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.jdbc.LaneState.Held;
+import io.fedcat.stores.jdbc.RowCodec.Version;
+import io.fedcat.stores.row.Projection;
+import io.fedcat.stores.row.Row;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the next revision of one lane, within one transaction. {@link Versions} describes how rows are kept. */
+final class Stagings {
+    /** The attempt that a salvage or a rewind records. What they leave to be erased can be anywhere in the lane. */
+    private static final long REPAIR = 0;
+
+    private final Transaction sql;
+    private final LaneState state;
+    private final Versions versions;
+
+    Stagings(Transaction sql, LaneState state) {
+        this.sql = sql;
+        this.state = state;
+        this.versions = new Versions(sql, state);
+    }
+
+    void stage(Revision next, List<StoredRow> rows, Projection columns) throws SQLException {
+        boolean afterRepair = state.attempt() == REPAIR;
+        state.admit(next.token(), next.attempt(), next.base(), columns.schemaId());
+        state.requireRevision(next.base());
+        RowCodec codec = prepare(columns);
+        eraseAfter(next.base(), next.end(), afterRepair);
+
+        long revision = next.number();
+        long newEnd = next.newEnd();
+        int replaced = supersede(next);
+        List<@Nullable Object[]> added = new ArrayList<>();
+        rows.forEach(row -> added.add(codec.encode(row, revision)));
+        next.deleted().forEach(position -> added.add(codec.encodeDeleted(position, revision)));
+        Set<Long> given = rows.stream().map(StoredRow::position).collect(Collectors.toSet());
+        LongStream.range(next.end(), newEnd)
+                .filter(position -> !given.contains(position))
+                .forEach(position -> added.add(codec.encodeDeleted(position, revision)));
+        insert(codec, added);
+        if (newEnd > next.end()) {
+            sql.execute("INSERT INTO arrivals VALUES (?, ?, ?)", newEnd, next.end(), System.currentTimeMillis());
+        }
+        state.record(next.base(), new Held(revision, newEnd));
+        state.save();
+        readBack(new LaneRange(next.lane(), next.end(), newEnd, revision), replaced, columns);
+    }
+
+    /** See {@link io.fedcat.stores.RowStore#salvage}. */
+    long salvage(long token, LaneRange shown, boolean keepLastWrite, Projection columns) throws SQLException {
+        Held survivor = state.newestUpTo(shown.revision());
+        if (survivor.revision() != shown.revision() && !keepLastWrite) {
+            survivor = state.newestUpTo(Math.min(shown.revision(), state.knownCommitted()));
+        }
+        state.admit(token, REPAIR, shown.revision(), columns.schemaId());
+        RowCodec codec = prepare(columns);
+        eraseAfter(survivor.revision(), Math.min(survivor.end(), shown.to()), true);
+
+        long revision = LaneBounds.revisionAfter(shown.revision(), token);
+        Set<Long> givenUp = versions.findDamage(shown, columns).keySet();
+        sql.executeEach(
+                "UPDATE versions SET fedcat_until = ? WHERE fedcat_position = ? AND (fedcat_until IS NULL OR fedcat_until > ?)",
+                givenUp.stream()
+                        .map(position -> new Object[] {revision, position, revision})
+                        .toList());
+        insert(
+                codec,
+                givenUp.stream()
+                        .map(position -> codec.encodeDeleted(position, revision))
+                        .toList());
+        state.record(survivor.revision(), new Held(revision, shown.to()));
+        state.save();
+        return givenUp.size();
+    }
+
+    void rewind(long token, long revision, Projection columns) throws SQLException {
+        if (state.token() < token) {
+            state.rewind(token, revision);
+            state.fields()
+                    .forgetAllBut(columns.fields().stream().map(Field::name).collect(Collectors.toSet()));
+            state.save();
+        }
+    }
+
+    private RowCodec prepare(Projection columns) throws SQLException {
+        state.fields().provideFor(columns);
+        RowCodec codec = new RowCodec(sql.dialect(), state.fields(), columns);
+        if (Set.copyOf(codec.expressions()).size() < codec.expressions().size()) {
+            throw new StoreException("expected each column to have a field of its own in '%s'; remap one of them"
+                    .formatted(columns.source()));
+        }
+        return codec;
+    }
+
+    /** Erases what was staged after a revision at which the lane ended at {@code end}. */
+    private void eraseAfter(long revision, long end, boolean scanAll) throws SQLException {
+        sql.execute("DELETE FROM versions WHERE fedcat_position >= ?", end);
+        sql.execute("DELETE FROM arrivals WHERE end_position > ?", end);
+        if (scanAll) {
+            sql.execute("DELETE FROM versions WHERE fedcat_since > ?", revision);
+        } else {
+            // A corrected row is found through the version that it superseded, which spares an index.
+            sql.execute("""
+                    DELETE FROM versions WHERE fedcat_since > ?
+                        AND fedcat_position IN (SELECT fedcat_position FROM versions WHERE fedcat_until > ?)""", revision, revision);
+        }
+        sql.execute("UPDATE versions SET fedcat_until = NULL WHERE fedcat_until > ?", revision);
+    }
+
+    /** Ends the versions that the revision replaces or deletes, and returns how many those are. */
+    private int supersede(Revision next) throws SQLException {
+        Stream<Long> replaced = next.rows().stream().map(Row::position).filter(position -> position < next.end());
+        List<Long> positions = Stream.concat(replaced, next.deleted().stream()).toList();
+        int[] changed = sql.executeEach(
+                """
+                UPDATE versions SET fedcat_until = ?
+                WHERE fedcat_position = ? AND fedcat_until IS NULL AND fedcat_origin_source IS NOT NULL""",
+                positions.stream()
+                        .map(position -> new Object[] {next.number(), position})
+                        .toList());
+        for (int i = 0; i < changed.length; i++) {
+            if (changed[i] != 1) {
+                throw new MissingDataException("expected one row to correct at position %d of lane %d; found %d"
+                        .formatted(positions.get(i), next.lane(), changed[i]));
+            }
+        }
+        return positions.size();
+    }
+
+    private void insert(RowCodec codec, List<@Nullable Object[]> encoded) throws SQLException {
+        List<String> names = codec.expressions();
+        sql.executeEach(
+                "INSERT INTO versions (%s) VALUES (%s)"
+                        .formatted(String.join(", ", names), String.join(", ", Collections.nCopies(names.size(), "?"))),
+                encoded);
+    }
+
+    /**
+     * Checks what was just written against its checksums. If a trigger, a rule or a setting of the database changes values,
+     * the staging then fails while the rows still exist where they came from.
+     */
+    private void readBack(LaneRange appended, int replaced, Projection columns) throws SQLException {
+        List<Version> replacements = replaced == 0 ? List.of() : versions.replacements(appended.revision(), columns);
+        if (replacements.size() != replaced
+                || replacements.stream().anyMatch(version -> version.damage() != null)
+                || !versions.findDamage(appended, columns).isEmpty()) {
+            throw new StoreException(
+                    ("lane %d of '%s' did not give back the rows that were just written, so none were saved."
+                                    + " Look for a trigger, a rule or a changed column type on fedcat's tables")
+                            .formatted(appended.lane(), columns.source()));
+        }
+    }
+}
