@@ -14,16 +14,32 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
+import org.jspecify.annotations.Nullable;
 import org.tukaani.xz.XZInputStream;
 
 /** PostgreSQL, syncing its writes as it does by default. It has the database {@code postgres}. */
 public final class PostgresServer extends StoreServer {
     private static final String USER = "fedcat";
 
-    private final String password = UUID.randomUUID().toString();
+    private final String password;
+    private final @Nullable PostgresServer primary;
 
     public PostgresServer(Path dir) {
+        this(dir, UUID.randomUUID().toString(), null);
+    }
+
+    private PostgresServer(Path dir, String password, @Nullable PostgresServer primary) {
         super("PostgreSQL", dir);
+        this.password = password;
+        this.primary = primary;
+    }
+
+    /**
+     * A standby that streams from this server, asynchronously. Its first start copies this server's files, so this server must
+     * be down at that moment. {@code SELECT pg_promote()} makes the standby a primary.
+     */
+    public PostgresServer standby(Path standbyDir) {
+        return new PostgresServer(standbyDir, password, this);
     }
 
     @Override
@@ -39,6 +55,28 @@ public final class PostgresServer extends StoreServer {
     @Override
     List<String> install() throws IOException {
         unpack(Artifacts.classPath("postgres", dir));
+        if (primary == null) {
+            createData();
+        } else {
+            copyData(primary);
+        }
+        return server();
+    }
+
+    private void copyData(PostgresServer from) throws IOException {
+        Path data = dir.resolve("data");
+        ProcessBuilder copy =
+                new ProcessBuilder("cp", "-Rp", from.dir.resolve("data").toString(), data.toString());
+        run("Copying PostgreSQL's data directory", copy, dir.resolve("cp.log"));
+        Files.deleteIfExists(data.resolve("postmaster.pid"));
+        Files.createFile(data.resolve("standby.signal"));
+        Files.writeString(
+                data.resolve("postgresql.auto.conf"),
+                "wal_retrieve_retry_interval = 100ms\nprimary_conninfo = 'host=%s port=%s user=%s password=%s'\n"
+                        .formatted(Port.HOST, from.port.number(), USER, password));
+    }
+
+    private void createData() throws IOException {
         Path passwordFile = Files.writeString(Files.createTempFile(dir, "password", ""), password);
         List<String> init = program(
                 "initdb",
@@ -50,6 +88,9 @@ public final class PostgresServer extends StoreServer {
                 "--pwfile=" + passwordFile);
         run("Making PostgreSQL's data directory", new ProcessBuilder(init), dir.resolve("initdb.log"));
         Files.delete(passwordFile);
+    }
+
+    private List<String> server() {
         return program(
                 "postgres",
                 "-h" + Port.HOST,
@@ -62,7 +103,7 @@ public final class PostgresServer extends StoreServer {
 
     @Override
     String readyLine() {
-        return "ready to accept connections";
+        return "ready to accept ";
     }
 
     /** It then waits for its own processes, and gives back its shared memory. */

@@ -259,9 +259,9 @@ public abstract class RowStoreContract extends StoreContract {
         Fixture staging = events.inAnotherCatalog();
 
         open(staging).stage(new Revision(9, 1, 0, 0, 0, rows(0, 3, "staging"), List.of()), staging.all());
-        assertThat(read(0, 3, 1)).isEqualTo(rows(0, 3, "production"));
+        assertThat(read(0, 3, 2)).isEqualTo(rows(0, 3, "production"));
         open(staging).vacate(staging.departed(9));
-        assertThat(read(0, 3, 1)).isEqualTo(rows(0, 3, "production"));
+        assertThat(read(0, 3, 2)).isEqualTo(rows(0, 3, "production"));
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.fedcat.stores.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fedcat.local.stores.PostgresServer;
 import io.fedcat.local.stores.StoreServers;
@@ -13,7 +14,6 @@ import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.contract.ChildProcess;
 import io.fedcat.stores.contract.Fixture;
-import io.fedcat.stores.contract.RowStoreContract;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Row;
 import java.io.IOException;
@@ -37,7 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The contract, and what only a server can do, on a real PostgreSQL. Each test has a database of its own. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 @SuppressWarnings("NullAway.Init") // JUnit fills the fields.
-class PostgresLongIT extends RowStoreContract {
+class PostgresLongIT extends SqlStoreContract {
     @TempDir
     private static Path dir;
 
@@ -74,6 +74,22 @@ class PostgresLongIT extends RowStoreContract {
     @Override
     protected StoreSettings settings() {
         return StoreSettings.read(settingsFile);
+    }
+
+    @Override
+    void tamper(String statement) {
+        Psql.inLane(server, database, statement);
+    }
+
+    @Test
+    void aDatabaseThatWasDroppedAndCreatedAgainTakesNoWriteOnTop() {
+        fill();
+        Psql.run(server, "postgres", "DROP DATABASE " + database + " WITH (FORCE)");
+        Psql.run(server, "postgres", "CREATE DATABASE " + database);
+
+        assertThatThrownBy(() -> scan(SHOWN)).hasMessageContaining("lost committed writes");
+        assertThatThrownBy(() -> open().stage(new Revision(3, 1, 0, 5, 2, List.of(), List.of()), events.all()))
+                .hasMessageContaining("lost committed writes");
     }
 
     @Test
@@ -132,10 +148,6 @@ class PostgresLongIT extends RowStoreContract {
             LaneRange all = new LaneRange(0, 0, committed.size(), FrozenWriterIT.replacementOf(base));
             assertThat(store.read(all, events.all()).toList()).isEqualTo(committed);
         }
-    }
-
-    private RowStore open() {
-        return anotherProcess().rows(events.table(), events.source());
     }
 
     private static int advisoryLocks() throws SQLException {

@@ -12,7 +12,9 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.LongSupplier;
@@ -24,12 +26,15 @@ public final class PostgresDatabase implements Database {
     private static final int MAX_IDENTIFIER_BYTES = 63;
 
     private final Sessions sessions;
+    private final WriteChecks checks;
     private final String prefix;
     private final Update setUp;
 
     /** @param setUp creates a lane's tables */
     public PostgresDatabase(Tenancy tenancy, StoreSettings settings, Update setUp) {
-        this.sessions = new Sessions(Address.of(tenancy.location(), Set.of()), settings.at(tenancy.location()));
+        Map<String, String> driverSettings = new HashMap<>(settings.at(tenancy.location()));
+        this.checks = new WriteChecks(Boolean.parseBoolean(driverSettings.remove(WriteChecks.DURABLE_WITHOUT_FSYNC)));
+        this.sessions = new Sessions(Address.of(tenancy.location(), Set.of()), driverSettings);
         this.prefix = schemaPrefix(tenancy);
         this.setUp = setUp;
     }
@@ -65,6 +70,7 @@ public final class PostgresDatabase implements Database {
                 Sessions.execute(connection, "CREATE SCHEMA \"" + prefix + lane + "\"");
                 setUp.apply(connection);
             }
+            checks.require(connection);
             update.apply(connection);
             return true;
         });

@@ -26,7 +26,8 @@ public final class PostgresDialect implements Dialect {
                     case INT, LONG -> " BIGINT";
                     case FLOAT, DOUBLE -> " DOUBLE PRECISION";
                     case BINARY -> " BYTEA";
-                    default -> " TEXT";
+                    // Other collations change with the operating system, and an index on them then misses rows.
+                    default -> " TEXT COLLATE \"C\"";
                 };
     }
 

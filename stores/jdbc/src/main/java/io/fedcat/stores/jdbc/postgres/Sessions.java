@@ -15,6 +15,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import org.postgresql.ds.PGSimpleDataSource;
+import org.postgresql.jdbc.AutoSave;
+import org.postgresql.jdbc.PreferQueryMode;
 
 /**
  * Runs transactions on one database, through restarts of its server and past frozen processes.
@@ -32,9 +34,16 @@ final class Sessions implements AutoCloseable {
     /** A lost connection, a deadlock, too many connections, a lock's timeout, and a session or server that was stopped. */
     private static final String PASSING = "08...|40...|53300|55P03|57P0.";
 
+    /**
+     * Sets everything that a transaction depends on, whatever the server, the database or the role has. Nothing is left to
+     * the session, since a pooler may give each transaction another one. Dates and times are kept as text, so their
+     * settings do not matter. With {@code row_security} off, a policy that would hide rows is an error.
+     */
     private static final String BEGIN = """
-            SET LOCAL search_path = "%1$s"; SET LOCAL application_name = '%1$s';
-            SET LOCAL lock_timeout = '2s'; SET LOCAL synchronous_commit = on""";
+            SET LOCAL statement_timeout = 0; SET LOCAL idle_in_transaction_session_timeout = 0; SET LOCAL lock_timeout = '2s';
+            SET LOCAL search_path = "%1$s", pg_temp; SET LOCAL application_name = '%1$s';
+            SET LOCAL synchronous_commit = on; SET LOCAL row_security = off;
+            SET LOCAL extra_float_digits = 3; SET LOCAL bytea_output = hex; SET LOCAL client_encoding = 'UTF8'""";
 
     private static final String EVICT = """
             SELECT pg_terminate_backend(pid) FROM pg_stat_activity
@@ -119,8 +128,6 @@ final class Sessions implements AutoCloseable {
         driver.setTcpKeepAlive(true);
         driver.setSocketTimeout((int) Duration.ofMinutes(10).toSeconds());
         driver.setReWriteBatchedInserts(true);
-        // The same text names another lane's tables in each transaction, so a plan is not worth keeping.
-        driver.setPrepareThreshold(0);
         try {
             for (Map.Entry<String, String> setting : settings.entrySet()) {
                 driver.setProperty(setting.getKey(), setting.getValue());
@@ -128,6 +135,13 @@ final class Sessions implements AutoCloseable {
         } catch (SQLException e) {
             throw new StoreException("expected settings that PostgreSQL's JDBC driver knows", e);
         }
+        // The rest comes after the user's settings, which must not change it.
+        // The same text names another lane's tables in each transaction, so a plan is not worth keeping.
+        driver.setPrepareThreshold(0);
+        // The other modes put values into the text of a statement, where the session's settings decide what they mean.
+        driver.setPreferQueryMode(PreferQueryMode.EXTENDED);
+        // A transaction cannot choose its isolation level after a savepoint.
+        driver.setAutosave(AutoSave.NEVER);
         return driver;
     }
 }

@@ -1,0 +1,51 @@
+package io.fedcat.stores.jdbc.postgres;
+
+import io.fedcat.stores.error.StoreException;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Set;
+
+/**
+ * Refuses to write to a database that could lose or change rows through a setting that a transaction cannot override. The
+ * checks run in every transaction that writes, since a reload or a failover can change the answers. Reading stays possible,
+ * so that the rows can be moved out.
+ *
+ * @param durableWithoutFsync whether the operator vouches that the server's storage does not need {@code fsync}
+ */
+record WriteChecks(boolean durableWithoutFsync) {
+    static final String DURABLE_WITHOUT_FSYNC = "fedcat.durable-without-fsync";
+
+    /** SQL_ASCII keeps whatever bytes it is given. */
+    private static final Set<String> ENCODINGS = Set.of("UTF8", "SQL_ASCII");
+
+    private static final String QUERY = """
+            SELECT current_setting('server_encoding'), current_setting('fsync'), (
+                SELECT min(relnamespace::regnamespace || '.' || relname) FROM pg_class
+                WHERE relpersistence <> 'p' AND oid IN (
+                    to_regclass('versions'), to_regclass('revisions'), to_regclass('lane'), to_regclass('fields')))""";
+
+    void require(Connection connection) throws SQLException {
+        try (Statement sql = connection.createStatement();
+                ResultSet found = sql.executeQuery(QUERY)) {
+            found.next();
+            if (!ENCODINGS.contains(found.getString(1))) {
+                throw new StoreException(
+                        "expected a database with the encoding UTF8; found %s, which cannot keep every string"
+                                .formatted(found.getString(1)));
+            }
+            if (!durableWithoutFsync && !found.getString(2).equals("on")) {
+                throw new StoreException(
+                        ("expected PostgreSQL to have fsync on; found it off, so a power loss would lose saved rows."
+                                        + " If the server's storage is durable without it, give the store the setting %s=true")
+                                .formatted(DURABLE_WITHOUT_FSYNC));
+            }
+            if (found.getString(3) != null) {
+                throw new StoreException(
+                        "expected logged tables; found %1$s unlogged, so a crash would empty it. Run: ALTER TABLE %1$s SET LOGGED"
+                                .formatted(found.getString(3)));
+            }
+        }
+    }
+}

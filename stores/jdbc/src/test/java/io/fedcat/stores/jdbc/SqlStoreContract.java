@@ -1,0 +1,108 @@
+package io.fedcat.stores.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.stores.Revision;
+import io.fedcat.stores.RowStore;
+import io.fedcat.stores.contract.Fixture;
+import io.fedcat.stores.contract.RowStoreContract;
+import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.row.Row;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Locale;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The row store's contract, and what a store in a SQL database must do when another program changes its tables. */
+abstract class SqlStoreContract extends RowStoreContract {
+    static final LaneRange SHOWN = new LaneRange(0, 0, 5, 2);
+
+    /** Runs a statement on the tables of lane 0, as another program would. */
+    abstract void tamper(String statement) throws SQLException, IOException;
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DELETE FROM versions",
+                "DELETE FROM versions WHERE fedcat_position = 0",
+                "DELETE FROM versions WHERE fedcat_position = 4",
+                "DELETE FROM versions WHERE fedcat_since = 2",
+                "UPDATE versions SET fedcat_until = NULL",
+                "UPDATE versions SET fedcat_until = 2 WHERE fedcat_position = 3",
+                "UPDATE versions SET fedcat_origin_position = 7",
+                "UPDATE versions SET fedcat_origin_source = NULL",
+                "UPDATE versions SET c2 = 'edited' WHERE fedcat_position = 3",
+                "UPDATE versions SET c2 = NULL WHERE fedcat_position = 3",
+                "UPDATE versions SET c1 = c1 + 1",
+                "DELETE FROM fields WHERE name = 'c2'",
+                "DELETE FROM lane"
+            })
+    void aScanOfRowsThatAnotherProgramChangedFails(String statement) throws SQLException, IOException {
+        fill();
+        tamper(statement);
+
+        assertThatExceptionOfType(MissingDataException.class)
+                .isThrownBy(() -> scan(SHOWN))
+                .withMessageContaining("damaged, or was changed by another program");
+    }
+
+    @Test
+    void aSalvageGivesUpOnlyTheDamagedRows() throws SQLException, IOException {
+        List<Row> sound = fill();
+        tamper("DELETE FROM versions WHERE fedcat_position = 0");
+        tamper("UPDATE versions SET c2 = 'edited' WHERE fedcat_position = 4");
+
+        assertThat(open().salvage(3, SHOWN, false, events().all())).isEqualTo(2);
+        assertThat(scan(new LaneRange(0, 0, 5, 3))).isEqualTo(sound.subList(1, 3));
+    }
+
+    @Test
+    void aSalvageThatWasNotCommittedHidesNoDamage() throws SQLException, IOException {
+        fill();
+        tamper("DELETE FROM versions WHERE fedcat_position = 0");
+        open().salvage(3, SHOWN, false, events().all());
+        open().stage(new Revision(4, 1, 0, 5, 2, List.of(), List.of()), events().all());
+
+        assertThatExceptionOfType(MissingDataException.class).isThrownBy(() -> scan(new LaneRange(0, 0, 5, 4)));
+    }
+
+    @Test
+    void worksWhereNumbersAreWrittenInOtherDigits() {
+        Locale usual = Locale.getDefault();
+        Locale.setDefault(Locale.forLanguageTag("ar-EG-u-nu-arab"));
+        try {
+            List<Row> expected = fill();
+            assertThat(scan(SHOWN)).isEqualTo(expected);
+        } finally {
+            Locale.setDefault(usual);
+        }
+    }
+
+    /** Stages five rows, then corrects the second and deletes the third. Returns the rows that {@link #SHOWN} has. */
+    final List<Row> fill() {
+        List<Row> first = rows(0, 5, "first");
+        List<Row> corrected = rows(1, 2, "corrected");
+        RowStore store = open();
+        store.stage(new Revision(1, 1, 0, 0, 0, first, List.of()), events().all());
+        store.stage(new Revision(2, 1, 0, 5, 1, corrected, List.of(2L)), events().all());
+        return List.of(first.get(0), corrected.get(0), first.get(3), first.get(4));
+    }
+
+    final List<Row> scan(LaneRange range) {
+        return open().read(range, events().all()).toList();
+    }
+
+    final Fixture events() {
+        return Fixture.of(SourceKind.ROWS, location());
+    }
+
+    final RowStore open() {
+        return anotherProcess().rows(events().table(), events().source());
+    }
+}
