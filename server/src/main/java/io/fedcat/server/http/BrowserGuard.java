@@ -32,7 +32,7 @@ final class BrowserGuard {
                     "expected no Origin but this node's own, since it has no security; found '%.200s'", origin);
         }
         // Old browsers submit forms without an Origin, and a form can spell JSON only as plain text.
-        String type = request.method() == HttpMethod.POST ? request.getHeader(HttpHeaders.CONTENT_TYPE) : null;
+        String type = request.method().equals(HttpMethod.POST) ? request.getHeader(HttpHeaders.CONTENT_TYPE) : null;
         if (type != null && type.toLowerCase(Locale.ROOT).startsWith("text/plain")) {
             throw ErrorCode.FORBIDDEN.exception("expected Content-Type: application/json; found '%.200s'", type);
         }
