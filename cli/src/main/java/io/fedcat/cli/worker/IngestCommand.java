@@ -6,10 +6,11 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.workers.WorkerContext;
-import io.fedcat.workers.ingest.Ingester;
+import io.fedcat.workers.ingest.ResumableIngest;
 import io.fedcat.workers.input.InputFormat;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -50,25 +51,60 @@ public final class IngestCommand extends StoreCommand {
     @Nullable
     String source;
 
+    @Option(names = "--skip", paramLabel = "ROWS", description = "Leave out this many rows at the start of the input.")
+    long skip;
+
+    @Option(
+            names = "--checkpoints",
+            paramLabel = "DIR",
+            description = "Where progress is recorded, so that a failed ingest can be repeated without doubling rows."
+                    + " Default: fedcat/ingest in $XDG_STATE_HOME or ~/.local/state.")
+    @Nullable
+    Path checkpoints;
+
     @Override
     void run(WorkerContext context) throws IOException {
         Table now = now();
         String into = source == null ? firstWithLanes(now) : now.source(source).name();
-        Ingester ingester = new Ingester(context, into);
+        ResumableIngest ingest = new ResumableIngest(context, into, checkpointDirectory());
         try (InputStream input = open(file)) {
             Iterator<Map<String, ?>> rows = inputFormat().rows(input).iterator();
-            while (rows.hasNext()) {
-                ingester.write(nextBatch(rows));
+            long skipped = 0;
+            for (; skipped < skip && rows.hasNext(); skipped++) {
+                rows.next();
             }
+            ingest.run(batches(rows), skipped, done -> note(Text.count(done, "row") + " so far"));
         } catch (RuntimeException e) {
-            if (ingester.ingested() > 0) {
-                note("the first %d rows were ingested, and stay".formatted(ingester.ingested()));
+            if (ingest.rowsDone() > 0) {
+                note("the first %d rows were ingested, and stay".formatted(ingest.rowsDone()));
+            }
+            if (ingest.isResumable()) {
+                note("the same command, run again here, goes on from where this one stopped and doubles no row");
             }
             throw e;
         }
+        if (ingest.rowsFound() > 0) {
+            note("an earlier run had written %s, which were not written again"
+                    .formatted(Text.count(ingest.rowsFound(), "row")));
+        }
         print(
-                new Ingested(into, ingester.ingested()),
-                "Ingested %s into '%s' of %s.".formatted(Text.count(ingester.ingested(), "row"), into, now.name()));
+                new Ingested(into, ingest.rowsDone()),
+                "Ingested %s into '%s' of %s.".formatted(Text.count(ingest.rowsDone(), "row"), into, now.name()));
+    }
+
+    /** An account without a home that it can write to, as a service often has, gets a directory among the temporary files. */
+    private Path checkpointDirectory() {
+        if (checkpoints != null) {
+            return checkpoints;
+        }
+        String state = System.getenv("XDG_STATE_HOME");
+        if (state != null && !state.isEmpty()) {
+            return Path.of(state, "fedcat", "ingest");
+        }
+        Path home = Path.of(System.getProperty("user.home"));
+        return Files.isWritable(home)
+                ? home.resolve(".local/state/fedcat/ingest")
+                : Path.of(System.getProperty("java.io.tmpdir"), "fedcat-ingest-" + System.getProperty("user.name"));
     }
 
     private InputFormat inputFormat() {
@@ -76,12 +112,22 @@ public final class IngestCommand extends StoreCommand {
         return csv ? InputFormat.CSV : InputFormat.JSON_LINES;
     }
 
-    private static List<Map<String, ?>> nextBatch(Iterator<Map<String, ?>> rows) {
-        List<Map<String, ?>> batch = new ArrayList<>();
-        while (batch.size() < BATCH_ROWS && rows.hasNext()) {
-            batch.add(rows.next());
-        }
-        return batch;
+    private static Iterator<List<Map<String, ?>>> batches(Iterator<Map<String, ?>> rows) {
+        return new Iterator<>() {
+            @Override
+            public boolean hasNext() {
+                return rows.hasNext();
+            }
+
+            @Override
+            public List<Map<String, ?>> next() {
+                List<Map<String, ?>> batch = new ArrayList<>();
+                while (batch.size() < BATCH_ROWS && rows.hasNext()) {
+                    batch.add(rows.next());
+                }
+                return batch;
+            }
+        };
     }
 
     private static String firstWithLanes(Table table) {

@@ -46,6 +46,13 @@ public interface RowStore extends LaneStore {
     void requireRevision(int lane, long revision);
 
     /**
+     * Whether a committed revision was built on an earlier one, which was then committed too and not abandoned.
+     *
+     * @throws io.fedcat.stores.error.MissingDataException if the collector has passed the earlier revision
+     */
+    boolean isBuiltOn(int lane, long committed, long earlier);
+
+    /**
      * Stages a revision that holds whatever is left of a lane that has lost writes or has damaged rows. A publish of no rows
      * then makes it visible. Every position whose row cannot be read becomes a deleted row.
      *

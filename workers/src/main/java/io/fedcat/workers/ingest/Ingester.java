@@ -5,6 +5,7 @@ import io.fedcat.model.change.Publish;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
+import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.LogStore;
@@ -37,6 +38,12 @@ public final class Ingester {
     private long ingested;
 
     public Ingester(WorkerContext context, String source) {
+        this(context, source, 0);
+    }
+
+    /** @param ingested how many rows of the input come before the first that this instance is given */
+    Ingester(WorkerContext context, String source, long ingested) {
+        this.ingested = ingested;
         this.context = context;
         this.catalog = new Catalog(context);
         this.source = source;
@@ -50,11 +57,16 @@ public final class Ingester {
      * @throws CatalogException if a row does not fit the schema, and then none was written
      */
     public void write(List<? extends Map<String, ?>> rows) {
+        write(rows, () -> {});
+    }
+
+    /** @param beforeAppend runs once the rows are known to fit, before any of them reaches a log */
+    void write(List<? extends Map<String, ?>> rows, Runnable beforeAppend) {
         Table table = catalog.table();
         Batch batch = new Batch(rows, ingested + 1);
         switch (table.source(source).kind()) {
             case LOG -> {
-                Map<Integer, Long> ends = append(batch, table);
+                Map<Integer, Long> ends = append(batch, table, beforeAppend);
                 ingested += rows.size();
                 awaitPublished(ends);
             }
@@ -73,23 +85,33 @@ public final class Ingester {
         return ingested;
     }
 
+    /** Returns once every later cut shows all that the log holds now. */
+    void awaitAllPublished() {
+        Table table = catalog.table();
+        Source log = table.source(source);
+        LaneVector logEnds = context.stores().log(table, log).ends(log.lanes().count());
+        Map<Integer, Long> ends = new HashMap<>();
+        IntStream.range(0, log.lanes().count()).forEach(lane -> ends.put(lane, logEnds.get(lane)));
+        awaitPublished(ends);
+    }
+
     /** Returns the new end of each lane that was appended to. */
-    private Map<Integer, Long> append(Batch batch, Table table) {
+    private Map<Integer, Long> append(Batch batch, Table table, Runnable beforeAppend) {
         Source log = table.source(source);
         LogStore store = context.stores().log(table, log);
         JsonRecords records = new JsonRecords(Projection.all(table, log));
         // So that no row is appended that could not be published.
         Joining.join(context, table, log);
         Map<Integer, Long> ends = new HashMap<>();
+        Map<Integer, List<List<@Nullable Object>>> rowsByLane =
+                batch.byLane(table.schema(), log.lanes().count());
+        beforeAppend.run();
         try {
-            batch.byLane(table.schema(), log.lanes().count())
-                    .forEach((lane, rows) -> ends.put(
-                            lane,
-                            store.append(
-                                    lane, rows.stream().map(records::encode).toList())));
+            rowsByLane.forEach((lane, rows) -> ends.put(
+                    lane, store.append(lane, rows.stream().map(records::encode).toList())));
         } catch (StoreException e) {
             throw new StoreException(
-                    "some of the rows %d to %d may be in '%s', so look before you ingest them again"
+                    "some of the rows %d to %d may be in '%s'"
                             .formatted(
                                     batch.firstNumber(), ingested + batch.rows().size(), source),
                     e);

@@ -71,6 +71,16 @@ final class JdbcRowStore implements RowStore {
     }
 
     @Override
+    public boolean isBuiltOn(int lane, long committed, long earlier) {
+        return database.read(lane, connection -> {
+            LaneState state = lane(lane, connection);
+            state.requireRevision(committed);
+            state.requireNotCollected(earlier);
+            return state.newestUpTo(earlier).revision() == earlier;
+        });
+    }
+
+    @Override
     public long salvage(long token, LaneRange shown, boolean keepLastWrite, Projection columns) {
         AtomicLong givenUp = new AtomicLong();
         database.write(

@@ -150,11 +150,15 @@ final class LaneState {
         return found.isEmpty() ? new Held(0, 0) : found.get(0);
     }
 
-    Held requireRevision(long revision) throws SQLException {
+    void requireNotCollected(long revision) {
         if (revision < keptRevision) {
             throw new MissingDataException("expected revision %d of lane %d; those below %d have been collected"
                     .formatted(revision, lane, keptRevision));
         }
+    }
+
+    Held requireRevision(long revision) throws SQLException {
+        requireNotCollected(revision);
         Held held = newestUpTo(revision);
         if (held.revision() != revision) {
             throw lostWrites(lane, revision, "the nearest that the store has is " + held.revision());

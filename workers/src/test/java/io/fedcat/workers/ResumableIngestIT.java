@@ -1,0 +1,84 @@
+package io.fedcat.workers;
+
+import static io.fedcat.workers.fixture.Shipments.FILES;
+import static io.fedcat.workers.fixture.Shipments.LOG;
+import static io.fedcat.workers.fixture.Shipments.ROWS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fedcat.workers.event.Listener;
+import io.fedcat.workers.event.Step;
+import io.fedcat.workers.fixture.OnOneTable;
+import io.fedcat.workers.fixture.Steps;
+import io.fedcat.workers.ingest.ResumableIngest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An ingest that failed is repeated from its first row. */
+class ResumableIngestIT extends OnOneTable {
+    @ParameterizedTest
+    @ValueSource(strings = {LOG, ROWS})
+    void anInputWhoseBadRowWasMendedGoesOnAfterTheBatchesThatWereWritten(String source) throws IOException {
+        List<Map<String, Object>> first = shipments.expectNew(20);
+        List<Map<String, Object>> second = shipments.expectNew(20);
+        assertThatThrownBy(() -> ingest(source, List.of(first, second, List.of(Map.of("colour", "red")))))
+                .hasMessageContaining("in row 41");
+        shipments.move(source, FILES);
+
+        assertThatThrownBy(() -> ingest(source, List.of(first, second.subList(1, 20))))
+                .hasMessageContaining("this input differs");
+        assertThat(ingest(source, List.of(first, second, shipments.expectNew(5))))
+                .isEqualTo(40);
+        shipments.assertExact();
+        assertThat(dir.resolve("checkpoints")).isEmptyDirectory();
+    }
+
+    @Test
+    void aLogGetsOnlyTheRowsOfTheLanesThatFailed() throws IOException {
+        Path obstacle = Files.createDirectories(dir.resolve(LOG)).resolve("lane-2");
+        List<List<Map<String, Object>>> input = List.of(shipments.expectNew(50), shipments.expectNew(10));
+        shipments.produce(1);
+        // A link to nowhere lists as an empty lane, and cannot be appended to.
+        Files.createSymbolicLink(obstacle, dir.resolve("nowhere"));
+        assertThatThrownBy(() -> ingest(LOG, input)).hasMessageContaining("some of the rows 1 to 50");
+        Files.delete(obstacle);
+        shipments.produce(3);
+
+        assertThat(ingest(LOG, input)).isBetween(1L, 49L);
+        shipments.assertExact();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"STAGED, 0, 0", "STAGED, 30, 0", "SAVED, 0, 20", "SAVED, 30, 20"})
+    void aRowStoreGetsTheBatchAgainOnlyIfItsCommitWasNotSaved(Step step, int rowsOfOthers, long found)
+            throws IOException {
+        List<List<Map<String, Object>>> input = List.of(shipments.expectNew(20), shipments.expectNew(10));
+        Steps dying = new Steps().once(step, event -> {
+            throw new IllegalStateException("died");
+        });
+        assertThatThrownBy(() -> ingest(ROWS, input, dying)).hasMessageContaining("died");
+        shipments.ingest(ROWS, rowsOfOthers);
+
+        assertThat(ingest(ROWS, input)).isEqualTo(found);
+        shipments.assertExact();
+    }
+
+    private long ingest(String source, List<List<Map<String, Object>>> batches) throws IOException {
+        return ingest(source, batches, new Steps());
+    }
+
+    /** Returns how many rows an earlier run had written. */
+    private long ingest(String source, List<List<Map<String, Object>>> batches, Listener listener) throws IOException {
+        ResumableIngest ingest =
+                new ResumableIngest(shipments.context("ingest", listener), source, dir.resolve("checkpoints"));
+        ingest.run(batches.iterator(), 0, done -> {});
+        return ingest.rowsFound();
+    }
+}
