@@ -1,5 +1,6 @@
 package io.fedcat.cli;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -8,12 +9,15 @@ import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.claim.Claim;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
+import io.fedcat.stores.Location;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.disk.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class WorkerCommandsIT extends OnOneNode {
@@ -86,6 +90,35 @@ class WorkerCommandsIT extends OnOneNode {
         run("folder t.wrong --source log").assertFailed(ExitCode.USAGE, "has [files]");
         run("collector t.absent").assertFailed(ExitCode.REFUSED, "unknown_table");
         assertThat(scan("t.wrong")).isEmpty();
+    }
+
+    @Test
+    void anIngestThatFailedGoesOnWhenItIsRunAgain() throws IOException {
+        create("t.again");
+        String good = IntStream.range(0, 50_001).mapToObj(id -> id + "\n").collect(joining("", "id\n", ""));
+        Path input = Files.writeString(dir.resolve("again.csv"), good + "seven\n");
+        Path checkpoints = dir.resolve("checkpoints");
+
+        run("ingest t.again", input, "--checkpoints", checkpoints).assertFailed(ExitCode.USAGE, "doubles no row");
+        Files.writeString(input, good);
+        run("ingest t.again", input, "--checkpoints", checkpoints).text();
+        assertThat(scan("t.again")).hasSize(50_001);
+
+        run("ingest t.again --skip 49999", input, "--checkpoints", checkpoints).text();
+        assertThat(scan("t.again")).hasSize(50_003);
+    }
+
+    @Test
+    void aRowStoreThatIsGoneIsGivenUpOnlyOnRequest() throws IOException {
+        create("t.lost");
+        run("ingest t.lost --source rows", Files.writeString(dir.resolve("lost.csv"), "id\n1\n2\n"))
+                .text();
+        assertThat(run("salvage t.lost").text()).contains("is sound");
+        Disk.deleteTree(new Location(table("t.lost").source("rows").location()).path());
+
+        run("salvage t.lost").assertFailed(ExitCode.REFUSED, "nothing was changed");
+        assertThat(run("salvage t.lost --accept-loss").text()).contains("gave up 2 positions");
+        assertThat(scan("t.lost")).isEmpty();
     }
 
     private static void create(String name) throws IOException {

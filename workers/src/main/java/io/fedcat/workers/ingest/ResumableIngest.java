@@ -35,6 +35,7 @@ public final class ResumableIngest {
     private final WorkerContext context;
     private final Catalog catalog;
     private final String source;
+    private final boolean intoRowStore;
     private final Path directory;
     private final MessageDigest sha256;
 
@@ -51,6 +52,7 @@ public final class ResumableIngest {
         this.source = source;
         this.directory = directory;
         Table table = catalog.table();
+        this.intoRowStore = table.source(source).kind() == SourceKind.ROWS;
         this.digest = Tenancy.of(table, table.source(source)).directoryName();
         try {
             this.sha256 = MessageDigest.getInstance("SHA-256");
@@ -150,7 +152,7 @@ public final class ResumableIngest {
         // The log's earlier checkpoint stays, since it also covers the records that were found.
         Ingester ingester = ingester(file, rest);
         ingester.write(rest);
-        if (target.kind() == SourceKind.LOG) {
+        if (!intoRowStore) {
             ingester.awaitAllPublished();
         }
         record(file, Checkpoint.written(rowsRead, digest));
@@ -158,7 +160,7 @@ public final class ResumableIngest {
 
     private Ingester ingester(CheckpointFile file, List<?> rows) {
         WorkerContext recording = context.withListener(event -> {
-            if (event.step() == Step.STAGED) {
+            if (intoRowStore && event.step() == Step.STAGED) {
                 record(file, beforeCommit(event));
             }
             context.listener().on(event);
