@@ -36,7 +36,8 @@ class ValuesTest {
     /** JDK 17 prints 2e23 as 1.9999999999999998E23, and the JDK that Trino runs on does not. */
     @Test
     void aDoubleBecomesTheSameDecimalOnEveryJdk() {
-        assertThat(Values.fit(2e23, ColumnType.decimal(38, 0))).isEqualTo(new BigDecimal("2e23").setScale(0));
+        assertThat(Values.fit(Double.valueOf("2e23"), ColumnType.decimal(38, 0)))
+                .isEqualTo(new BigDecimal("2e23").setScale(0));
         assertThat(Values.fit(12.34f, ColumnType.decimal(9, 6))).isEqualTo(new BigDecimal("12.340000"));
     }
 }
