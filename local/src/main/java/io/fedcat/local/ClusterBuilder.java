@@ -1,5 +1,6 @@
 package io.fedcat.local;
 
+import io.fedcat.local.disk.SlowDiskAgent;
 import io.fedcat.local.security.Keyring;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeConfig;
@@ -32,6 +33,7 @@ public final class ClusterBuilder {
     private boolean detached;
     private @Nullable Path backup;
     private boolean proxied;
+    private boolean slowableDisks;
     private @Nullable UnaryOperator<SecurityConfig> security;
     private int spareNodes = 2;
 
@@ -137,6 +139,12 @@ public final class ClusterBuilder {
         return this;
     }
 
+    /** Starts each node with an agent, so that {@link LocalNode#slowDisk} and {@link LocalNode#hangDisk} work. */
+    public ClusterBuilder slowableDisks() {
+        slowableDisks = true;
+        return this;
+    }
+
     /** Gives it TLS and an operator's key, which its own clients use. They are in {@link LocalCluster#keyring}. */
     public ClusterBuilder secured() {
         return secured(UnaryOperator.identity());
@@ -186,6 +194,10 @@ public final class ClusterBuilder {
         Network network = proxied ? new Network(planned) : null;
         String id = "local-" + UUID.randomUUID().toString().substring(0, 13);
         Path root = Directories.create(dir);
+        List<String> flags = new ArrayList<>(flags());
+        if (slowableDisks) {
+            flags.add(SlowDiskAgent.installIn(root));
+        }
         if (security != null) {
             Keyring.create(LocalCluster.keyringIn(root).dir());
         }
@@ -211,7 +223,7 @@ public final class ClusterBuilder {
                             ? null
                             : security.apply(LocalCluster.keyringIn(root).certify(id, member)),
                     false);
-            home.found(config, flags(), index == 0 ? backup : null);
+            home.found(config, flags, index == 0 ? backup : null);
         }
         return new LocalCluster(root, !detached, addresses, planned, network);
     }

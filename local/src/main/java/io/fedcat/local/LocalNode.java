@@ -2,6 +2,8 @@ package io.fedcat.local;
 
 import io.fedcat.client.ClientOptions;
 import io.fedcat.client.Credentials;
+import io.fedcat.local.disk.DiskDelay;
+import io.fedcat.local.disk.SlowDiskAgent;
 import io.fedcat.local.net.Port;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeConfig;
@@ -150,6 +152,23 @@ public final class LocalNode {
     public synchronized void thaw() {
         Signals.thaw(pid());
         frozen = false;
+    }
+
+    /** Makes each sync of its disk take this much longer, until {@link #healDisk}. A restart does not end the delay. */
+    public void slowDisk(Duration perSync) {
+        if (!SlowDiskAgent.isAmong(home.readJvmOptions())) {
+            throw new LocalClusterException("The disk of " + name() + " cannot be slowed; use slowableDisks()");
+        }
+        DiskDelay.set(home.root(), perSync);
+    }
+
+    /** Makes each sync of its disk, and each write to its log file, wait until {@link #healDisk}. */
+    public void hangDisk() {
+        slowDisk(DiskDelay.FOREVER);
+    }
+
+    public void healDisk() {
+        slowDisk(Duration.ZERO);
     }
 
     /** Erases its data directory. It must be down. */

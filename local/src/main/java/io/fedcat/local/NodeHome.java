@@ -55,6 +55,14 @@ record NodeHome(Path root) {
         }
     }
 
+    String readJvmOptions() {
+        try {
+            return Files.readString(jvmOptions());
+        } catch (IOException e) {
+            throw new LocalClusterException("Could not read " + jvmOptions(), e);
+        }
+    }
+
     /** Creates it as one of the first nodes. */
     void found(NodeConfig config, List<String> jvmFlags, @Nullable Path backup) {
         try {
@@ -72,7 +80,7 @@ record NodeHome(Path root) {
     /** Creates it with no data, and with the JVM options of another. */
     void createLike(NodeHome other, NodeConfig config) {
         try {
-            create(config, Files.readString(other.jvmOptions()));
+            create(config, other.readJvmOptions());
         } catch (IOException e) {
             throw new LocalClusterException("Could not write to " + root, e);
         }
