@@ -14,6 +14,8 @@ tests:
       - {series: 'fedcat_pins_holding_horizon{job="fedcat", instance="n1"}', values: 0x10 1x190}
       - {series: 'fedcat_disk_bytes{job="fedcat", instance="n1"}', values: 2000000000x200}
       - {series: 'fedcat_disk_free_bytes{job="fedcat", instance="n1"}', values: 9000000000x20 3000000000x180}
+      - {series: 'fedcat_disk_stalled{job="fedcat", instance="n1"}', values: 0x19 1 0x5 1x175}
+      - {series: 'fedcat_disk_sync_seconds{job="fedcat", instance="n2"}', values: 0.001x20 0.5x180}
       - {series: 'fedcat_heap_limit_bytes{job="fedcat", instance="n1"}', values: 100x200}
       - {series: 'fedcat_heap_used_bytes{job="fedcat", instance="n1"}', values: 20x15 90 20x4 65x180}
     promql_expr_test:
@@ -29,6 +31,7 @@ tests:
           - {labels: '{alertname="FedcatLaneNotMoving"}', value: 1}
           - {labels: '{alertname="FedcatHorizonHeldBack"}', value: 1}
           - {labels: '{alertname="FedcatDiskFilling"}', value: 1}
+          - {labels: '{alertname="FedcatDiskStalled"}', value: 2}
           - {labels: '{alertname="FedcatHeapFilling"}', value: 1}
 
   - name: one clock that stands is a node cut off, and all are a lost majority

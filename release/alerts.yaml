@@ -59,6 +59,15 @@ groups:
           summary: "{{ $labels.instance }} is short of disk, and will stop when a write fails."
           runbook: a-full-disk
 
+      # The second half covers a voter that the majority cannot do without, which never withdraws.
+      - alert: FedcatDiskStalled
+        expr: fedcat_disk_stalled == 1 or fedcat_disk_sync_seconds > 0.2
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} hangs, or is very slow."
+          runbook: a-stalled-disk
+
       - alert: FedcatHeapFilling
         expr: min_over_time(fedcat_heap_used_bytes[10m]) / fedcat_heap_limit_bytes > 0.6
         labels: {severity: ticket}

@@ -109,6 +109,11 @@ public final class Catalog {
         return state.version();
     }
 
+    /** Whether a request has been decided under this id. Applying another under the same id then changes nothing. */
+    public boolean remembers(RequestId id) {
+        return state.outcomes().contains(id);
+    }
+
     public Clock clock() {
         return new Clock(
                 version(),

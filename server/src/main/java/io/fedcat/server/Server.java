@@ -7,6 +7,7 @@ import io.fedcat.server.barrier.Barrier;
 import io.fedcat.server.barrier.Confirmer;
 import io.fedcat.server.barrier.VoterRounds;
 import io.fedcat.server.disk.DataDirectory;
+import io.fedcat.server.disk.DiskProbe;
 import io.fedcat.server.disk.DiskState;
 import io.fedcat.server.election.Lookout;
 import io.fedcat.server.election.Understudy;
@@ -14,11 +15,13 @@ import io.fedcat.server.feed.Feed;
 import io.fedcat.server.feed.Tail;
 import io.fedcat.server.gate.Gate;
 import io.fedcat.server.gate.Witness;
+import io.fedcat.server.health.HealthMonitor;
 import io.fedcat.server.history.HistoryService;
 import io.fedcat.server.http.HttpApi;
 import io.fedcat.server.http.Services;
 import io.fedcat.server.http.ThisNode;
 import io.fedcat.server.peer.Peers;
+import io.fedcat.server.peer.Relay;
 import io.fedcat.server.peer.Verb;
 import io.fedcat.server.process.Usage;
 import io.fedcat.server.raft.RaftCandidacy;
@@ -69,6 +72,7 @@ final class Server {
         ThisNode node = new ThisVoter(config, gate, disk, recovery, raft, rounds, roster);
         Feed feed = new Feed(peers, barrier, raft.machine(), tail, node::requireServing);
         Lookout lookout = new Lookout(config, peers, disk, new RaftCandidacy(raft, gate, config.member()));
+        HealthMonitor health = new HealthMonitor(config.member(), peers, gate, disk);
         Proposer proposer = new Proposer(config, raft);
         Forwarder forwarder = new Forwarder(
                 config.member(),
@@ -89,9 +93,13 @@ final class Server {
                 entry(Verb.ANNOUNCE, roster::answer),
                 entry(Verb.FEED, feed::answerPull),
                 entry(Verb.COPY, feed::answerCopy),
-                entry(Verb.HISTORY, new HistoryService(raft.machine()::catalog)::answer)));
+                entry(Verb.HISTORY, new HistoryService(raft.machine()::catalog)::answer),
+                entry(Verb.HEALTH, health::answer),
+                entry(Verb.RELAY, new Relay(peers, disk::voters)::answer)));
         recovery.start();
         lookout.start();
+        DiskProbe.start(Path.of(config.dataDir()), disk.health());
+        health.start();
         barrier.keepUpWhileIdle();
         Understudy.start();
         roster.start(node::status);

@@ -5,6 +5,7 @@ import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.server.cores.Placement;
 import io.fedcat.server.disk.DamagedDataException;
+import io.fedcat.server.process.BackgroundLog;
 import io.fedcat.server.process.ConfigFile;
 import io.fedcat.server.process.Halt;
 import io.fedcat.server.process.OldGarbage;
@@ -36,6 +37,7 @@ public final class ServerMain {
     public static void run(Path configFile) throws IOException, InterruptedException {
         Thread.setDefaultUncaughtExceptionHandler(
                 (thread, e) -> Halt.because("thread " + thread.getName() + " died", e));
+        BackgroundLog.install();
         // Logging takes nearly as long to set up as the configuration to read, and neither needs the other.
         Thread logging = new Thread(LoggerFactory::getILoggerFactory, "fedcat-logging");
         logging.start();

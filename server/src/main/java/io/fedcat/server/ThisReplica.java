@@ -4,10 +4,12 @@ import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.cluster.NodeStatus;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.server.disk.DiskHealth;
 import io.fedcat.server.feed.Subscription;
 import io.fedcat.server.http.ThisNode;
 import io.fedcat.server.roster.Roster;
 import io.fedcat.server.state.Machine;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** What a read replica can say and do by itself. */
@@ -49,6 +51,11 @@ record ThisReplica(NodeConfig config, Machine machine, Subscription subscription
     @Override
     public CompletableFuture<NodeStatus> snapshot() {
         throw hasNoDisk();
+    }
+
+    @Override
+    public Optional<DiskHealth> diskHealth() {
+        return Optional.empty();
     }
 
     private static CatalogException hasNoDisk() {

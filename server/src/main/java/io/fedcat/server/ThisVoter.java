@@ -4,13 +4,16 @@ import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.cluster.NodeStatus;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.server.barrier.VoterRounds;
+import io.fedcat.server.disk.DiskHealth;
 import io.fedcat.server.disk.DiskState;
 import io.fedcat.server.gate.Gate;
 import io.fedcat.server.http.ThisNode;
 import io.fedcat.server.raft.RaftNode;
 import io.fedcat.server.recovery.Recovery;
 import io.fedcat.server.roster.Roster;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** What a voter can say and do by itself. */
 record ThisVoter(
@@ -32,7 +35,7 @@ record ThisVoter(
                 raft.machine().leader(),
                 disk.voters(),
                 roster.replicas(),
-                isOutsider() ? "to be made a voter: fedcat voter add " + config.member() : recovery.waitingFor(),
+                waitingFor(),
                 raft.machine().catalog().version(),
                 disk.firstIndex(),
                 disk.position().index());
@@ -40,6 +43,9 @@ record ThisVoter(
 
     @Override
     public void requireServing() {
+        if (disk.health().isStalled()) {
+            throw DiskHealth.stall();
+        }
         if (!gate.isCleared() || isOutsider()) {
             throw ErrorCode.UNAVAILABLE.exception(
                     "this node is recovering, or is not a voter; GET /v1/node says what it waits for");
@@ -62,6 +68,19 @@ record ThisVoter(
     @Override
     public CompletableFuture<NodeStatus> snapshot() {
         return raft.snapshot().thenApply(unused -> status());
+    }
+
+    @Override
+    public Optional<DiskHealth> diskHealth() {
+        return Optional.of(disk.health());
+    }
+
+    private @Nullable String waitingFor() {
+        if (disk.health().isStalled()) {
+            return "its disk, which takes %d ms or more to sync. The other voters serve without it meanwhile"
+                    .formatted(disk.health().latencyMs());
+        }
+        return isOutsider() ? "to be made a voter: fedcat voter add " + config.member() : recovery.waitingFor();
     }
 
     private boolean isOutsider() {

@@ -86,6 +86,11 @@ public final class Outcomes {
                         "expected a new id for a new request; found %s, which was used for another", id));
     }
 
+    public boolean contains(RequestId id) {
+        PackedMap cohort = cohorts.get(cohortEnd(id));
+        return cohort != null && cohort.get(key(id)) != null;
+    }
+
     public Outcomes remember(RequestId id, int fingerprint, Outcome<?> outcome) {
         ByteWriter value = new ByteWriter(USUAL_BYTES).signed(fingerprint);
         OutcomeCodec.write(value, outcome);

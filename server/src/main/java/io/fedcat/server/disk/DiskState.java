@@ -19,6 +19,7 @@ public final class DiskState {
     public record View(long term, Position position, List<Member> voters) {}
 
     private final Listener listener;
+    private final DiskHealth health = new DiskHealth();
 
     /** Each configuration entry, by its index. */
     private final NavigableMap<Long, Lineup> configurations = new TreeMap<>();
@@ -42,6 +43,10 @@ public final class DiskState {
     /** It shows no write that the listener has yet to hear of. */
     public synchronized View view() {
         return new View(term, position, voters);
+    }
+
+    public DiskHealth health() {
+        return health;
     }
 
     public long term() {

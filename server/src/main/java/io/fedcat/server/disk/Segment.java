@@ -104,10 +104,12 @@ final class Segment {
     }
 
     /** Durably removes the records from {@code index} on, and whatever else follows the ones before it. */
-    synchronized void truncate(long index) throws IOException {
-        count = (int) (index - firstIndex);
-        window = new byte[0];
-        file.setLength(bytes());
+    void truncate(long index) throws IOException {
+        synchronized (this) {
+            count = (int) (index - firstIndex);
+            window = new byte[0];
+            file.setLength(bytes());
+        }
         file.getFD().sync();
     }
 

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.cluster.NodeStatus;
+import io.fedcat.server.disk.DiskHealth;
 import io.fedcat.server.disk.DiskState;
 import io.fedcat.server.peer.Network;
 import io.fedcat.server.peer.Verb;
@@ -67,8 +68,11 @@ public final class Lookout {
         peers.loop().scheduleWithFixedDelay(this::look, lookNanos, lookNanos, NANOSECONDS);
     }
 
+    /** A voter whose disk has stalled answers as a dead voter would. So it is replaced if it leads, and is never waited for. */
     public CompletableFuture<byte[]> answer(Member unusedAsker, byte[] unusedQuestion) {
-        return CompletableFuture.completedFuture(stance().encode());
+        return disk.health().isStalled()
+                ? CompletableFuture.failedFuture(DiskHealth.stall())
+                : CompletableFuture.completedFuture(stance().encode());
     }
 
     private void look() {
@@ -83,6 +87,7 @@ public final class Lookout {
         }
         if (candidacy.role() == NodeStatus.Role.LEADER
                 || !candidacy.isFit()
+                || disk.health().isStalled()
                 || !disk.voters().contains(self)) {
             trust(null);
             return;
@@ -177,8 +182,13 @@ public final class Lookout {
         heard.clear();
     }
 
+    /**
+     * On slow disks a follower waits longer. Until its appends are synced, its log's end moves, and several followers in turn
+     * would each find that they are the fittest. It still waits only half as long as the library's timer, so as to go first.
+     */
     private boolean doubts() {
-        return term == disk.term() && (leaderHungUp || silentLooks >= tolerance.looks());
+        long looksForDisks = MILLISECONDS.toNanos(disk.health().electionDelayMs()) / 2 / lookNanos;
+        return term == disk.term() && silentLooks >= looksForDisks + (leaderHungUp ? 0 : tolerance.looks());
     }
 
     private Stance stance() {

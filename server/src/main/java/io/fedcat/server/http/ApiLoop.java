@@ -71,6 +71,7 @@ final class ApiLoop extends VerticleBase {
                 new GrantCheck(services.machine(), reads),
                 shared.intake,
                 services,
+                reads,
                 shared.metrics);
         Router router = router(
                 entrance,

@@ -6,6 +6,7 @@ import io.fedcat.catalog.Catalog;
 import io.fedcat.model.report.Clock;
 import io.fedcat.model.report.PinList;
 import io.fedcat.model.request.RequestKind;
+import io.fedcat.server.disk.DiskHealth;
 import io.fedcat.server.process.Usage;
 import io.fedcat.server.security.Security;
 import io.fedcat.server.state.Machine;
@@ -54,6 +55,7 @@ final class Metrics {
         ofTheCatalog();
         ofReplication(services);
         ofTheProcess(services.usage());
+        services.node().diskHealth().ifPresent(this::ofTheDisk);
         total("fedcat.turned.away", "Refused for want of room", doorway::turnedAway, "what", "connections");
         gauge(
                 "fedcat.certificate.left.seconds",
@@ -136,6 +138,17 @@ final class Metrics {
         total("fedcat.process.cpu.seconds", "Processor time", Usage::cpuSeconds);
         total("fedcat.gc.seconds", "Time spent collecting garbage", Usage::collectionSeconds);
         total("fedcat.sent.bytes", "Bytes sent", usage::bytesSentToPeers, "to", "peers");
+    }
+
+    private void ofTheDisk(DiskHealth disk) {
+        gauge(
+                "fedcat.disk.sync.seconds",
+                "What the last synced write took, or what an unfinished one has taken so far",
+                () -> disk.latencyMs() / 1000.0);
+        gauge(
+                "fedcat.disk.stalled",
+                "1 while this voter has withdrawn because of its disk",
+                () -> disk.isStalled() ? 1 : 0);
     }
 
     private static long pinsHoldingTheHorizon(Catalog catalog) {

@@ -1,6 +1,8 @@
 package io.fedcat.server.http;
 
 import io.fedcat.model.cluster.NodeStatus;
+import io.fedcat.server.disk.DiskHealth;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** What this node can say and do by itself, without a majority. */
@@ -12,6 +14,9 @@ public interface ThisNode {
 
     /** Turns a client's request away, unless this node has caught up and belongs to the cluster. */
     void requireServing();
+
+    /** Empty on a read replica, which has no disk. */
+    Optional<DiskHealth> diskHealth();
 
     CompletableFuture<NodeStatus> vouch();
 

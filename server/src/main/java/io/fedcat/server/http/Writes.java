@@ -1,5 +1,6 @@
 package io.fedcat.server.http;
 
+import io.fedcat.catalog.Catalog;
 import io.fedcat.catalog.access.RequiredGrants;
 import io.fedcat.catalog.access.Rights;
 import io.fedcat.model.Headers;
@@ -42,6 +43,7 @@ final class Writes {
     private final GrantCheck grants;
     private final Intake intake;
     private final Services services;
+    private final Reads reads;
     private final Metrics metrics;
     private final Deadlines deadlines;
 
@@ -52,6 +54,7 @@ final class Writes {
             GrantCheck grants,
             Intake intake,
             Services services,
+            Reads reads,
             Metrics metrics) {
         this.config = config;
         this.entrance = entrance;
@@ -60,6 +63,7 @@ final class Writes {
         this.loop = loop;
         this.onLoop = task -> loop.runOnContext(unused -> task.run());
         this.services = services;
+        this.reads = reads;
         this.metrics = metrics;
         this.deadlines = new Deadlines(loop.owner(), TIMEOUT_MS);
     }
@@ -145,9 +149,24 @@ final class Writes {
 
     private Future<Verdict> forward(Identity sender, Submission submission) {
         long takenAtNanos = System.nanoTime();
-        return promptly(forwarder().submit(sender, submission, onLoop))
+        return promptly(decide(sender, submission))
                 .onSuccess(verdict ->
                         metrics.decided(RequestKind.of(submission.request()), verdict.httpStatus(), takenAtNanos));
+    }
+
+    /**
+     * A retry whose outcome is in the catalog already is answered as a read is, behind the barrier. If it went through the
+     * log again, then on disks that are slower than {@link #TIMEOUT_MS} no attempt would ever learn the outcome.
+     */
+    private CompletableFuture<Verdict> decide(Identity sender, Submission submission) {
+        if (!services.machine().catalog().remembers(submission.id())) {
+            return forwarder().submit(sender, submission, onLoop);
+        }
+        CompletableFuture<Catalog> confirmed = new CompletableFuture<>();
+        reads.whenFresh(confirmed::complete, confirmed::completeExceptionally);
+        return confirmed.thenCompose(fresh -> fresh.remembers(submission.id())
+                ? CompletableFuture.completedFuture(Verdict.ofRetry(fresh, sender, submission))
+                : forwarder().submit(sender, submission, onLoop));
     }
 
     private Forwarder forwarder() {

@@ -31,6 +31,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** This node's end of the peer network. All its work, handlers and replies included, runs on one thread: the peer loop. */
 public final class Peers implements Network {
@@ -39,6 +41,7 @@ public final class Peers implements Network {
         CompletableFuture<byte[]> handle(Member from, byte[] request);
     }
 
+    private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
     private static final int CONNECT_TIMEOUT_MS = 1000;
     private static final WriteBufferWaterMark MOST_UNSENT = new WriteBufferWaterMark(16 << 20, 32 << 20);
 
@@ -51,6 +54,7 @@ public final class Peers implements Network {
     private final Map<String, InetSocketAddress> routes = new HashMap<>();
     private final LongAdder sentBytes = new LongAdder();
     private final Map<Key, Link> links = new ConcurrentHashMap<>();
+    private volatile Map<String, Member> relays = Map.of();
 
     public Peers(NodeConfig config) throws IOException {
         this.config = config;
@@ -105,8 +109,39 @@ public final class Peers implements Network {
 
     public CompletableFuture<byte[]> call(
             String name, String host, int port, Verb verb, byte[] request, long timeoutMs) {
+        Member relay = relays.get(name);
+        if (relay != null && Relay.VERBS.contains(verb)) {
+            return linkTo(relay, Verb.RELAY).call(Relay.wrap(name, verb, request, timeoutMs), timeoutMs);
+        }
         return links.computeIfAbsent(new Key(name, host, port, verb), this::link)
                 .call(request, timeoutMs);
+    }
+
+    /**
+     * From now on, calls each voter that is named through its {@link Relay}, and all other peers directly. Calls that still
+     * wait on a path that is given up fail at once, so that their senders try the new path. Only the peer loop may call this.
+     */
+    public void useRelays(Map<String, Member> newRelays) {
+        Map<String, Member> old = relays;
+        if (old.equals(newRelays)) {
+            return;
+        }
+        relays = Map.copyOf(newRelays);
+        LOG.info("The voters that this node reaches only through another are now {}", newRelays);
+        links.forEach((key, link) -> {
+            if (Relay.VERBS.contains(key.verb) && newRelays.containsKey(key.name) && !old.containsKey(key.name)) {
+                link.reset("its direct link is silent");
+            }
+        });
+        old.forEach((name, relay) -> {
+            if (!relay.equals(newRelays.get(name))) {
+                linkTo(relay, Verb.RELAY).reset("it is no longer the relay");
+            }
+        });
+    }
+
+    Link linkTo(Member peer, Verb verb) {
+        return links.computeIfAbsent(new Key(peer.name(), peer.host(), peer.peerPort(), verb), this::link);
     }
 
     /** Fails the calls that are waiting for this peer, when its answer is no longer worth waiting for. */

@@ -23,5 +23,9 @@ public enum Verb {
     /** A read replica's request for entries of the sealed history, which it does not keep. */
     HISTORY,
     /** A follower's question: do you lead, or have you too lost sight of the leader? */
-    LOOK
+    LOOK,
+    /** A voter's question to another: how fast is your disk, and which voters do you reach? */
+    HEALTH,
+    /** A voter's call to a voter that it cannot reach, which the receiver passes on. */
+    RELAY
 }

@@ -31,6 +31,7 @@ public final class Halt {
             LOG.error("Stopping, because {}.", reason, cause);
             LOG.error("{}", remedy.get());
         } finally {
+            BackgroundLog.drain();
             Runtime.getRuntime().halt(EXIT_STATUS);
         }
         return new AssertionError(reason);

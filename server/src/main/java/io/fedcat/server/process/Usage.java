@@ -1,6 +1,7 @@
 package io.fedcat.server.process;
 
 import io.fedcat.server.peer.Peers;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.File;
 import java.io.IOException;
 import java.lang.management.GarbageCollectorMXBean;
@@ -8,6 +9,10 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -15,6 +20,13 @@ import java.util.regex.Pattern;
 public final class Usage {
     private static final Pattern RESIDENT = Pattern.compile("VmRSS:\\s*(\\d+) kB");
 
+    private record Space(double usedBytes, double freeBytes) {
+        static final Space UNKNOWN = new Space(Double.NaN, Double.NaN);
+    }
+
+    private final Executor diskThread =
+            Executors.newSingleThreadExecutor(new DefaultThreadFactory("fedcat-disk-usage", true));
+    private CompletableFuture<Space> measuring = CompletableFuture.completedFuture(Space.UNKNOWN);
     private final Path dataDirectory;
     private final Peers peers;
 
@@ -51,16 +63,30 @@ public final class Usage {
                 / 1000.0;
     }
 
-    public long freeDiskBytes() {
-        return dataDirectory.toFile().getUsableSpace();
+    public double freeDiskBytes() {
+        return space().freeBytes;
     }
 
-    public long diskBytes() {
-        return sizeOf(dataDirectory.toFile());
+    public double diskBytes() {
+        return space().usedBytes;
     }
 
     public long bytesSentToPeers() {
         return peers.sentBytes();
+    }
+
+    /** Asks the disk on another thread. If the disk hangs, only one thread waits for it, and the other metrics are still served. */
+    private synchronized Space space() {
+        if (measuring.isDone()) {
+            File directory = dataDirectory.toFile();
+            measuring = CompletableFuture.supplyAsync(
+                    () -> new Space(sizeOf(directory), directory.getUsableSpace()), diskThread);
+            return measuring
+                    .copy()
+                    .completeOnTimeout(Space.UNKNOWN, 1, TimeUnit.SECONDS)
+                    .join();
+        }
+        return Space.UNKNOWN;
     }
 
     /** By {@link File}, to which a file that is deleted meanwhile is just empty. */

@@ -11,6 +11,7 @@ import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
 import com.alipay.sofa.jraft.entity.codec.v2.LogEntryV2CodecFactory;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
+import io.fedcat.server.disk.DiskHealth;
 import io.fedcat.server.disk.DiskState;
 import io.fedcat.server.disk.Lineup;
 import io.fedcat.server.disk.Position;
@@ -23,10 +24,6 @@ import org.jspecify.annotations.Nullable;
 /** The library's log, kept in a {@link SegmentLog} and reported to {@link DiskState}. Any failure stops the node. */
 final class LogStore implements LogStorage {
     private static final LogEntryCodecFactory CODEC = LogEntryV2CodecFactory.getInstance();
-
-    private interface Write {
-        void run() throws IOException;
-    }
 
     private final SegmentLog log;
     private final DiskState disk;
@@ -122,9 +119,9 @@ final class LogStore implements LogStorage {
         write(log::close);
     }
 
-    private static boolean write(Write write) {
+    private boolean write(DiskHealth.SyncedWrite write) {
         try {
-            write.run();
+            disk.health().timed(write);
             return true;
         } catch (IOException e) {
             throw Halt.because("the log cannot be written", e);

@@ -11,15 +11,35 @@ import com.alipay.sofa.jraft.rpc.InvokeContext;
 import com.alipay.sofa.jraft.rpc.RpcClient;
 import com.alipay.sofa.jraft.util.Endpoint;
 import com.google.protobuf.Message;
+import io.fedcat.server.disk.DiskHealth;
 import org.jspecify.annotations.Nullable;
 
 /** The library's view of the network. It creates this itself, so the outbox comes in with its options. */
 final class RaftClient implements RpcClient {
+    /** Its timeouts grow while disks are slow, as those of the {@link ElectionTimer} do. */
     static final class Options extends NodeOptions {
         private final RaftOutbox outbox;
+        private final DiskHealth disk;
 
-        Options(RaftOutbox outbox) {
+        Options(RaftOutbox outbox, DiskHealth disk) {
             this.outbox = outbox;
+            this.disk = disk;
+        }
+
+        /** For how long a candidate waits for a vote, and a follower refuses to help depose its leader. */
+        @Override
+        public int getElectionTimeoutMs() {
+            return withElectionDelay(super.getElectionTimeoutMs());
+        }
+
+        /** For how long a leader bears with silent followers. No read rests on this lease, so any length is safe. */
+        @Override
+        public int getLeaderLeaseTimeoutMs() {
+            return withElectionDelay(super.getLeaderLeaseTimeoutMs());
+        }
+
+        private int withElectionDelay(int timeoutMs) {
+            return (int) Math.min(Integer.MAX_VALUE, timeoutMs + disk.electionDelayMs());
         }
     }
 

@@ -1,5 +1,7 @@
 package io.fedcat.server.raft;
 
+import static java.util.Objects.requireNonNull;
+
 import com.alipay.sofa.jraft.rpc.Connection;
 import com.alipay.sofa.jraft.rpc.RaftServerService;
 import com.alipay.sofa.jraft.rpc.RpcContext;
@@ -15,6 +17,7 @@ import com.alipay.sofa.jraft.storage.FileService;
 import com.google.protobuf.Message;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.server.disk.DiskHealth;
 import io.fedcat.server.disk.DiskState;
 import io.fedcat.server.disk.Position;
 import io.fedcat.server.gate.Gate;
@@ -24,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** Hands the library the requests that the gate lets through. */
@@ -46,6 +50,9 @@ public final class RaftInbox {
     /** An append from the latest leader, less its entries. */
     private volatile AppendEntriesRequest lastHeard = AppendEntriesRequest.getDefaultInstance();
 
+    /** Only the last news of a commit waits for the inbox's thread, so none piles up while a disk holds that thread up. */
+    private final AtomicReference<@Nullable Position> undelivered = new AtomicReference<>();
+
     /** An entry that is known to be committed, but had not reached this log when that became known. */
     private @Nullable Position earlyNews;
 
@@ -58,6 +65,10 @@ public final class RaftInbox {
     }
 
     public CompletableFuture<byte[]> receive(Member unusedSender, byte[] bytes) {
+        // Refused before it is queued, since the inbox's thread may itself be waiting for the disk.
+        if (disk.health().isStalled()) {
+            return CompletableFuture.failedFuture(DiskHealth.stall());
+        }
         Message request = RaftCodec.decode(bytes);
         CompletableFuture<byte[]> reply = new CompletableFuture<>();
         if (request instanceof InstallSnapshotRequest) {
@@ -96,7 +107,12 @@ public final class RaftInbox {
      * which it checks against its log like any other.
      */
     public void learnCommit(Position committed) {
-        inOrder.execute(() -> earlyNews = deliver(committed) ? null : committed);
+        if (undelivered.getAndSet(committed) == null) {
+            inOrder.execute(() -> {
+                Position newest = requireNonNull(undelivered.getAndSet(null));
+                earlyNews = deliver(newest) ? null : newest;
+            });
+        }
     }
 
     private boolean deliver(Position committed) {

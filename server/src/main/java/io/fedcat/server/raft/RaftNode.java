@@ -6,6 +6,7 @@ import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.RaftServiceFactory;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.error.RaftError;
@@ -70,7 +71,7 @@ public final class RaftNode {
         HistoryFiles history = new HistoryFiles(directory.subdirectory("history"));
         Machine machine = new Machine(config.member(), System::nanoTime, history::offload);
         RaftOutbox outbox = new RaftOutbox(config.member(), peers, gate, disk);
-        NodeOptions options = new RaftClient.Options(outbox);
+        NodeOptions options = new RaftClient.Options(outbox, disk.health());
         SkipList skipList = new SkipList(Path.of(config.dataDir()));
         options.setFsm(new MachineDriver(machine, skipList, history, tail, node, disk, outbox, config.snapshotEvery()));
         options.setServiceFactory(new Stores(config.member(), disk, gate));
@@ -80,7 +81,8 @@ public final class RaftNode {
         options.setSnapshotUri(directory.subdirectory(SNAPSHOTS).toString());
         tune(options, config.electionTimeoutMs());
         NodeManager.getInstance().addAddress(self.getEndpoint());
-        if (!node.init(options)) {
+        if (!SleepingTimers.init(
+                node, options, timer -> new ElectionTimer(timer, config.electionTimeoutMs(), disk.health()))) {
             throw new DamagedDataException("the log or the snapshot in " + config.dataDir(), null);
         }
         return new RaftNode(
@@ -99,6 +101,9 @@ public final class RaftNode {
         tuning.setMaxElectionDelayMs(electionTimeoutMs / 2);
         tuning.setMaxByteCountPerRpc(BYTES_PER_MESSAGE);
         tuning.setApplyBatch(256);
+        // Entries wait in memory until they are synced. By default only their number is limited, and each may be
+        // megabytes.
+        tuning.setMaxLogsInMemoryBytes(Math.max(128 << 20, Runtime.getRuntime().maxMemory() / 4));
     }
 
     public Machine machine() {
@@ -177,7 +182,9 @@ public final class RaftNode {
     /** If this node leads, asks the follower with the longest log to. Completes once somebody leads, or after a second. */
     public CompletableFuture<Void> handOverLeadership() {
         CompletableFuture<Void> succeeded = machine.nextLeader();
-        return node.isLeader() && node.transferLeadershipTo(PeerId.ANY_PEER).isOk()
+        // isLeader() would wait for the library's lock, which a follower holds while it syncs its vote.
+        return node.getNodeState() == State.STATE_LEADER
+                        && node.transferLeadershipTo(PeerId.ANY_PEER).isOk()
                 ? succeeded.copy().completeOnTimeout(null, 1, TimeUnit.SECONDS)
                 : CompletableFuture.completedFuture(null);
     }

@@ -6,6 +6,7 @@ import com.alipay.sofa.jraft.util.Endpoint;
 import com.google.protobuf.Message;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.server.disk.DiskHealth;
 import io.fedcat.server.disk.DiskState;
 import io.fedcat.server.disk.Position;
 import io.fedcat.server.gate.Gate;
@@ -31,6 +32,9 @@ final class RaftOutbox {
     }
 
     CompletableFuture<Message> send(Endpoint to, Message request, long timeoutMs) {
+        if (disk.health().isStalled()) {
+            return CompletableFuture.failedFuture(DiskHealth.stall());
+        }
         if (!GateCheck.passes(gate, request)) {
             return CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.exception("this node is still recovering"));
         }

@@ -75,7 +75,7 @@ final class TermStore implements RaftMetaStorage {
     /** The library would log some of these failures and carry on in a term that it has not stored. */
     private void store(long term, PeerId vote) {
         try {
-            file.write(term, vote.isEmpty() ? "" : vote.toString());
+            disk.health().timed(() -> file.write(term, vote.isEmpty() ? "" : vote.toString()));
         } catch (IOException e) {
             throw Halt.because("the term and vote cannot be written", e);
         }

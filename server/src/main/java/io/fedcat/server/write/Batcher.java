@@ -1,6 +1,7 @@
 package io.fedcat.server.write;
 
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.request.RequestId;
 import io.fedcat.model.request.Submission;
 import io.fedcat.server.raft.RaftNode;
 import io.fedcat.server.state.Entries;
@@ -8,7 +9,10 @@ import io.fedcat.server.state.Leadership;
 import io.fedcat.server.state.Result;
 import io.fedcat.server.state.Sent;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -23,10 +27,23 @@ final class Batcher {
     /** A full entry gains nothing by waiting, and between distant voters two at a time would cap the rate. */
     private static final int MOST_FULL_UNDER_WAY = 8;
 
-    private record Awaited(Sent sent, CompletableFuture<Result> result) {}
+    private record Awaited(Sent sent, CompletableFuture<Result> result) {
+        boolean isRetriedBy(Sent later) {
+            return sent.sender().equals(later.sender())
+                    && Arrays.equals(
+                            sent.submission().bytes(), later.submission().bytes());
+        }
+    }
 
     private final RaftNode raft;
     private final Backlog<Awaited> backlog = new Backlog<>();
+
+    /**
+     * The requests in the backlog. A retry shares the place of its earlier attempt, so that retries cannot fill the backlog
+     * while the log is slow. Their entry is proposed after both arrived, so the answer is as fresh as if each had its own.
+     */
+    private final Map<RequestId, Awaited> waitingById = new HashMap<>();
+
     private final Executor outcomes =
             Executors.newSingleThreadExecutor(new DefaultThreadFactory("fedcat-outcomes", true));
     private int underWay;
@@ -37,11 +54,16 @@ final class Batcher {
 
     /** @param bytes what the request weighs, with what it may add to the state */
     synchronized CompletableFuture<Result> submit(Sent sent, long bytes) {
+        Awaited earlier = waitingById.get(sent.submission().id());
+        if (earlier != null && earlier.isRetriedBy(sent)) {
+            return earlier.result.copy();
+        }
         Awaited awaited = new Awaited(sent, new CompletableFuture<>());
         if (!backlog.offer(Backlog.lineOf(sent.submission().request()), awaited, bytes)) {
             return CompletableFuture.failedFuture(
                     ErrorCode.OVERLOADED.exception("the leader has too many requests waiting"));
         }
+        waitingById.put(sent.submission().id(), awaited);
         proposeWhatMayGo();
         return awaited.result;
     }
@@ -50,6 +72,7 @@ final class Batcher {
         while (backlog.count() > 0
                 && underWay < (backlog.count() >= Backlog.MOST_IN_ENTRY ? MOST_FULL_UNDER_WAY : MOST_UNDER_WAY)) {
             List<Awaited> batch = backlog.take();
+            batch.forEach(taken -> waitingById.remove(taken.sent.submission().id()));
             Leadership leadership = raft.machine().leadership();
             if (leadership == null) {
                 fail(batch, Leadership.lost());

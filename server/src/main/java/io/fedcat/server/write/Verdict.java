@@ -2,12 +2,16 @@ package io.fedcat.server.write;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fedcat.catalog.Catalog;
+import io.fedcat.catalog.Command;
 import io.fedcat.catalog.outcomes.Answer;
+import io.fedcat.model.access.Identity;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.request.Outcome;
+import io.fedcat.model.request.Submission;
 import io.fedcat.server.state.Result;
 
 /**
@@ -26,6 +30,13 @@ public record Verdict(int httpStatus, long clockMs, byte[] json) {
         Outcome<?> outcome = ((Answer.Decided) requireNonNull(result.answer())).outcome();
         int status = outcome instanceof Outcome.Saved ? 200 : outcome instanceof Outcome.Refused ? 409 : 410;
         return new Verdict(status, result.clockMs(), Json.write(outcome));
+    }
+
+    /** The answer to a retry, from a catalog that {@link Catalog#remembers} its id. */
+    public static Verdict ofRetry(Catalog catalog, Identity sender, Submission retry) {
+        long clockMs = catalog.clock().clockMs();
+        Command again = new Command.Submit(clockMs, retry.id(), retry.fingerprint(), retry.request(), sender);
+        return of(new Result(catalog.apply(again).answer(), clockMs));
     }
 
     static Verdict decode(byte[] bytes) {

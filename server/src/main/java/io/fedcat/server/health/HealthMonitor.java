@@ -1,0 +1,155 @@
+package io.fedcat.server.health;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.fedcat.model.cluster.Member;
+import io.fedcat.model.codec.ByteReader;
+import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.server.disk.DiskHealth;
+import io.fedcat.server.disk.DiskState;
+import io.fedcat.server.gate.Gate;
+import io.fedcat.server.peer.Peers;
+import io.fedcat.server.peer.Verb;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Asks each other voter, ten times a second, how fast its disk is and which voters it reaches. From the answers it decides
+ * whether this voter's disk has stalled, how much time elections need, and which voters must be called through a relay. It runs on the peer loop.
+ */
+public final class HealthMonitor {
+    private static final Logger LOG = LoggerFactory.getLogger(HealthMonitor.class);
+    private static final byte[] QUESTION = {};
+    private static final long CHECK_EVERY_MS = 100;
+    private static final long TIMEOUT_MS = 1000;
+
+    /** Silence is counted in checks and not in time, so that a pause of this process is not held against the others. */
+    private static final int CHECKS_UNTIL_UNREACHABLE = 5;
+
+    /** A voter stops offering to relay before the others start looking for a relay, so none is tried for a dead voter. */
+    private static final int CHECKS_UNTIL_NOT_OFFERED = 3;
+
+    /** An election waits for up to this many syncs in a row: two of appends, the candidate's vote, and a voter's term and vote. */
+    private static final int SYNCS_PER_ELECTION = 5;
+
+    /** That many syncs of this length fit in the default election timeout. */
+    private static final long USUAL_SYNC_MS = 50;
+
+    /** @param reached the voters that had answered its sender lately */
+    private record Answer(VoterHealth sender, List<VoterHealth> reached, long atCheck) {
+        boolean reaches(Member voter) {
+            return reached.stream().anyMatch(each -> each.name().equals(voter.name()));
+        }
+    }
+
+    private final Member self;
+    private final Peers peers;
+    private final Gate gate;
+    private final DiskState disk;
+    private final StallDetector detector = new StallDetector();
+
+    /** The last answer of each voter that can be reached directly. */
+    private final Map<Member, Answer> answers = new HashMap<>();
+
+    private long checks;
+
+    public HealthMonitor(Member self, Peers peers, Gate gate, DiskState disk) {
+        this.self = self;
+        this.peers = peers;
+        this.gate = gate;
+        this.disk = disk;
+    }
+
+    public void start() {
+        peers.loop().scheduleWithFixedDelay(this::check, 0, CHECK_EVERY_MS, MILLISECONDS);
+    }
+
+    public CompletableFuture<byte[]> answer(Member unusedAsker, byte[] unusedQuestion) {
+        List<VoterHealth> reached = answers.values().stream()
+                .filter(answer -> checks - answer.atCheck < CHECKS_UNTIL_NOT_OFFERED)
+                .map(Answer::sender)
+                .toList();
+        ByteWriter out = new ByteWriter();
+        own().write(out);
+        return CompletableFuture.completedFuture(
+                out.list(reached, (item, voter) -> voter.write(item)).toArray());
+    }
+
+    private void check() {
+        checks++;
+        List<Member> voters = disk.voters();
+        List<Member> others =
+                voters.stream().filter(voter -> !voter.equals(self)).toList();
+        answers.keySet().retainAll(others);
+        answers.values().removeIf(answer -> checks - answer.atCheck > CHECKS_UNTIL_UNREACHABLE);
+        peers.useRelays(chooseRelays(others));
+        judgeDisk(reachable(others), voters.size());
+        others.forEach(this::ask);
+    }
+
+    private void ask(Member voter) {
+        peers.call(voter, Verb.HEALTH, QUESTION, TIMEOUT_MS).thenAccept(bytes -> {
+            ByteReader in = new ByteReader(bytes);
+            answers.put(voter, new Answer(VoterHealth.read(in), in.list(VoterHealth::read), checks));
+        });
+    }
+
+    /** For each voter that is silent, by its name, the first voter that reaches it. */
+    private Map<String, Member> chooseRelays(List<Member> others) {
+        Map<String, Member> relays = new HashMap<>();
+        for (Member silent : others) {
+            if (checks > CHECKS_UNTIL_UNREACHABLE && !answers.containsKey(silent)) {
+                others.stream()
+                        .filter(relay ->
+                                answers.containsKey(relay) && answers.get(relay).reaches(silent))
+                        .findFirst()
+                        .ifPresent(relay -> relays.put(silent.name(), relay));
+            }
+        }
+        return relays;
+    }
+
+    /** The health of those voters that answer, directly or to a relay. */
+    private List<VoterHealth> reachable(List<Member> others) {
+        Map<String, VoterHealth> byName = new HashMap<>();
+        answers.values().forEach(answer -> answer.reached.forEach(voter -> byName.put(voter.name(), voter)));
+        answers.forEach((voter, answer) -> byName.put(voter.name(), answer.sender));
+        byName.keySet().retainAll(others.stream().map(Member::name).toList());
+        return List.copyOf(byName.values());
+    }
+
+    private void judgeDisk(List<VoterHealth> others, int voters) {
+        DiskHealth health = disk.health();
+        VoterHealth own = own();
+        boolean stalled = detector.check(own.diskLatencyMs(), others, voters);
+        // A leader that has withdrawn must step down after the usual timeout, and so release the requests that it
+        // holds.
+        health.setElectionDelayMs(stalled ? 0 : electionDelayMs(own, others, voters));
+        if (stalled != health.isStalled()) {
+            health.setStalled(stalled);
+            LOG.warn(
+                    stalled
+                            ? "This node withdraws, because its disk takes {} ms to sync and a majority's disks are far faster"
+                            : "This node takes part again. Its disk takes {} ms to sync",
+                    own.diskLatencyMs());
+        }
+    }
+
+    /** An election that this voter stands in waits for its own disk, and for the disks of the fastest quorum. */
+    private static long electionDelayMs(VoterHealth own, List<VoterHealth> others, int voters) {
+        List<VoterHealth> all = new ArrayList<>(others);
+        all.add(own);
+        long syncMs = Math.max(
+                own.diskLatencyMs(), StallDetector.quorumLatencyMs(all, voters).orElse(0));
+        return syncMs <= USUAL_SYNC_MS ? 0 : SYNCS_PER_ELECTION * syncMs;
+    }
+
+    private VoterHealth own() {
+        return new VoterHealth(self.name(), disk.health().latencyMs(), gate.isCleared());
+    }
+}

@@ -1,0 +1,53 @@
+package io.fedcat.server.peer;
+
+import io.fedcat.model.cluster.Member;
+import io.fedcat.model.codec.ByteReader;
+import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.error.ErrorCode;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Passes a call from one voter to another that the caller cannot reach, and passes the reply back. Each reply is the
+ * callee's own, and was made after the request was sent. So to the protocols above, a relay is only a slower network.
+ */
+public final class Relay {
+    /**
+     * The verbs that a voter needs in order to serve. The others stay direct. In particular, followers still notice a leader
+     * that most of them reach only through a relay, and replace it.
+     */
+    static final List<Verb> VERBS = List.of(Verb.RAFT, Verb.CONFIRM, Verb.SUBMIT, Verb.CHANGE_VOTERS);
+
+    private final Peers peers;
+    private final Supplier<List<Member>> voters;
+
+    public Relay(Peers peers, Supplier<List<Member>> voters) {
+        this.peers = peers;
+        this.voters = voters;
+    }
+
+    static byte[] wrap(String callee, Verb verb, byte[] request, long timeoutMs) {
+        return new ByteWriter(request.length + 64)
+                .text(callee)
+                .number(VERBS.indexOf(verb))
+                .number(timeoutMs)
+                .raw(request)
+                .toArray();
+    }
+
+    /** The call goes on directly, never through a second relay, so no message can travel in a circle. */
+    public CompletableFuture<byte[]> answer(Member caller, byte[] wrapped) {
+        ByteReader in = new ByteReader(wrapped);
+        String name = in.text();
+        Verb verb = in.oneOf(VERBS);
+        long timeoutMs = in.number();
+        List<Member> known = voters.get();
+        return known.stream()
+                .filter(callee -> callee.name().equals(name) && known.contains(caller))
+                .findAny()
+                .map(callee -> peers.linkTo(callee, verb).call(in.rest(), timeoutMs))
+                .orElseGet(() -> CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.exception(
+                        "this node relays calls only between the voters that it knows")));
+    }
+}
