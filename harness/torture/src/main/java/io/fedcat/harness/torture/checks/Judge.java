@@ -16,6 +16,7 @@ public final class Judge {
         new RefusalCheck(evidence, findings).run();
         new ClaimCheck(evidence, findings).run();
         new MajorityCheck(recording, findings).run();
+        new OverloadCheck(recording, findings).run();
         new DepartureCheck(recording, findings).run();
         new PinCheck(evidence, findings).run();
         new RetentionCheck(evidence, findings).run();

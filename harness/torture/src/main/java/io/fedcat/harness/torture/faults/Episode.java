@@ -28,6 +28,7 @@ final class Episode {
 
     private final Set<Object> taken = new HashSet<>();
     private final List<Runnable> cures = new ArrayList<>();
+    private final List<Runnable> trials = new ArrayList<>();
     private final Random random;
 
     Episode(Random random) {
@@ -45,6 +46,15 @@ final class Episode {
 
     boolean isFree(Object victim) {
         return !taken.contains(victim);
+    }
+
+    /** Adds a step that is taken once all the faults are in force, and so counts towards their recorded length. */
+    void beforeHealing(Runnable trial) {
+        trials.add(trial);
+    }
+
+    void runTrials() {
+        trials.forEach(Runnable::run);
     }
 
     void onHealing(Runnable cure) {

@@ -78,6 +78,7 @@ public final class Nemesis {
         onRequest.add(processes.starvedReboot());
         onRequest.addAll(new ZoneFaults(operator, progress).all());
         onRequest.addAll(new Ordeals(operator, victims, progress, recorder).all());
+        onRequest.addAll(new PartialFailures(operator, victims, progress, recorder).all());
     }
 
     /** Adds the brief faults. Deals these kinds, or if none is named, the brief ones and those that replace a leader. */
@@ -141,12 +142,18 @@ public final class Nemesis {
         if (operator != null && hand.size() == 1 && hand.get(0).reach() == Fault.Reach.MINORITY) {
             String when = "during " + hand.get(0).kind();
             progress.demandService(Promise.MAJORITY_SERVES, when);
+            progress.demandServiceOfEach(
+                    operator.voters().stream()
+                            .filter(voter -> episode.isFree(voter) && !cutOff.contains(voter))
+                            .toList(),
+                    when);
             progress.demandCuts(
                     operator.cluster().replicas().stream()
                             .filter(replica -> episode.isFree(replica) && !cutOff.contains(replica))
                             .toList(),
                     when);
         }
+        episode.runTrials();
         long to = recorder.now();
         dealt.forEach(fault -> recorder.record(fault.apply(to)));
         episode.heal();

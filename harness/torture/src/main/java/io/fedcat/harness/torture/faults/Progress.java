@@ -1,6 +1,7 @@
 package io.fedcat.harness.torture.faults;
 
 import io.fedcat.client.FedcatClient;
+import io.fedcat.harness.torture.history.Call;
 import io.fedcat.harness.torture.history.Pace;
 import io.fedcat.harness.torture.history.Promise;
 import io.fedcat.harness.torture.wire.Node;
@@ -27,6 +28,9 @@ public final class Progress {
     private static final String NAME = "inspector";
     private static final int CUTS_TO_SETTLE = 20;
 
+    /** On slow disks a commit takes longer than a node waits for it, so only a retry under its id learns the outcome. */
+    private static final int ATTEMPTS_PER_PROBE = 6;
+
     private final Wire wire;
     private final Tables tables;
 
@@ -45,6 +49,19 @@ public final class Progress {
                     .thenRun(() -> any.complete(false));
             return any.join();
         });
+    }
+
+    /** Demands that each of these voters gives a cut and saves a commit. */
+    void demandServiceOfEach(List<LocalNode> voters, String when) {
+        for (LocalNode voter : voters) {
+            Node node = new Node(voter.name(), voter.url());
+            wire.recorder()
+                    .demand(
+                            Promise.MAJORITY_SERVES,
+                            () -> voter + " to serve " + when,
+                            PATIENCE,
+                            () -> serves(node).join());
+        }
     }
 
     /** Demands that each of these read replicas gives a cut. */
@@ -67,7 +84,7 @@ public final class Progress {
     CompletableFuture<Void> crowd(LocalNode target, int size) {
         Node node = new Node(target.name(), target.url());
         return CompletableFuture.allOf(IntStream.range(0, size)
-                .mapToObj(each -> wire.reads().cutAsNewcomer("crowd", node, tables.real()))
+                .mapToObj(each -> wire.reads().cutAsNewcomer(Call.CROWD, node, tables.real()))
                 .toArray(CompletableFuture[]::new));
     }
 
@@ -109,9 +126,15 @@ public final class Progress {
                     tables.namespace() + "_probes",
                     "t" + UUID.randomUUID().toString().replace("-", ""));
             Commit probe = Commit.of(NAME, tables.creation(table));
-            return wire.writes()
-                    .send(NAME, node, Writes.Letter.of(wire.writes().newId(), probe))
-                    .thenApply(write -> write.outcome() instanceof Outcome.Saved<?>);
+            return saves(node, Writes.Letter.of(wire.writes().newId(), probe), ATTEMPTS_PER_PROBE);
         });
+    }
+
+    private CompletableFuture<Boolean> saves(Node node, Writes.Letter letter, int attempts) {
+        return wire.writes()
+                .send(NAME, node, letter)
+                .thenCompose(write -> write.outcome() == null && attempts > 1
+                        ? saves(node, letter, attempts - 1)
+                        : CompletableFuture.completedFuture(write.outcome() instanceof Outcome.Saved<?>));
     }
 }

@@ -12,6 +12,9 @@ public record Call(String client, String node, long sent, long received, int sta
     public static final int NO_REPLY = 0;
     public static final int OK = 200;
 
+    /** The client of the calls that flood a node with new connections. */
+    public static final String CROWD = "crowd";
+
     public static Call ofJavaClient(String client, long sent, long received, boolean answered) {
         return new Call(client, "", sent, received, answered ? OK : NO_REPLY);
     }

@@ -38,6 +38,7 @@ public enum Promise {
     WAITS_FOR_ALL("9.3", "a rebooted voter says whom it waits for"),
     VOTERS_CHANGE("9.6", "voters can be added and removed"),
     STOPS_GENTLY("9.7", "a node that gets SIGTERM makes no call fail"),
+    STALLED_DISK("9.8", "a voter whose disk has stalled gives way to the others"),
     REPLICA_SERVES("10.5", "a read replica that reaches a serving voter serves"),
     REPLICAS_LISTED("10.6", "the voters list the read replicas that run"),
     BACKUP_IS_ONE_VERSION("11.1", "a backup is one version, with every commit saved before it"),
@@ -46,6 +47,7 @@ public enum Promise {
     QUARANTINE("11.4", "a restored table is left alone until its quarantine is lifted"),
     CLIENT_MOVES("zones", "a client whose zone is lost reads from another"),
     OVERLOAD_IS_TOLD("overload", "a read that is turned away is told when to come back"),
+    NO_NEEDLESS_OVERLOAD("capacity", "a cluster that has the capacity turns no work away"),
     ACCESS_IS_FRESH("security", "a read obeys every change of keys and grants saved before it"),
     PROGRESS("progress", "after healing, every voter serves and all work gets done"),
     SCENARIO("scenario", "the run did what it set out to do");

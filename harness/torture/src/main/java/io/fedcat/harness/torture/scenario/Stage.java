@@ -164,6 +164,7 @@ record Stage(Plan plan, Optional<LocalCluster> cluster, Wire wire, Tables tables
                 .snapshotEvery(FAULT_SNAPSHOT_EVERY)
                 .jvmFlags("-XX:ActiveProcessorCount=4")
                 .proxied()
+                .slowableDisks()
                 .spareNodes(1)
                 .found();
         try {

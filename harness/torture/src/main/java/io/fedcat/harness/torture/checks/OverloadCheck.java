@@ -1,0 +1,89 @@
+package io.fedcat.harness.torture.checks;
+
+import io.fedcat.harness.torture.history.Call;
+import io.fedcat.harness.torture.history.Event.FailedRead;
+import io.fedcat.harness.torture.history.Event.FaultDealt;
+import io.fedcat.harness.torture.history.Event.Setup;
+import io.fedcat.harness.torture.history.Event.Write;
+import io.fedcat.harness.torture.history.Exchange;
+import io.fedcat.harness.torture.history.Promise;
+import io.fedcat.harness.torture.history.Recording;
+import io.fedcat.model.error.ErrorCode;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster that has the capacity must not turn work away. The usual load is far below any node's capacity, so an
+ * {@code overloaded} answer needs an excuse: a scenario or a fault that offers too much on purpose, unknown other load, or
+ * a majority that must wait for a slow disk. The slow or hung disk of a minority is no excuse.
+ */
+record OverloadCheck(Recording recording, Findings findings) {
+    private static final Set<String> OFFER_TOO_MUCH = Set.of("rush", "schema-storm");
+    private static final Set<String> OF_ONE_DISK = Set.of("hung-disk", "slow-disk");
+
+    /** A crowd's connections may wait for up to ten seconds, and a node remembers an overload for a while after that. */
+    private static final long AFTER_CROWD_MICROS = 15_000_000;
+
+    /** Time for the faults to be healed, one by one, and for the leader to work off its backlog. */
+    private static final long AFTER_SLOW_DISKS_MICROS = 5_000_000;
+
+    void run() {
+        if (recording
+                .all(Setup.class)
+                .anyMatch(setup -> !setup.ownCluster() || OFFER_TOO_MUCH.contains(setup.scenario()))) {
+            return;
+        }
+        NavigableSet<Long> crowds = recording
+                .all(Exchange.class)
+                .map(Exchange::call)
+                .filter(call -> call.client().equals(Call.CROWD))
+                .map(Call::sent)
+                .collect(Collectors.toCollection(TreeSet::new));
+        List<FaultDealt> slowMajorities = recording
+                .all(FaultDealt.class)
+                .filter(this::maySlowEveryMajority)
+                .toList();
+        recording
+                .all(FailedRead.class)
+                .forEach(read -> check(read.call(), read.problem(), follows(crowds, read.call())));
+        recording
+                .all(Write.class)
+                .forEach(write -> check(
+                        write.call(),
+                        write.problem(),
+                        follows(crowds, write.call()) || meets(slowMajorities, write.call())));
+    }
+
+    /** One slow disk is needed by every majority only if another fault of its episode takes a second voter away. */
+    private boolean maySlowEveryMajority(FaultDealt fault) {
+        return fault.kind().equals("slow-disks")
+                || (OF_ONE_DISK.contains(fault.kind())
+                        && recording
+                                        .all(FaultDealt.class)
+                                        .filter(other -> other.to() == fault.to())
+                                        .count()
+                                > 1);
+    }
+
+    private static boolean follows(NavigableSet<Long> crowds, Call call) {
+        Long last = crowds.floor(call.received());
+        return last != null && call.sent() - last < AFTER_CROWD_MICROS;
+    }
+
+    private static boolean meets(List<FaultDealt> faults, Call call) {
+        return faults.stream()
+                .anyMatch(fault ->
+                        call.received() >= fault.from() && call.sent() <= fault.to() + AFTER_SLOW_DISKS_MICROS);
+    }
+
+    private void check(Call call, @Nullable ErrorCode problem, boolean excused) {
+        findings.expect(
+                Promise.NO_NEEDLESS_OVERLOAD,
+                problem != ErrorCode.OVERLOADED || excused,
+                () -> call + " was answered overloaded, under a load that the cluster can bear");
+    }
+}

@@ -1,0 +1,23 @@
+package io.fedcat.harness.torture;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fedcat.harness.torture.history.Promise;
+import io.fedcat.harness.torture.report.Report;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+class PartialFailuresLongIT {
+    @Test
+    void theSoundVotersServeWhileADiskHangsOrALinkIsCut(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
+            throws IOException {
+        Report report = Runs.clean(
+                dir, "--faults=hung-leader,hung-disk,slow-disk,cut-off-from-leader", "--seconds=30", "--seed=1");
+
+        assertThat(report.checks())
+                .containsKeys(Promise.STALLED_DISK.toString(), Promise.NO_NEEDLESS_OVERLOAD.toString());
+    }
+}
