@@ -59,7 +59,10 @@ I expected this to need nothing but the relative rule. It needed four more chang
 
 I took the fourth for the whole cause of the `overloaded` answers that the stricter `torture` reported. It was not. Each schema change
 fills a log entry, and with syncs of 1.8 s the leader applies about one entry a second, which is less than `torture` offers. That is a real
-lack of capacity. So the check excuses a write while every majority needs a slow disk, and at no other time.
+lack of capacity. So the check excuses a write while every majority needs a slow disk, but not for a minority's.
+
+On a machine with a load of 150 the check also reported reads. A node called every read that timed out `overloaded` if its last slice of work had been slow,
+which one pause is enough for. It now takes eight slow slices in a row. The check also excuses a node that did not answer `/healthz` in time, as it does for 5.2.
 
 ## Dealing the fault with only a JDK
 

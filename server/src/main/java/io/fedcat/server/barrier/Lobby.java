@@ -135,7 +135,9 @@ public final class Lobby {
     private void sweep() {
         long now = System.nanoTime();
         while (!waiting.isEmpty() && now - waiting.getFirst().sinceNanos > Barrier.PATIENCE_NANOS) {
-            CatalogException why = fullSlices > 0
+            // As in requireRoom, one full slice may have been a pause. Clients that hear of overload would back off for
+            // nothing.
+            CatalogException why = fullSlices >= SLICES_AVERAGED
                     ? overloaded()
                     : ErrorCode.UNAVAILABLE.exception(
                             "this node cannot reach a majority of the voters, or has fallen behind them");

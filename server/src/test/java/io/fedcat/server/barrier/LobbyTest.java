@@ -1,6 +1,7 @@
 package io.fedcat.server.barrier;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -91,6 +92,20 @@ class LobbyTest {
         });
 
         assertThat(refusedAfterPause.get()).isFalse();
+    }
+
+    @Test
+    void aReadThatAPauseHeldUpUntilItsTimeRanOutIsNotToldOfOverload() throws Exception {
+        CompletableFuture<Throwable> failure = new CompletableFuture<>();
+        forOneRound(() -> {
+            enter(catalog -> {
+                await().pollDelay(Barrier.PATIENCE_NANOS, NANOSECONDS).until(() -> true);
+                timers.advanceMillis(1000);
+            });
+            lobby.enter(catalog -> failure.cancel(false), failure::complete);
+        });
+
+        assertThat(((CatalogException) failure.get()).code()).isEqualTo(ErrorCode.UNAVAILABLE);
     }
 
     /** The peer loop waits until all have entered. */

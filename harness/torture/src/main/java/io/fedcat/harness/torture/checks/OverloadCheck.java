@@ -4,22 +4,25 @@ import io.fedcat.harness.torture.history.Call;
 import io.fedcat.harness.torture.history.Event.FailedRead;
 import io.fedcat.harness.torture.history.Event.FaultDealt;
 import io.fedcat.harness.torture.history.Event.Setup;
+import io.fedcat.harness.torture.history.Event.Stall;
 import io.fedcat.harness.torture.history.Event.Write;
 import io.fedcat.harness.torture.history.Exchange;
 import io.fedcat.harness.torture.history.Promise;
 import io.fedcat.harness.torture.history.Recording;
 import io.fedcat.model.error.ErrorCode;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster that has the capacity must not turn work away. The usual load is far below any node's capacity, so an
- * {@code overloaded} answer needs an excuse: a scenario or a fault that offers too much on purpose, unknown other load, or
- * a majority that must wait for a slow disk. The slow or hung disk of a minority is no excuse.
+ * {@code overloaded} answer needs an excuse: a scenario or a fault that offers too much on purpose, unknown other load, a
+ * node that was frozen or starved, or a majority that must wait for a slow disk. The slow or hung disk of a minority is no excuse.
  */
 record OverloadCheck(Recording recording, Findings findings) {
     private static final Set<String> OFFER_TOO_MUCH = Set.of("rush", "schema-storm");
@@ -30,6 +33,9 @@ record OverloadCheck(Recording recording, Findings findings) {
 
     /** Time for the faults to be healed, one by one, and for the leader to work off its backlog. */
     private static final long AFTER_SLOW_DISKS_MICROS = 5_000_000;
+
+    /** Time for a node to work off the requests that piled up while it did not run. */
+    private static final long AFTER_STALL_MICROS = 2_000_000;
 
     void run() {
         if (recording
@@ -47,15 +53,19 @@ record OverloadCheck(Recording recording, Findings findings) {
                 .all(FaultDealt.class)
                 .filter(this::maySlowEveryMajority)
                 .toList();
-        recording
-                .all(FailedRead.class)
-                .forEach(read -> check(read.call(), read.problem(), follows(crowds, read.call())));
+        Map<String, List<Stall>> stalls = recording.all(Stall.class).collect(Collectors.groupingBy(Stall::node));
+        Predicate<Call> anyCall = call -> follows(crowds, call) || wasStarved(stalls, call);
+        recording.all(FailedRead.class).forEach(read -> check(read.call(), read.problem(), anyCall));
         recording
                 .all(Write.class)
-                .forEach(write -> check(
-                        write.call(),
-                        write.problem(),
-                        follows(crowds, write.call()) || meets(slowMajorities, write.call())));
+                .forEach(
+                        write -> check(write.call(), write.problem(), anyCall.or(call -> meets(slowMajorities, call))));
+    }
+
+    /** A node that did not even answer its health check in time was not running, as promise 5.2 defines it. */
+    private static boolean wasStarved(Map<String, List<Stall>> stalls, Call call) {
+        return stalls.getOrDefault(call.node(), List.of()).stream()
+                .anyMatch(stall -> call.received() >= stall.from() && call.sent() <= stall.to() + AFTER_STALL_MICROS);
     }
 
     /** One slow disk is needed by every majority only if another fault of its episode takes a second voter away. */
@@ -80,10 +90,10 @@ record OverloadCheck(Recording recording, Findings findings) {
                         call.received() >= fault.from() && call.sent() <= fault.to() + AFTER_SLOW_DISKS_MICROS);
     }
 
-    private void check(Call call, @Nullable ErrorCode problem, boolean excused) {
+    private void check(Call call, @Nullable ErrorCode problem, Predicate<Call> excused) {
         findings.expect(
                 Promise.NO_NEEDLESS_OVERLOAD,
-                problem != ErrorCode.OVERLOADED || excused,
+                problem != ErrorCode.OVERLOADED || excused.test(call),
                 () -> call + " was answered overloaded, under a load that the cluster can bear");
     }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fedcat.harness.torture.history.Call;
 import io.fedcat.harness.torture.history.Event.FailedRead;
 import io.fedcat.harness.torture.history.Event.FaultDealt;
+import io.fedcat.harness.torture.history.Event.Stall;
 import io.fedcat.harness.torture.history.Event.Write;
 import io.fedcat.harness.torture.history.Promise;
 import io.fedcat.model.codec.Json;
@@ -38,6 +39,16 @@ class OverloadTest {
 
         story.waitMs(20_000);
         turnAway(story.call("n1", 503));
+        assertThat(story.broken()).containsExactly(Promise.NO_NEEDLESS_OVERLOAD);
+    }
+
+    @Test
+    void aStallExcusesOnlyTheNodeThatStalled() {
+        story.add(new Stall("n1", 0, story.now() + 1));
+        turnAway(story.call("n1", 503));
+        assertThat(story.broken()).isEmpty();
+
+        turnAway(story.call("n2", 503));
         assertThat(story.broken()).containsExactly(Promise.NO_NEEDLESS_OVERLOAD);
     }
 
