@@ -3,7 +3,7 @@
 > **Question.** How does a row keep its value, wherever it is, when its column goes from float to double?
 > **Choice.** The log's field records each lane's `end` at the widening. Readers round the records below it to floats first.
 > **Deciding fact.** Files hold only the float, so the float is the only value that every store can agree on.
-> **Status.** Built. Tested on the three local stores, and by the row-by-row model of the catalog.
+> **Status.** Built. Tested on the three local stores, through all three engines, and by the row-by-row model of the catalog.
 
 ## The problem
 

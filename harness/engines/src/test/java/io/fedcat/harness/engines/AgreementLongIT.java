@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.fedcat.engines.splits.TableScan;
+import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Cut;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.Values;
@@ -47,6 +49,26 @@ class AgreementLongIT {
     @Test
     void andSoOnKafkaPostgresAndS3(Engines engines) {
         compareUnderChurn(engines, columns -> engines.createOnServers("t.served", columns));
+    }
+
+    @Test
+    void aWidenedFloatReadsTheSameInTheLogAndInFiles(Engines engines) {
+        LiveTable table = engines.create("t.widened", List.of("id long", "w float"));
+        table.ingest(List.of(Map.of("id", 1, "w", "0.1")));
+        table.moveAll(LiveTable.LOG, LiveTable.FILES);
+        table.ingest(List.of(Map.of("id", 2, "w", "0.1")));
+        table.alter(new SchemaEdit.Widen("w", ColumnType.parse("double")));
+        table.ingest(List.of(Map.of("id", 4, "w", "0.1")));
+        long beforeHandOff = table.cut().version();
+        table.moveAll(LiveTable.LOG, LiveTable.FILES);
+
+        for (Engine engine : engines.all()) {
+            for (long version : List.of(beforeHandOff, table.cut().version())) {
+                assertThat(engine.queryAt(version, "SELECT sum(id) FROM [t.widened] WHERE w > 0.1000000001e0"))
+                        .as("%s at version %d", engine, version)
+                        .containsExactly(List.of("3"));
+            }
+        }
     }
 
     /** Rows arrive faster than a query is planned, so two cuts would differ. */
