@@ -44,6 +44,8 @@ bit in every byte of a small lane that is not zero. Each scan then fails or give
 A list of PostgreSQL's settings can never be complete, so the checksums are also the defence against the settings that we missed. A check at read time
 alone would come after the log had been trimmed. The writer therefore reads its rows back in the same transaction.
 
+`HostilePostgresLongIT` also passed, in one run by hand, through PgBouncer 1.18 in transaction mode, set to discard the session after every transaction.
+
 ## The way out
 
 `fedcat salvage` stages whatever is left as a new revision, and commits it with a publish of no rows. That needed no new kind of change. The lane

@@ -22,3 +22,8 @@ digest of the input so far, so a different input is refused and not partly skipp
 For a row store the checkpoint has the staged [revision](lost-writes-in-row-stores.md), which identifies the commit. The next run takes the write
 claim, which settles the old commit's outcome, and sees whether the lane was built on that revision. For a log it has the lanes' ends before
 the append. The next run reads on from there and leaves out one row for each record that equals it.
+
+`KilledIngestLongIT` kills the command as its second batch begins to show. In the first run, on Kafka and on the local log alike, one lane of
+sixteen had its 3,125 rows of that batch, and the next run wrote only the others.
+
+Our first version took every "staged" event for a row store's commit. A log's publisher reports that step too, and the tests failed on it at once.
