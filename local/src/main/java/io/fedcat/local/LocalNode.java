@@ -9,8 +9,12 @@ import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.cluster.NodeStatus;
 import io.fedcat.model.codec.Json;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +38,7 @@ public final class LocalNode {
     private List<String> prefix = List.of();
     private Map<String, String> environment = Map.of();
     private volatile boolean frozen;
+    private int host;
 
     LocalNode(NodeHome home, @Nullable Reaper reaper, Credentials credentials) {
         this.credentials = credentials;
@@ -183,6 +188,25 @@ public final class LocalNode {
         Directories.delete(config.witnessFile());
     }
 
+    /**
+     * Acts as if the node had been rescheduled to another machine, with its disk. Its witness stays behind, and it finds
+     * the witness that it left on that machine before, if any. It begins on host 0, and must be down.
+     */
+    public synchronized void moveToHost(int newHost) {
+        requireDown("move it");
+        try {
+            moveIfPresent(config.witnessFile(), witnessLeftOn(host));
+            moveIfPresent(witnessLeftOn(newHost), config.witnessFile());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        host = newHost;
+    }
+
+    public synchronized int host() {
+        return host;
+    }
+
     /** Copies its data directory, for {@link #restoreDisk}. It must be down or frozen, or the copy could be torn. */
     public synchronized Path copyDisk() {
         if (!frozen) {
@@ -233,6 +257,16 @@ public final class LocalNode {
                                 status.term(),
                                 status.waitingFor() == null ? "" : ": " + status.waitingFor()))
                 .orElseGet(() -> name() + (frozen ? " is frozen" : " does not answer; " + home.logTail()));
+    }
+
+    private Path witnessLeftOn(int formerHost) {
+        return home.root().resolve("witness-on-host-" + formerHost);
+    }
+
+    private static void moveIfPresent(Path from, Path to) throws IOException {
+        if (Files.exists(from)) {
+            Files.move(from, to, StandardCopyOption.REPLACE_EXISTING);
+        }
     }
 
     private Optional<byte[]> get(String path) {

@@ -9,6 +9,7 @@ import io.fedcat.server.barrier.VoterRounds;
 import io.fedcat.server.disk.DataDirectory;
 import io.fedcat.server.disk.DiskProbe;
 import io.fedcat.server.disk.DiskState;
+import io.fedcat.server.disk.GenerationStore;
 import io.fedcat.server.election.Lookout;
 import io.fedcat.server.election.Understudy;
 import io.fedcat.server.feed.Feed;
@@ -59,7 +60,7 @@ final class Server {
     static Server start(NodeConfig config, Path configFile) throws IOException {
         DataDirectory directory = DataDirectory.open(config);
         Peers peers = new Peers(config);
-        Gate gate = new Gate(Witness.at(config.witnessFile()));
+        Gate gate = new Gate(Witness.at(config.witnessFile()), GenerationStore.in(directory.subdirectory("gate")));
         DiskState disk = new DiskState(directory.founders(), gate);
 
         Tail tail = new Tail();

@@ -57,6 +57,44 @@ class OldDisksIT {
         }
     }
 
+    /** The witness on C's former host agrees with the old disk, because both date from before C moved. */
+    @Test
+    void aWitnessLeftOnAFormerHostDoesNotClearAnOldDisk() {
+        LocalCluster cluster = testbed.cluster(3);
+        Events events = Events.create(testbed.client(cluster), Events.NAME, 1);
+        LocalNode a = cluster.leader();
+        List<LocalNode> followers = new ArrayList<>(cluster.nodes());
+        followers.remove(a);
+        LocalNode b = followers.get(0);
+        LocalNode c = followers.get(1);
+        c.kill();
+        Path beforeTheMove = c.copyDisk();
+        c.moveToHost(1);
+        cluster.start();
+
+        b.kill();
+        long version = events.save(events.addColumn("saved_by_a_and_c"));
+        a.kill();
+        c.kill();
+        c.moveToHost(0);
+        c.restoreDisk(beforeTheMove);
+        b.start();
+        c.start();
+
+        assertServesNothing(b, c);
+        assertThat(c.status().map(NodeStatus::waitingFor).orElseThrow()).contains("another host");
+        cluster.start();
+        for (LocalNode node : cluster.nodes()) {
+            assertThat(new Http(node).cut(Events.NAME).table().schema().id()).isEqualTo(version);
+        }
+
+        // The witness that C has now is current, so promise 9.2 holds again.
+        cluster.nodes().forEach(LocalNode::kill);
+        b.start();
+        c.start();
+        c.awaitServing();
+    }
+
     @Test
     void aVoterCatchesUpFromEachKindOfBadDiskUnderLoadAndThenCounts() {
         LocalCluster cluster = testbed.cluster(builder -> builder.nodes(3).snapshotEvery(500));

@@ -16,7 +16,7 @@ public final class DiskState {
     }
 
     /** The disk at one moment. */
-    public record View(long term, Position position, List<Member> voters) {}
+    public record View(long term, Position position, List<Member> voters, Lineup lineup) {}
 
     private final Listener listener;
     private final DiskHealth health = new DiskHealth();
@@ -42,7 +42,7 @@ public final class DiskState {
 
     /** It shows no write that the listener has yet to hear of. */
     public synchronized View view() {
-        return new View(term, position, voters);
+        return new View(term, position, voters, lineup);
     }
 
     public DiskHealth health() {

@@ -1,6 +1,7 @@
 package io.fedcat.server.gate;
 
 import io.fedcat.server.disk.DiskState;
+import io.fedcat.server.disk.GenerationStore;
 import io.fedcat.server.disk.Position;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -17,7 +18,11 @@ public final class Gate implements DiskState.Listener {
     }
 
     private final Witness witness;
+    private final GenerationStore generations;
     private volatile Phase phase = Phase.CLOSED;
+
+    /** The generation of this node's witness; 0 while it has none. */
+    private volatile long generation;
 
     /** The highest term that an earlier process of this node can have voted or acknowledged in. */
     private volatile long leastTerm;
@@ -31,16 +36,18 @@ public final class Gate implements DiskState.Listener {
     private long term;
     private Position position = Position.NONE;
 
-    public Gate(Witness witness) {
+    public Gate(Witness witness, GenerationStore generations) {
         this.witness = witness;
+        this.generations = generations;
     }
 
-    /** Called once the disk has been read. A witness stands in for the first counted round (clause 6). */
+    /** Called once the disk has been read. The gate stays closed, because the witness may be out of date. */
     public synchronized void start(long diskTerm, Position diskPosition, boolean diskIsEmpty) {
         term = diskTerm;
         position = diskPosition;
         lost = diskIsEmpty ? new Position(0, 1) : null;
         witness.read().ifPresent(promises -> {
+            generation = promises.generation();
             if (position.isBehind(promises.acknowledged())) {
                 LOG.warn(
                         "This disk ends at {}, but this node has acknowledged {}. It will not vote until it has caught up.",
@@ -48,34 +55,48 @@ public final class Gate implements DiskState.Listener {
                         promises.acknowledged());
                 lost = promises.acknowledged();
             }
-            learn(promises.term(), promises.floor());
         });
     }
 
-    /** Takes in a counted round. The first one opens the gate; each one replaces the floor (clause 2). */
-    public synchronized void learn(long highestTerm, Position best) {
-        if (phase == Phase.CLEARED) {
+    /** Opens the gate on what the witness says, once a majority has confirmed that the witness is current (clause 6). */
+    public synchronized void resume() {
+        Witness.Promises promises = witness.read().orElseThrow();
+        open(promises.generation(), promises.term(), promises.floor());
+    }
+
+    /** Opens the gate on a counted round, with a witness of this generation (clause 2). */
+    public synchronized void open(long witnessGeneration, long highestTerm, Position best) {
+        if (phase != Phase.CLOSED) {
             return;
         }
-        // Whatever the others say, a known loss is not made good by their having lost it too.
-        floor = best.max(position).max(lost == null ? Position.NONE : lost);
-        if (phase == Phase.CLOSED) {
-            leastTerm = Math.max(highestTerm, term);
-        }
-        tellWitness();
-        if (phase == Phase.CLOSED) {
-            phase = Phase.CATCHING_UP;
-            LOG.info("Open, from term {} and with a floor of {}", leastTerm, floor);
-        }
+        generation = witnessGeneration;
+        // A witness that is out of date still shows a term that was reached.
+        long witnessed = witness.read().map(Witness.Promises::term).orElse(0L);
+        leastTerm = Math.max(Math.max(highestTerm, term), witnessed);
+        replaceFloor(best);
+        phase = Phase.CATCHING_UP;
+        LOG.info("Open, from term {}, with a floor of {} and a witness of generation {}", leastTerm, floor, generation);
         clearIfCaughtUp();
     }
 
-    /** An operator's word that nothing saved lies beyond these, whatever is known or unknown (clause 8). */
-    public synchronized void vouch(long highestTerm, Position best) {
+    /** Takes in a later counted round, which replaces the floor (clause 2). */
+    public synchronized void learn(Position best) {
+        if (phase == Phase.CATCHING_UP) {
+            replaceFloor(best);
+            clearIfCaughtUp();
+        }
+    }
+
+    /**
+     * An operator's word that nothing saved lies beyond these, whatever is known or unknown (clause 8).
+     *
+     * @param witnessGeneration used only if the gate is still closed
+     */
+    public synchronized void vouch(long witnessGeneration, long highestTerm, Position best) {
         LOG.warn("An operator has vouched that nothing after {} was saved", best.max(position));
         lost = null;
-        witness.erase();
-        learn(highestTerm, best);
+        open(witnessGeneration, highestTerm, best);
+        learn(best);
     }
 
     @Override
@@ -110,6 +131,16 @@ public final class Gate implements DiskState.Listener {
         return phase == Phase.CLEARED;
     }
 
+    /** The generation of the witness that this node found or has made; 0 if there is none. */
+    public long generation() {
+        return generation;
+    }
+
+    /** What this node's disk knows of every member's witness. */
+    public GenerationStore generations() {
+        return generations;
+    }
+
     public long leastTerm() {
         return leastTerm;
     }
@@ -122,6 +153,12 @@ public final class Gate implements DiskState.Listener {
         return lost != null;
     }
 
+    private void replaceFloor(Position best) {
+        // Whatever the others say, a known loss is not made good by their having lost it too.
+        floor = best.max(position).max(lost == null ? Position.NONE : lost);
+        tellWitness();
+    }
+
     /** Clause 4. */
     private void clearIfCaughtUp() {
         if (phase == Phase.CATCHING_UP && term >= leastTerm && !position.isBehind(floor)) {
@@ -132,8 +169,15 @@ public final class Gate implements DiskState.Listener {
         }
     }
 
-    /** Clause 5. */
+    /**
+     * Clause 5. The witness mirrors this gate, so that a restart changes the gate no more than a pause would. A floor that
+     * could only rise would make the node wait for entries that a leader has told it to drop.
+     */
     private void tellWitness() {
-        witness.raise(Math.max(term, leastTerm), floor.max(position), lost == null ? position : position.max(lost));
+        witness.write(new Witness.Promises(
+                generation,
+                Math.max(term, leastTerm),
+                floor.max(position),
+                lost == null ? position : position.max(lost)));
     }
 }

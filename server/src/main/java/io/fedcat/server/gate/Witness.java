@@ -19,19 +19,23 @@ import org.slf4j.LoggerFactory;
 
 /**
  * What a node has promised its peers, kept in memory-backed storage outside the data directory. It outlives the process
- * and anything done to the disk, and dies with the boot, so it is never older than the truth: it is right, or absent.
+ * and anything done to the disk, and dies with the boot. So it can be out of date only if the node has since opened on
+ * another host, which its generation lets the other voters detect.
  */
 public final class Witness implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Witness.class);
     private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
-    private static final int SIZE = 128;
+
+    /** A file of any other size has an earlier format, and counts as absent. */
+    private static final int SIZE = 160;
 
     /**
-     * @param term the highest term voted in, acknowledged in or learnt of; only ever raised
-     * @param floor the best position held or learnt of; only ever raised
-     * @param acknowledged where the disk should end. It falls when a leader has this node's log truncated.
+     * @param generation tells this witness from those that the node has had on other hosts or in other boots
+     * @param term the highest term voted in, acknowledged in or learnt of
+     * @param floor the position that a candidate needs for this node's vote
+     * @param acknowledged where the disk should end. Both positions fall when a leader has this node's log truncated.
      */
-    public record Promises(long term, Position floor, Position acknowledged) {}
+    public record Promises(long generation, long term, Position floor, Position acknowledged) {}
 
     private final Path path;
     private final String boot;
@@ -77,30 +81,23 @@ public final class Witness implements AutoCloseable {
         return promises;
     }
 
-    void raise(long term, Position floor, Position acknowledged) {
-        Promises raised = promises.map(
-                        old -> new Promises(Math.max(old.term, term), old.floor.max(floor), acknowledged))
-                .orElseGet(() -> new Promises(term, floor, acknowledged));
-        promises = Optional.of(raised);
+    void write(Promises current) {
+        promises = Optional.of(current);
         if (file == null) {
             return;
         }
         try {
             // One small write, so that a kill leaves the old contents or the new.
             file.seek(0);
-            file.write(encode(raised));
+            file.write(encode(current));
         } catch (IOException e) {
             throw Halt.because("the witness " + path + " cannot be written", e);
         }
     }
 
-    /** Lets the next {@link #raise} start from nothing. */
-    void erase() {
-        promises = Optional.empty();
-    }
-
     private byte[] encode(Promises value) {
-        ByteWriter out = new ByteWriter(SIZE).text(boot).number(value.term);
+        ByteWriter out =
+                new ByteWriter(SIZE).text(boot).number(value.generation).number(value.term);
         value.floor.write(out);
         value.acknowledged.write(out);
         byte[] bytes = Arrays.copyOf(out.toArray(), SIZE);
@@ -116,7 +113,7 @@ public final class Witness implements AutoCloseable {
         ByteReader in = new ByteReader(bytes);
         // The boot id guards against a directory that turns out not to be memory-backed.
         return in.text().equals(boot)
-                ? Optional.of(new Promises(in.number(), Position.read(in), Position.read(in)))
+                ? Optional.of(new Promises(in.number(), in.number(), Position.read(in), Position.read(in)))
                 : Optional.empty();
     }
 

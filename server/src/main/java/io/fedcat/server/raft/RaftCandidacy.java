@@ -3,6 +3,7 @@ package io.fedcat.server.raft;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeStatus;
+import io.fedcat.server.disk.Generations;
 import io.fedcat.server.election.Candidacy;
 import io.fedcat.server.gate.Gate;
 
@@ -37,6 +38,6 @@ public record RaftCandidacy(RaftNode raft, Gate gate, Member self) implements Ca
                 .setPeerId(id)
                 .setTerm(term)
                 .build();
-        raft.inbox().receive(self, RaftCodec.encode(request));
+        raft.inbox().receive(self, RaftCodec.encode(request, Generations.NONE));
     }
 }

@@ -15,12 +15,20 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import io.fedcat.model.codec.ByteReader;
+import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.server.disk.Generations;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.List;
 
-/** The library's messages as bytes: one for the type, then its protobuf form. Those for changing voters are left out. */
+/**
+ * The library's messages as bytes: the type, the generations that the sender knows, then the protobuf form. The messages
+ * for changing voters are left out.
+ *
+ * <p>The generations travel with the log, so that a new voter knows of every witness that was replaced before it joined.
+ */
 final class RaftCodec {
     private static final List<Message> TYPES = List.of(
             AppendEntriesRequest.getDefaultInstance(),
@@ -37,23 +45,31 @@ final class RaftCodec {
     private static final List<Class<?>> CLASSES =
             TYPES.stream().<Class<?>>map(Message::getClass).toList();
 
+    record Envelope(Message message, Generations generations) {}
+
     private RaftCodec() {}
 
-    static byte[] encode(Message message) {
-        byte[] bytes = new byte[1 + message.getSerializedSize()];
-        bytes[0] = (byte) CLASSES.indexOf(message.getClass());
+    static byte[] encode(Message message, Generations generations) {
+        byte[] header = generations
+                .write(new ByteWriter().number(CLASSES.indexOf(message.getClass())))
+                .toArray();
+        byte[] bytes = Arrays.copyOf(header, header.length + message.getSerializedSize());
         try {
-            message.writeTo(CodedOutputStream.newInstance(bytes, 1, bytes.length - 1));
+            message.writeTo(CodedOutputStream.newInstance(bytes, header.length, bytes.length - header.length));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
         return bytes;
     }
 
-    static Message decode(byte[] bytes) {
-        Message type = new ByteReader(bytes).oneOf(TYPES);
+    static Envelope decode(byte[] bytes) {
+        ByteReader in = new ByteReader(bytes);
+        Message type = in.oneOf(TYPES);
+        Generations generations = Generations.read(in);
         try {
-            return type.getParserForType().parseFrom(bytes, 1, bytes.length - 1);
+            return new Envelope(
+                    type.getParserForType().parseFrom(bytes, bytes.length - in.remaining(), in.remaining()),
+                    generations);
         } catch (InvalidProtocolBufferException e) {
             throw ErrorCode.MALFORMED.exception("expected a Raft message; %s", e.getMessage());
         }

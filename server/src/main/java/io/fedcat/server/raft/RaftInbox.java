@@ -19,6 +19,7 @@ import io.fedcat.model.cluster.Member;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.server.disk.DiskHealth;
 import io.fedcat.server.disk.DiskState;
+import io.fedcat.server.disk.GenerationStore;
 import io.fedcat.server.disk.Position;
 import io.fedcat.server.gate.Gate;
 import io.fedcat.server.state.Machine;
@@ -69,7 +70,8 @@ public final class RaftInbox {
         if (disk.health().isStalled()) {
             return CompletableFuture.failedFuture(DiskHealth.stall());
         }
-        Message request = RaftCodec.decode(bytes);
+        RaftCodec.Envelope envelope = RaftCodec.decode(bytes);
+        Message request = envelope.message();
         CompletableFuture<byte[]> reply = new CompletableFuture<>();
         if (request instanceof InstallSnapshotRequest) {
             installsUnderWay.incrementAndGet();
@@ -78,8 +80,9 @@ public final class RaftInbox {
         Executor executor =
                 request instanceof InstallSnapshotRequest || request instanceof GetFileRequest ? snapshots : inOrder;
         executor.execute(() -> {
-            RpcRequestClosure done = new RpcRequestClosure(new ReplyTo(reply));
+            RpcRequestClosure done = new RpcRequestClosure(new ReplyTo(reply, gate.generations()));
             try {
+                gate.generations().record(envelope.generations()).join();
                 Message response = handle(request, done);
                 if (response != null) {
                     done.sendResponse(response);
@@ -183,10 +186,10 @@ public final class RaftInbox {
                 : response;
     }
 
-    private record ReplyTo(CompletableFuture<byte[]> reply) implements RpcContext {
+    private record ReplyTo(CompletableFuture<byte[]> reply, GenerationStore generations) implements RpcContext {
         @Override
         public void sendResponse(Object response) {
-            reply.complete(RaftCodec.encode((Message) response));
+            reply.complete(RaftCodec.encode((Message) response, generations.stored()));
         }
 
         @Override

@@ -41,10 +41,12 @@ final class RaftOutbox {
         if (request instanceof AppendEntriesRequest append) {
             note(append);
         }
-        byte[] bytes = RaftCodec.encode(request);
+        byte[] bytes = RaftCodec.encode(request, gate.generations().stored());
         Supplier<CompletableFuture<Message>> call =
                 () -> peers.call(PeerIds.name(to), PeerIds.host(to), to.getPort(), Verb.RAFT, bytes, timeoutMs)
-                        .thenApply(RaftCodec::decode);
+                        .thenApply(RaftCodec::decode)
+                        .thenCompose(reply ->
+                                gate.generations().record(reply.generations()).thenApply(unused -> reply.message()));
         return snapshots.follow(request, recount.isNeeded() ? recounted(request, call) : call.get());
     }
 

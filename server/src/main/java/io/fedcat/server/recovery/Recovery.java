@@ -7,6 +7,7 @@ import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.server.barrier.Confirmer;
 import io.fedcat.server.disk.DiskState;
+import io.fedcat.server.disk.Generations;
 import io.fedcat.server.gate.Gate;
 import io.fedcat.server.peer.Network;
 import java.security.SecureRandom;
@@ -25,6 +26,9 @@ public final class Recovery {
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
     private static final long PAUSE_MS = 25;
 
+    /** How long a round that only needs a majority waits for the remaining voters, which may be frozen or cut off. */
+    private static final long STRAGGLERS_MS = 50;
+
     /** Any ordinary start waits this long, so it is not worth a warning. */
     private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -36,6 +40,10 @@ public final class Recovery {
     private final Confirmer confirmer;
 
     private volatile Survey last;
+
+    /** The generation that this process has chosen for a new witness, and sends with its queries; 0 if none. */
+    private long announced;
+
     private long warnAtNanos = System.nanoTime() + QUIET_NANOS;
 
     public Recovery(NodeConfig config, Network peers, Gate gate, DiskState disk, Confirmer confirmer) {
@@ -51,9 +59,11 @@ public final class Recovery {
         peers.loop().execute(this::round);
     }
 
-    /** Answers another node's query. */
-    public CompletableFuture<byte[]> answer(Member unusedAsker, byte[] unusedQuery) {
-        return CompletableFuture.completedFuture(report().encode());
+    /** Answers another node's query, once the generation that it announces is on this node's disk. */
+    public CompletableFuture<byte[]> answer(Member asker, byte[] query) {
+        return gate.generations()
+                .record(Generations.of(asker.name(), Report.announcedIn(query)))
+                .thenApply(unused -> report().encode());
     }
 
     /** Completes once another node is cleared and its log names it as a voter. Fails if it stops answering. */
@@ -71,19 +81,7 @@ public final class Recovery {
 
     /** Opens the gate on what the nodes that can be reached hold, and returns the voters according to them. */
     public CompletableFuture<List<Member>> vouch() {
-        return CompletableFuture.supplyAsync(
-                () -> {
-                    if (gate.isCleared()) {
-                        return disk.voters();
-                    }
-                    if (last.voters().isEmpty()) {
-                        throw ErrorCode.BAD_MEMBERSHIP.exception(
-                                "expected this node, or one that it can reach, to hold the catalog; found only empty disks");
-                    }
-                    gate.vouch(last.highestTerm(), last.bestPosition());
-                    return last.voters();
-                },
-                peers.loop());
+        return CompletableFuture.supplyAsync(() -> last, peers.loop()).thenCompose(this::vouchFor);
     }
 
     public boolean isOutsider() {
@@ -102,8 +100,15 @@ public final class Recovery {
                     + ", since this disk is empty. A new cluster must be founded first: fedcat cluster found";
         }
         String silent = names(survey.silent());
+        if (!gate.isOpen() && mayResume()) {
+            return "answers from a majority of the voters, to confirm that its witness is current; " + silent
+                    + " have not answered. Start them. If they are gone for good and nothing saved is only on them:"
+                    + " fedcat node vouch " + config.member().name();
+        }
         if (!gate.isOpen()) {
-            return "answers from all the other voters, since it cannot tell whether its disk is up to date; " + silent
+            return "answers from all the other voters, since "
+                    + (isWitnessOutdated() ? "it has run on another host after this one, and " : "")
+                    + "it cannot tell whether its disk is up to date; " + silent
                     + " have not answered. Start them, or remove this voter and add it again while a majority serves."
                     + " If they are gone for good and nothing saved is only on them: fedcat node vouch "
                     + config.member().name();
@@ -115,11 +120,39 @@ public final class Recovery {
                 + config.member().name();
     }
 
+    private CompletableFuture<List<Member>> vouchFor(Survey survey) {
+        if (gate.isCleared()) {
+            return CompletableFuture.completedFuture(disk.voters());
+        }
+        if (survey.voters().isEmpty()) {
+            throw ErrorCode.BAD_MEMBERSHIP.exception(
+                    "expected this node, or one that it can reach, to hold the catalog; found only empty disks");
+        }
+        // Vouching does not wait for the others to record the generation. They learn it from this node's Raft messages.
+        if (!gate.isOpen() && announced == 0) {
+            announceGeneration(survey);
+        }
+        long generation = announced;
+        return gate.generations()
+                .record(survey.generations().merge(own(generation)))
+                .thenApply(unused -> {
+                    gate.vouch(generation, survey.highestTerm(), survey.bestPosition());
+                    return survey.voters();
+                });
+    }
+
     private Report report() {
         // Read first, or the view could be from before this node had caught up.
         boolean cleared = gate.isCleared();
         DiskState.View view = disk.view();
-        return new Report(startId, view.term(), view.position(), disk.positionInUse(), view.voters(), cleared);
+        return new Report(
+                startId,
+                view.term(),
+                view.position(),
+                disk.positionInUse(),
+                view.lineup(),
+                cleared,
+                gate.generations().stored());
     }
 
     private void round() {
@@ -127,29 +160,69 @@ public final class Recovery {
             return;
         }
         Map<Member, Report> answers = new HashMap<>();
+        CompletableFuture<Void> ended = new CompletableFuture<>();
         CompletableFuture<?>[] queries = Stream.of(last.voters(), disk.voters(), config.peers())
                 .flatMap(List::stream)
                 .distinct()
                 .filter(node -> !node.name().equals(config.member().name()))
-                .map(node -> Report.ask(peers, node).thenAccept(report -> answers.put(node, report)))
+                .map(node -> Report.ask(peers, node, announced).thenAccept(report -> {
+                    answers.put(node, report);
+                    endSoonIfEnough(survey(answers), ended);
+                }))
                 .toArray(CompletableFuture<?>[]::new);
-        CompletableFuture.allOf(queries).whenComplete((unused, someFailure) -> {
+        CompletableFuture.allOf(queries).whenComplete((unused, someFailure) -> ended.complete(null));
+        ended.thenRun(() -> {
             peers.loop().schedule(this::round, PAUSE_MS, MILLISECONDS);
-            finish(new Survey(config.member(), config.peers(), report(), answers));
+            finish(survey(answers));
         });
+    }
+
+    private Survey survey(Map<Member, Report> answers) {
+        return new Survey(config.member(), config.peers(), report(), answers);
+    }
+
+    private void endSoonIfEnough(Survey soFar, CompletableFuture<Void> ended) {
+        if (!gate.isOpen() && mayResume() && soFar.hasQuorumAfter(soFar)) {
+            peers.loop().schedule(() -> ended.complete(null), STRAGGLERS_MS, MILLISECONDS);
+        }
     }
 
     private void finish(Survey survey) {
         Survey previous = last;
         last = survey;
+        // A disk that has gone back must hold the generations again before it counts as good. A later round finds them
+        // stored.
+        boolean recorded = gate.generations()
+                .record(survey.generations().merge(own(gate.generation())))
+                .isDone();
+        if (recorded && !gate.isOpen()) {
+            tryToOpen(survey, previous);
+        }
         if (survey.countsAfter(previous)) {
-            gate.learn(survey.highestTerm(), survey.bestPosition());
-        } else if (!gate.isOpen() && isOutsider()) {
-            openIfNotCountedOn(survey);
+            gate.learn(survey.bestPosition());
         }
         if (!gate.isCleared() && !isOutsider() && System.nanoTime() - warnAtNanos > 0) {
             warnAtNanos = System.nanoTime() + 10 * QUIET_NANOS;
             LOG.warn("Waiting for {}", waitingFor());
+        }
+    }
+
+    private void tryToOpen(Survey survey, Survey previous) {
+        if (latestGeneration() > announced) {
+            // An earlier process announced a higher generation, and ended before it opened.
+            announced = 0;
+        }
+        boolean counted = survey.countsAfter(previous);
+        // A voter that believes itself alone is its own majority, so after a loss of data it must hear from its peers.
+        boolean aloneAfterLoss = survey.voters().equals(List.of(config.member())) && gate.knowsOfLoss();
+        if (mayResume() && (counted || (survey.hasQuorumAfter(previous) && !aloneAfterLoss))) {
+            gate.resume();
+        } else if (counted && announced == 0) {
+            announceGeneration(survey);
+        } else if (counted && previous.allRecorded(announced) && survey.allRecorded(announced)) {
+            gate.open(announced, survey.highestTerm(), survey.bestPosition());
+        } else if (!counted && !mayResume() && isOutsider()) {
+            openIfNotCountedOn(survey);
         }
     }
 
@@ -160,10 +233,44 @@ public final class Recovery {
      */
     private void openIfNotCountedOn(Survey survey) {
         confirmer.confirm(survey.voters()).thenAccept(confirmed -> {
-            if (!confirmed.voters().contains(config.member().name()) && survey.heardMajorityOf(confirmed.voters())) {
-                gate.learn(confirmed.committed().term(), confirmed.committed());
+            if (gate.isOpen()
+                    || confirmed.voters().contains(config.member().name())
+                    || !survey.heardMajorityOf(confirmed.voters())) {
+                return;
+            }
+            if (announced == 0) {
+                announceGeneration(survey);
+            } else if (survey.allRecorded(announced)) {
+                gate.open(announced, confirmed.committed().term(), confirmed.committed());
             }
         });
+    }
+
+    /**
+     * Chooses a generation above all that this member has had. An outsider's generation, or one that an operator vouched for,
+     * may be known only to nodes that are silent now. Starting above the log's length keeps the order even then.
+     */
+    private void announceGeneration(Survey survey) {
+        announced = Math.max(latestGeneration(), survey.bestPosition().index()) + 1;
+        gate.generations().record(own(announced));
+    }
+
+    /** Whether this node has a witness, and has heard of no later one. */
+    private boolean mayResume() {
+        return gate.generation() > 0 && !isWitnessOutdated();
+    }
+
+    private boolean isWitnessOutdated() {
+        return gate.generation() > 0 && latestGeneration() > gate.generation();
+    }
+
+    private long latestGeneration() {
+        Generations known = gate.generations().stored().merge(last.generations());
+        return Math.max(gate.generation(), known.get(config.member().name()));
+    }
+
+    private Generations own(long generation) {
+        return Generations.of(config.member().name(), generation);
     }
 
     private static String names(List<Member> members) {

@@ -3,6 +3,8 @@ package io.fedcat.server.recovery;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.server.disk.Generations;
+import io.fedcat.server.disk.Lineup;
 import io.fedcat.server.disk.Position;
 import io.fedcat.server.peer.Network;
 import io.fedcat.server.peer.Verb;
@@ -14,10 +16,18 @@ import java.util.concurrent.CompletableFuture;
  * What a node says of its disk when another is recovering. It answers even while closed (clause 1).
  *
  * @param startId drawn at each start of the process
- * @param stored where its durable log ends, which is what {@code voters} comes from
+ * @param stored where its durable log ends, which is what {@code lineup} comes from
  * @param inUse the same, or the last entry that it has sent as a leader
+ * @param generations those on its disk, including the generation that the query announced
  */
-record Report(long startId, long term, Position stored, Position inUse, List<Member> voters, boolean cleared) {
+record Report(
+        long startId,
+        long term,
+        Position stored,
+        Position inUse,
+        Lineup lineup,
+        boolean cleared,
+        Generations generations) {
     /** The better log knows the voters better. An empty disk knows none. */
     static final Comparator<Report> BY_KNOWLEDGE = Comparator.comparing(Report::stored)
             .thenComparing(report -> report.voters().size());
@@ -25,7 +35,19 @@ record Report(long startId, long term, Position stored, Position inUse, List<Mem
     private static final long TIMEOUT_MS = 1000;
 
     static CompletableFuture<Report> ask(Network peers, Member node) {
-        return peers.call(node, Verb.REPORT, new byte[0], TIMEOUT_MS).thenApply(Report::decode);
+        return ask(peers, node, 0);
+    }
+
+    /** @param announced a new generation of the asker's witness, which the node records before it answers; 0 for none */
+    static CompletableFuture<Report> ask(Network peers, Member node, long announced) {
+        byte[] query = announced == 0
+                ? new byte[0]
+                : new ByteWriter().number(announced).toArray();
+        return peers.call(node, Verb.REPORT, query, TIMEOUT_MS).thenApply(Report::decode);
+    }
+
+    static long announcedIn(byte[] query) {
+        return query.length == 0 ? 0 : new ByteReader(query).number();
     }
 
     private static Report decode(byte[] bytes) {
@@ -35,16 +57,27 @@ record Report(long startId, long term, Position stored, Position inUse, List<Mem
                 in.number(),
                 Position.read(in),
                 Position.read(in),
-                in.list(each -> Member.parse(each.text())),
-                in.flag());
+                new Lineup(readMembers(in), readMembers(in)),
+                in.flag(),
+                Generations.read(in));
+    }
+
+    private static List<Member> readMembers(ByteReader in) {
+        return in.list(each -> Member.parse(each.text()));
+    }
+
+    /** The voters on both sides of a change. Empty on an empty disk. */
+    List<Member> voters() {
+        return lineup.all();
     }
 
     byte[] encode() {
         ByteWriter out = new ByteWriter().number(startId).number(term);
         stored.write(out);
         inUse.write(out);
-        return out.list(voters, (each, voter) -> each.text(voter.toString()))
-                .flag(cleared)
-                .toArray();
+        for (List<Member> side : List.of(lineup.current(), lineup.outgoing())) {
+            out.list(side, (each, voter) -> each.text(voter.toString()));
+        }
+        return generations.write(out.flag(cleared)).toArray();
     }
 }

@@ -1,6 +1,8 @@
 package io.fedcat.server.recovery;
 
 import io.fedcat.model.cluster.Member;
+import io.fedcat.server.disk.Generations;
+import io.fedcat.server.disk.Lineup;
 import io.fedcat.server.disk.Position;
 import java.util.List;
 import java.util.Map;
@@ -43,12 +45,33 @@ record Survey(Member self, List<Member> peers, Report own, Map<Member, Report> a
      * processes were alive at one moment, and none can have forgotten something that another has yet to learn.
      */
     boolean countsAfter(Survey previous) {
-        return !voters().isEmpty()
-                && others().allMatch(voter -> {
-                    Report now = answers.get(voter);
-                    Report before = previous.answers.get(voter);
-                    return now != null && before != null && now.startId() == before.startId();
-                });
+        return !voters().isEmpty() && others().allMatch(voter -> answeredBoth(previous, voter));
+    }
+
+    /**
+     * Whether a majority, on each side of a change, answered this round and the one before from the same processes (clause
+     * 6). They were all alive at one moment, so one of them had a good disk. An empty disk does not count, because it may
+     * belong to a removed voter that has heard nothing since.
+     */
+    boolean hasQuorumAfter(Survey previous) {
+        Lineup lineup = best().lineup();
+        return !lineup.current().isEmpty()
+                && Stream.of(lineup.current(), lineup.outgoing())
+                        .allMatch(side -> side.isEmpty()
+                                || side.stream()
+                                                .filter(voter -> countsInQuorum(previous, voter))
+                                                .count()
+                                        > side.size() / 2);
+    }
+
+    /** All that anyone who answered knows of the members' witnesses. */
+    Generations generations() {
+        return reports().map(Report::generations).reduce(Generations.NONE, Generations::merge);
+    }
+
+    /** Whether this node's own disk, and every disk that answered, holds this generation of this node's witness. */
+    boolean allRecorded(long generation) {
+        return reports().allMatch(report -> report.generations().get(self.name()) >= generation);
     }
 
     /** Whether most of these nodes answered, and were cleared. Then one of them holds each committed entry. */
@@ -58,6 +81,17 @@ record Survey(Member self, List<Member> peers, Report own, Map<Member, Report> a
                         && names.contains(answer.getKey().name()))
                 .count();
         return cleared > names.size() / 2;
+    }
+
+    private boolean countsInQuorum(Survey previous, Member voter) {
+        Report answer = answers.get(voter);
+        return voter.equals(self) || (answer != null && !answer.voters().isEmpty() && answeredBoth(previous, voter));
+    }
+
+    private boolean answeredBoth(Survey previous, Member voter) {
+        Report now = answers.get(voter);
+        Report before = previous.answers.get(voter);
+        return now != null && before != null && now.startId() == before.startId();
     }
 
     /**

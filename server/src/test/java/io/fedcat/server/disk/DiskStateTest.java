@@ -33,7 +33,7 @@ class DiskStateTest {
 
         disk.snapshotStored(new Position(3, 100), Lineup.of(voters(3)));
 
-        assertThat(disk.view()).isEqualTo(new DiskState.View(0, new Position(3, 130), voters(4)));
+        assertThat(disk.view()).isEqualTo(new DiskState.View(0, new Position(3, 130), voters(4), Lineup.of(voters(4))));
     }
 
     @Test

@@ -9,6 +9,7 @@ import io.fedcat.model.cluster.NodeStatus;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.server.disk.DiskState;
+import io.fedcat.server.disk.GenerationStore;
 import io.fedcat.server.disk.Position;
 import io.fedcat.server.gate.Gate;
 import io.fedcat.server.gate.Witness;
@@ -38,7 +39,7 @@ class LookoutTest implements Network, Candidacy {
     @Test
     void aLeaderThatDiesBeforeItsFirstLookIsNotWaitedFor(@TempDir Path directory) throws IOException {
         try (Witness witness = Witness.at(directory.resolve("witness"))) {
-            DiskState disk = new DiskState(List.of(DEAD, ALLY, SELF), new Gate(witness));
+            DiskState disk = new DiskState(List.of(DEAD, ALLY, SELF), new Gate(witness, GenerationStore.in(directory)));
             disk.termStored(TERM);
             NodeConfig config = Json.read(
                     Json.write(Map.of("cluster", "test", "member", SELF, "data_dir", "unused")), NodeConfig.class);

@@ -24,14 +24,14 @@ class WitnessTest {
     @BeforeEach
     void promise(@TempDir Path directory) throws IOException {
         file = directory.resolve("witness");
-        Witness.at(file).raise(8, HIGH, HIGH);
+        Witness.at(file).write(new Witness.Promises(2, 8, HIGH, HIGH));
     }
 
     @Test
-    void onlyWhatWasAcknowledgedCanFall() throws IOException {
-        Witness.at(file).raise(3, LOW, LOW);
+    void aWitnessHoldsWhatWasWrittenLast() throws IOException {
+        Witness.at(file).write(new Witness.Promises(2, 9, HIGH, LOW));
 
-        assertThat(Witness.at(file).read()).contains(new Witness.Promises(8, HIGH, LOW));
+        assertThat(Witness.at(file).read()).contains(new Witness.Promises(2, 9, HIGH, LOW));
     }
 
     @Test

@@ -12,6 +12,7 @@ import io.fedcat.server.barrier.Confirmer;
 import io.fedcat.server.barrier.VoterRounds;
 import io.fedcat.server.disk.DataDirectory;
 import io.fedcat.server.disk.DiskState;
+import io.fedcat.server.disk.GenerationStore;
 import io.fedcat.server.disk.Position;
 import io.fedcat.server.election.Candidacy;
 import io.fedcat.server.election.Lookout;
@@ -86,7 +87,7 @@ final class Voter {
         directory = DataDirectory.open(config);
         peers = new Peers(config);
         witness = Witness.at(config.witnessFile());
-        gate = new Gate(witness);
+        gate = new Gate(witness, GenerationStore.in(directory.subdirectory("gate")));
         disk = new DiskState(directory.founders(), gate);
         raft = RaftNode.start(config, directory, disk, gate, peers, new Tail());
         Confirmer confirmer = new Confirmer(config.member(), peers, gate, disk, raft.machine());
@@ -95,7 +96,7 @@ final class Voter {
         candidacy = new RaftCandidacy(raft, gate, config.member());
         lookout = new Lookout(config, peers, disk, candidacy);
         gate.start(disk.term(), disk.position(), false);
-        gate.learn(leastTerm, Position.NONE);
+        gate.open(1, leastTerm, Position.NONE);
         peers.listen(Map.of(
                 Verb.RAFT,
                 this::receive,
@@ -184,8 +185,10 @@ final class Voter {
 
     private CompletableFuture<byte[]> receive(Member sender, byte[] request) {
         return tap.receive(
-                        RaftCodec.decode(request),
-                        () -> raft.inbox().receive(sender, request).thenApply(RaftCodec::decode))
-                .thenApply(RaftCodec::encode);
+                        RaftCodec.decode(request).message(),
+                        () -> raft.inbox()
+                                .receive(sender, request)
+                                .thenApply(reply -> RaftCodec.decode(reply).message()))
+                .thenApply(reply -> RaftCodec.encode(reply, gate.generations().stored()));
     }
 }

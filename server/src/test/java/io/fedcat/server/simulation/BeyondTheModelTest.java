@@ -22,7 +22,8 @@ class BeyondTheModelTest extends Scene {
     @Test
     void aVoterWhoseWitnessShowsALossCastsNoVoteEvenForTheBestLog() {
         cluster.establish(west, all);
-        pivot.restoreOldest().start();
+        pivot.restoreOldest();
+        resumePivot();
 
         assertCannotWin(east, eastMajority);
         assertHeals();
@@ -102,8 +103,25 @@ class BeyondTheModelTest extends Scene {
         assertThat(west.disk().log().size()).isEqualTo(3);
 
         west.kill().start();
+        cluster.survey(west, without(all, east));
 
         assertThat(west.gate().isCleared()).isTrue();
+    }
+
+    @Test
+    void aKillBetweenATruncationAndTheNextAppendDoesNotBlockAMajority() {
+        cluster.establish(west, all);
+        west.raft().write();
+        cluster.replicate(west, List.of());
+        cluster.campaign(east, eastMajority);
+        west.killAfterTruncating();
+        cluster.replicate(east, List.of(west));
+        assertThat(west.isUp()).isFalse();
+        eastSide.forEach(Node::kill);
+
+        west.start();
+
+        assertThat(cluster.resumes()).isTrue();
     }
 
     @Test
@@ -165,7 +183,7 @@ class BeyondTheModelTest extends Scene {
         forget(pivot);
         spare.powerOff().restore(Disk.EMPTY).start();
 
-        for (int round = 0; round < 3; round++) {
+        for (int round = 0; round < Cluster.ROUNDS_TO_OPEN; round++) {
             cluster.round(spare, List.of(pivot));
             cluster.exchange(Wire.Kind.CONFIRM, spare, all);
         }
@@ -185,11 +203,11 @@ class BeyondTheModelTest extends Scene {
         changeVoters(List.of(west, east));
 
         west.restore(alone).start();
+        cluster.survey(west, List.of());
         assertCannotWin(west, List.of());
 
         west.powerOff().start();
-        cluster.round(west, List.of());
-        cluster.round(west, List.of());
+        cluster.survey(west, List.of());
         assertCannotWin(west, List.of());
     }
 

@@ -73,6 +73,7 @@ class ChangingVotersTest {
         change(with(founders, spare));
         send(a, spare);
         a.kill().start();
+        survey(a, b, c);
         Disk before = b.disk();
 
         spare.raft().campaign();
@@ -110,8 +111,10 @@ class ChangingVotersTest {
         send(a, spare);
 
         spare.powerOff().restore(Disk.EMPTY).start();
-        cluster.round(spare, List.of(d));
-        cluster.exchange(CONFIRM, spare, founders);
+        for (int round = 0; round < Cluster.ROUNDS_TO_OPEN; round++) {
+            cluster.round(spare, List.of(d));
+            cluster.exchange(CONFIRM, spare, founders);
+        }
 
         assertThat(spare.gate().isOpen()).isFalse();
     }
@@ -156,6 +159,63 @@ class ChangingVotersTest {
         assertThat(a.gate().isOpen()).isFalse();
     }
 
+    /** Only the log can tell the newcomer, since B was not there to be asked when it joined. */
+    @Test
+    void aNewcomerKnowsOfAWitnessThatWasReplacedBeforeItJoined() {
+        found(3);
+        b.moveTo(1).start();
+        survey(b, a, c);
+        b.kill();
+        for (List<Node> voters : List.of(List.of(a, b, c, spare), List.of(a, b, spare))) {
+            assertThat(cluster.resumes()).isTrue();
+            change(voters);
+        }
+        assertThat(cluster.resumes()).isTrue();
+
+        b.restore(b.moveTo(0).diskWhenItLeft()).start();
+        survey(b, spare);
+
+        assertThat(b.gate().isOpen()).isFalse();
+    }
+
+    @Test
+    void aVoterThatSleptThroughAChangeResumesWithTheNewcomerAlone() {
+        found(3);
+        b.kill();
+        for (List<Node> voters : List.of(List.of(a, b, c, spare), List.of(a, b, spare))) {
+            assertThat(cluster.resumes()).isTrue();
+            change(voters);
+        }
+        assertThat(cluster.resumes()).isTrue();
+        c.erase();
+        a.kill();
+
+        spare.start();
+        b.start();
+
+        assertThat(cluster.resumes()).isTrue();
+    }
+
+    @Test
+    void aFormerVoterThatWasErasedDoesNotConfirmAWitnessFromItsDays() {
+        found(3);
+        b.kill();
+        for (List<Node> voters : List.of(List.of(a, b, c, spare), List.of(a, b, spare))) {
+            assertThat(cluster.resumes()).isTrue();
+            change(voters);
+        }
+        assertThat(cluster.resumes()).isTrue();
+        c.erase();
+        b.moveTo(1).start();
+        survey(b, a, spare);
+        c.start();
+
+        b.restore(b.moveTo(0).diskWhenItLeft()).start();
+        survey(b, c);
+
+        assertThat(b.gate().isOpen()).isFalse();
+    }
+
     /** Leaves {@code a} leading, and the spare node caught up. */
     private void found(int voters) {
         cluster = new Cluster(voters, 2, witnesses);
@@ -183,8 +243,6 @@ class ChangingVotersTest {
     }
 
     private void survey(Node asker, Node... answering) {
-        for (int round = 0; round < 3; round++) {
-            cluster.round(asker, List.of(answering));
-        }
+        cluster.survey(asker, List.of(answering));
     }
 }

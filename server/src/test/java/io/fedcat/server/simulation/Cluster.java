@@ -24,6 +24,9 @@ final class Cluster {
     /** Enough for each of seven nodes to try several elections. */
     private static final int PATIENCE_STEPS = 200;
 
+    /** Two rounds to choose a generation, two that show it recorded, and one more to learn who the voters are. */
+    static final int ROUNDS_TO_OPEN = 5;
+
     final List<Node> nodes = new ArrayList<>();
     final Ledger ledger = new Ledger();
     final Wire wire = new Wire(member -> node(member).running());
@@ -103,8 +106,13 @@ final class Cluster {
 
     /** As many rounds as it takes to open, if all the voters are up. */
     void survey(Node asker) {
-        for (int round = 0; round < 3; round++) {
-            round(asker, nodes);
+        survey(asker, nodes);
+    }
+
+    /** As many rounds as it takes to open, if the answers of these nodes are enough. */
+    void survey(Node asker, List<Node> answering) {
+        for (int round = 0; round < ROUNDS_TO_OPEN; round++) {
+            round(asker, answering);
         }
     }
 

@@ -100,7 +100,8 @@ class CounterExamplesTest extends Scene {
         pivot.powerOff().start();
         westSide.forEach(node -> node.powerOff().restoreOldest().start());
         cluster.survey(pivot);
-        pivot.restoreOldest().start();
+        pivot.restoreOldest();
+        resumePivot();
 
         assertCannotWin(east, eastMajority);
     }
@@ -119,6 +120,7 @@ class CounterExamplesTest extends Scene {
     @Test
     void answersToEarlierRoundsDoNotMakeUpForSilence() {
         pivot.powerOff().start();
+        announceGeneration(pivot);
 
         for (List<Node> answering : List.of(all, westSide, eastSide, all)) {
             cluster.round(pivot, answering);
@@ -134,9 +136,7 @@ class CounterExamplesTest extends Scene {
         cluster.campaign(west, List.of(pivot));
         pivot.powerOff().restoreOldest().start();
 
-        for (int round = 0; round < 3; round++) {
-            cluster.round(pivot, without(all, west));
-        }
+        cluster.survey(pivot, without(all, west));
         cluster.campaign(east, eastMajority);
 
         assertThat(east.leads()).isFalse();
@@ -150,6 +150,7 @@ class CounterExamplesTest extends Scene {
         cluster.campaign(west, westMajority);
         cluster.replicate(west, List.of(pivot));
         pivot.powerOff().restoreOldest().start();
+        announceGeneration(pivot);
         cluster.round(pivot, all);
 
         pivot.process().waitAWhile();
@@ -168,6 +169,7 @@ class CounterExamplesTest extends Scene {
         cluster.campaign(west, westMajority);
         pivot.powerOff().restoreOldest().start();
         pivot.kill().start();
+        cluster.survey(pivot, eastSide);
 
         cluster.campaign(east, eastMajority);
 
@@ -178,7 +180,8 @@ class CounterExamplesTest extends Scene {
     @Test
     void theWitnessRemembersTheTerm() {
         cluster.campaign(west, westMajority);
-        pivot.restoreOldest().start();
+        pivot.restoreOldest();
+        resumePivot();
 
         cluster.campaign(east, eastMajority);
 
@@ -190,7 +193,7 @@ class CounterExamplesTest extends Scene {
     void theWitnessRemembersTheFloor() {
         cluster.establish(west, westMajority);
         forget(pivot);
-        pivot.kill().start();
+        resumePivot();
 
         assertCannotWin(east, eastMajority);
         assertHeals();
@@ -225,5 +228,11 @@ class CounterExamplesTest extends Scene {
         west.powerOff().restoreOldest();
 
         assertHeals();
+    }
+
+    /** Two rounds from here, the node can open. */
+    private void announceGeneration(Node node) {
+        cluster.round(node, all);
+        cluster.round(node, all);
     }
 }

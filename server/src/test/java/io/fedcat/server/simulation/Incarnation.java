@@ -68,7 +68,7 @@ final class Incarnation implements Network {
         this.ledger = ledger;
         loop.freezeTime();
         witness = Witness.at(config.witnessFile());
-        gate = new Gate(witness);
+        gate = new Gate(witness, Storage.generationsOn(disks));
         disk = new DiskState(disks.get(disks.size() - 1).founders(), gate);
         machine = new Machine(config.member(), () -> nanos);
         recount = new Recount(self, this, disk);

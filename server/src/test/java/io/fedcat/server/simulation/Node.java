@@ -9,10 +9,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A machine: its disk and every backup of it, its witness, and the process that may be running on it. */
+/** A member: its disk and every backup of it, its witness on each host, and the process that may be running. */
 final class Node {
     final Member member;
 
@@ -22,6 +24,13 @@ final class Node {
     private final List<Disk> disks = new ArrayList<>();
     private @Nullable Incarnation running;
     private boolean wentBack;
+    private int host;
+
+    /** The contents of the witnesses that it has left on other hosts. */
+    private final Map<Integer, byte[]> leftBehind = new HashMap<>();
+
+    /** How many states its disk had been in when it left each host. */
+    private final Map<Integer, Integer> disksWhenLeft = new HashMap<>();
 
     Node(NodeConfig config, Disk first, Wire wire, Ledger ledger) {
         this.member = config.member();
@@ -91,6 +100,33 @@ final class Node {
         return this;
     }
 
+    /** Reschedules it, with its disk. It begins on host 0. */
+    Node moveTo(int newHost) {
+        kill();
+        try {
+            if (Files.exists(config.witnessFile())) {
+                leftBehind.put(host, Files.readAllBytes(config.witnessFile()));
+            }
+            disksWhenLeft.put(host, disks.size());
+            byte[] found = leftBehind.remove(newHost);
+            Files.write(config.witnessFile(), found == null ? new byte[0] : found);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        host = newHost;
+        return this;
+    }
+
+    /** The disk with which it last left its present host. The witness there cannot tell that this disk is old. */
+    Disk diskWhenItLeft() {
+        return disks.get(disksWhenLeft.getOrDefault(host, disks.size()) - 1);
+    }
+
+    /** Has its next truncation of the log be its last act, as if it were killed before the append that follows. */
+    void killAfterTruncating() {
+        raft().killAfterTruncating(this::kill);
+    }
+
     Node restore(Disk backup) {
         kill();
         disks.add(backup);
@@ -107,6 +143,7 @@ final class Node {
     void erase() {
         powerOff();
         disks.clear();
+        disksWhenLeft.clear();
         disks.add(Disk.EMPTY);
         wentBack = false;
     }

@@ -3,6 +3,7 @@ package io.fedcat.server.simulation;
 import io.fedcat.catalog.Command;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.error.CatalogException;
+import io.fedcat.server.disk.Generations;
 import io.fedcat.server.disk.Lineup;
 import io.fedcat.server.disk.Position;
 import io.fedcat.server.state.Leadership;
@@ -16,6 +17,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Plain Raft, which trusts its disk. Each message goes through the gate, on the way out and on the way in. */
 final class Raft {
@@ -26,6 +28,9 @@ final class Raft {
     }
 
     private record Reply(long term, boolean granted) {}
+
+    /** A reply, with the generations that every Raft message carries. */
+    private record Envelope(Reply reply, Generations generations) {}
 
     private final Incarnation node;
     private final Storage storage;
@@ -42,6 +47,7 @@ final class Raft {
     private int committed;
     private int applied;
     private int ownApplied;
+    private @Nullable Runnable killAfterTruncating;
 
     Raft(Incarnation node, Storage storage, Wire wire, Ledger ledger) {
         this.node = node;
@@ -64,9 +70,11 @@ final class Raft {
     }
 
     Lineup voters() {
-        return log.size() == 0
-                ? Lineup.of(storage.now().founders())
-                : log.at(log.size()).voters();
+        return storage.now().with(log).voters();
+    }
+
+    void killAfterTruncating(Runnable kill) {
+        killAfterTruncating = kill;
     }
 
     void campaign() {
@@ -194,6 +202,10 @@ final class Raft {
         }
         follow(term);
         if (!log.startsWith(sent)) {
+            if (storage.truncateFor(sent) && killAfterTruncating != null) {
+                killAfterTruncating.run();
+                return new Reply(0, false);
+            }
             log = sent;
             sync();
         }
@@ -203,14 +215,21 @@ final class Raft {
 
     private void send(Wire.Kind kind, Member to, Function<Raft, Reply> request, Runnable ifGranted) {
         long term = term();
-        Consumer<Reply> onReply = reply -> {
+        Generations sent = node.gate.generations().stored();
+        Consumer<Envelope> onReply = envelope -> {
+            node.gate.generations().record(envelope.generations);
+            Reply reply = envelope.reply;
             if (reply.term > term()) {
                 follow(reply.term);
             } else if (reply.granted && term == term()) {
                 ifGranted.run();
             }
         };
-        Function<Incarnation, Optional<Reply>> handler = other -> Optional.of(request.apply(other.raft));
+        Function<Incarnation, Optional<Envelope>> handler = other -> {
+            other.gate.generations().record(sent);
+            return Optional.of(new Envelope(
+                    request.apply(other.raft), other.gate.generations().stored()));
+        };
         if (!node.recount.isNeeded()) {
             wire.call(kind, node, to, handler, onReply, () -> {});
             return;

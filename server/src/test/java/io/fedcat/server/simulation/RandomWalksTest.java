@@ -16,12 +16,22 @@ class RandomWalksTest {
     @ParameterizedTest(name = "{0} founders")
     @ValueSource(ints = {1, 2, 3, 4, 5})
     void noPromiseBreaksAndServiceResumes(int founders, @TempDir Path witnesses) {
+        walk(founders, false, witnesses);
+    }
+
+    @ParameterizedTest(name = "{0} founders")
+    @ValueSource(ints = {1, 2, 3, 4, 5})
+    void noPromiseBreaksWhileVotersChangeHosts(int founders, @TempDir Path witnesses) {
+        walk(founders, true, witnesses);
+    }
+
+    private static void walk(int founders, boolean movesHosts, Path witnesses) {
         long reads = 0;
         long leaderlessReads = 0;
         long badDisks = 0;
         long voterChanges = 0;
         for (long seed = 0; seed < WALKS; seed++) {
-            Walk walk = new Walk(seed, founders, witnesses);
+            Walk walk = new Walk(seed, founders, movesHosts, witnesses);
             try {
                 walk.run();
                 assertResumes(walk.cluster, seed % 3 == 0);

@@ -60,7 +60,7 @@ class ReadRoundsTest extends Scene {
         cluster.read(east, eastMajority);
         cluster.read(east, eastMajority);
         cluster.read(west, westMajority);
-        pivot.kill().start();
+        resumePivot();
         cluster.read(west, westMajority);
 
         assertHeals();

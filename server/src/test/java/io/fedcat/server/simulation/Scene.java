@@ -57,6 +57,13 @@ abstract class Scene {
         cluster.survey(node);
     }
 
+    /** Starts the pivot, which must open on its witness, since only the east side answers it. */
+    void resumePivot() {
+        pivot.start();
+        cluster.survey(pivot, eastSide);
+        assertThat(pivot.gate().isOpen()).as("the pivot opens on its witness").isTrue();
+    }
+
     /** It tries in one term after another, since the earlier ones may be refused for their term alone. */
     void assertCannotWin(Node candidate, List<Node> helpers) {
         for (int attempt = 0; attempt < 4; attempt++) {

@@ -2,6 +2,7 @@ package io.fedcat.server.simulation;
 
 import io.fedcat.model.cluster.Member;
 import io.fedcat.server.disk.DiskState;
+import io.fedcat.server.disk.GenerationStore;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,13 @@ final class Storage {
         state.termStored(now().term());
     }
 
+    static GenerationStore generationsOn(List<Disk> disks) {
+        return new GenerationStore(
+                disks.get(disks.size() - 1).generations(),
+                generations -> disks.add(disks.get(disks.size() - 1).with(generations)),
+                Runnable::run);
+    }
+
     Disk now() {
         return disks.get(disks.size() - 1);
     }
@@ -28,12 +36,20 @@ final class Storage {
         state.termStored(term);
     }
 
-    void store(Log log) {
+    /** Drops the entries that conflict with this log, and tells whether there were any. */
+    boolean truncateFor(Log log) {
         int shared = log.sharedWith(now().log());
-        if (shared < now().log().size()) {
-            state.logEndsAt(log.upTo(shared).end());
-            disks.add(now().with(log.upTo(shared)));
+        if (shared == now().log().size()) {
+            return false;
         }
+        state.logEndsAt(log.upTo(shared).end());
+        disks.add(now().with(log.upTo(shared)));
+        return true;
+    }
+
+    void store(Log log) {
+        truncateFor(log);
+        int shared = now().log().size();
         if (shared < log.size()) {
             disks.add(now().with(log));
             reportEntriesAfter(shared);

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 /** One run of random events. The seed also draws how likely each kind is, so that runs differ in character. */
 final class Walk {
     private static final int STEPS = 1500;
+    private static final int HOSTS = 3;
 
     final Cluster cluster;
     final List<Incarnation.Read> reads = new ArrayList<>();
@@ -24,6 +25,7 @@ final class Walk {
     int voterChanges;
 
     private final SplittableRandom random;
+    private final boolean movesHosts;
     private final List<Consumer<Node>> events = new ArrayList<>();
 
     /** Nodes whose messages are held up for now. */
@@ -35,7 +37,9 @@ final class Walk {
     /** The voters once the change under way has finished; the same if there is none. */
     private List<Member> coming;
 
-    Walk(long seed, int voters, Path witnesses) {
+    /** @param movesHosts whether nodes also change hosts, and are killed between a truncation and the next append */
+    Walk(long seed, int voters, boolean movesHosts, Path witnesses) {
+        this.movesHosts = movesHosts;
         random = new SplittableRandom(seed);
         cluster = new Cluster(voters, Math.max(1, 3 - voters), witnesses);
         settled = cluster.nodes.get(0).disk().founders();
@@ -55,6 +59,11 @@ final class Walk {
         allowLeaders(10, 50, node -> node.raft().apply());
         allowLeaders(30, 80, this::replicate);
         allowLeaders(0, seed % 2 == 0 ? 0 : 20, this::changeVoters);
+        if (movesHosts) {
+            allow(1, 6, node -> node.moveTo(random.nextInt(HOSTS)));
+            allow(1, 8, this::returnWithOldDisk);
+            allowIfUp(0, 8, Node::killAfterTruncating);
+        }
     }
 
     void run() {
@@ -103,16 +112,40 @@ final class Walk {
     }
 
     /** Within what is promised: a minority of the voters at most, both before and after a change. */
-    private void goBack(Node node) {
+    private boolean mayGoBack(Node node) {
         List<Node> bad = Scene.with(bad(), node);
         boolean votes = settled.contains(node.member) || coming.contains(node.member);
-        if (!votes || !isMinority(bad, settled) || !isMinority(bad, coming)) {
+        return votes && isMinority(bad, settled) && isMinority(bad, coming);
+    }
+
+    private void returnWithOldDisk(Node node) {
+        if (mayGoBack(node)) {
+            restore(node, node.moveTo(random.nextInt(HOSTS)).diskWhenItLeft());
+        }
+    }
+
+    private void goBack(Node node) {
+        if (!mayGoBack(node)) {
             return;
         }
         List<Disk> backups = node.backups();
         int age = Math.min(random.nextInt(1 << random.nextInt(1, 6)), backups.size() - 1);
-        crash(node).restore(random.nextInt(5) == 0 ? Disk.EMPTY : backups.get(backups.size() - 1 - age));
-        badDisks++;
+        restore(crash(node), random.nextInt(5) == 0 ? Disk.EMPTY : backups.get(backups.size() - 1 - age));
+    }
+
+    private void restore(Node node, Disk backup) {
+        if (!movesHosts || !isUndetectable(node, backup)) {
+            node.restore(backup);
+            badDisks++;
+        }
+    }
+
+    /**
+     * The limits of promise 9.8. With a former host's witness, a disk must not go back to when its voter was alone, nor
+     * meet a removed voter that has not been erased yet.
+     */
+    private boolean isUndetectable(Node node, Disk backup) {
+        return backup.voters().all().equals(List.of(node.member)) || !coming.containsAll(settled);
     }
 
     /** Mostly when no leader is heard from, or hardly anything would ever be committed. */

@@ -24,6 +24,8 @@ final class DiskFaults {
 
     private static final Duration TIME_TO_ELECT = Duration.ofSeconds(2);
 
+    private static final int HOSTS = 3;
+
     private final Operator operator;
     private final Victims victims;
     private final Progress progress;
@@ -50,6 +52,12 @@ final class DiskFaults {
         return List.of(
                 new Fault("old-disk-while-adding", Fault.Reach.ALONE, episode -> forgetChange(episode, true)),
                 new Fault("old-disk-while-removing", Fault.Reach.ALONE, episode -> forgetChange(episode, false)));
+    }
+
+    List<Fault> ofHosts() {
+        return List.of(
+                new Fault("change-host", Fault.Reach.MINORITY, this::changeHost),
+                new Fault("former-host-decides", Fault.Reach.ALONE, this::formerHostDecides));
     }
 
     Fault fullDisk() {
@@ -105,12 +113,7 @@ final class DiskFaults {
         List<LocalNode> savers = voters.subList(victims.minority(), voters.size());
         LocalNode forgetful = savers.get(0);
         Path copy = copyDisk(forgetful);
-        operator.cluster().network().isolate(behind);
-        progress.demandService(Promise.MAJORITY_SERVES, "without " + behind);
-        Pace.sleep(FALLING_BEHIND);
-
-        savers.forEach(LocalNode::kill);
-        savers.subList(1, savers.size()).forEach(node -> episode.onHealing(node::start));
+        saveWithoutAndKill(behind, savers, episode);
         if (empty) {
             forgetful.wipe();
         } else {
@@ -121,6 +124,68 @@ final class DiskFaults {
         Operator.awaitAnswer(forgetful);
         Pace.sleep(TIME_TO_ELECT);
         return Episode.Blow.stranding(operator.cluster().nodes(), detail);
+    }
+
+    /** A voter is rescheduled. Half the time it soon returns to the witness that it left, with the disk of then or of now. */
+    private Optional<Episode.Blow> changeHost(Episode episode) {
+        return victims.takeDisk(episode).flatMap(node -> {
+            int former = node.host();
+            Path copy = leaveHost(node, episode);
+            if (episode.random().nextBoolean()) {
+                return Episode.Blow.of(node + " moves to host " + node.host());
+            }
+            Operator.awaitAnswer(node);
+            Pace.sleep(FALLING_BEHIND);
+            node.kill();
+            node.moveToHost(former);
+            boolean old = episode.random().nextBoolean();
+            if (old) {
+                node.restoreDisk(copy);
+            }
+            node.start();
+            return Episode.Blow.of(node + " returns to host " + former + (old ? " with its old disk" : ""));
+        });
+    }
+
+    /** As {@link #forgetfulMajority}, but the old disk meets a witness of its own age, on the host that the voter left. */
+    private Optional<Episode.Blow> formerHostDecides(Episode episode) {
+        List<LocalNode> voters = victims.inOrder(episode);
+        List<LocalNode> behind = voters.subList(0, victims.minority());
+        List<LocalNode> savers = voters.subList(victims.minority(), voters.size());
+        LocalNode returning = savers.get(0);
+        int former = returning.host();
+        Path copy = leaveHost(returning, episode);
+        if (!operator.recover()) {
+            return Optional.empty();
+        }
+        saveWithoutAndKill(behind, savers, episode);
+        returning.moveToHost(former);
+        returning.restoreDisk(copy);
+        operator.cluster().network().heal();
+        returning.start();
+        Operator.awaitAnswer(returning);
+        Pace.sleep(TIME_TO_ELECT);
+        return Episode.Blow.stranding(
+                operator.cluster().nodes(), returning + " returns to host " + former + " and joins " + behind);
+    }
+
+    /** Restarts a voter on another host, and returns a copy of the disk with which it left. */
+    private Path leaveHost(LocalNode node, Episode episode) {
+        node.kill();
+        Path copy = keep(node, node.copyDisk());
+        node.moveToHost((node.host() + episode.random().nextInt(1, HOSTS)) % HOSTS);
+        node.start();
+        return copy;
+    }
+
+    /** Has a bare majority save commits, and kills it. The caller restarts the first of the savers. */
+    private void saveWithoutAndKill(List<LocalNode> behind, List<LocalNode> savers, Episode episode) {
+        operator.cluster().network().isolate(behind);
+        progress.demandService(Promise.MAJORITY_SERVES, "without " + behind);
+        Pace.sleep(FALLING_BEHIND);
+
+        savers.forEach(LocalNode::kill);
+        savers.subList(1, savers.size()).forEach(node -> episode.onHealing(node::start));
     }
 
     /**
@@ -221,6 +286,10 @@ final class DiskFaults {
         node.freeze();
         Path copy = node.copyDisk();
         node.thaw();
+        return keep(node, copy);
+    }
+
+    private Path keep(LocalNode node, Path copy) {
         Optional.ofNullable(copies.put(node, copy)).ifPresent(Directories::delete);
         return copy;
     }

@@ -79,6 +79,7 @@ public final class Nemesis {
         onRequest.addAll(new ZoneFaults(operator, progress).all());
         onRequest.addAll(new Ordeals(operator, victims, progress, recorder).all());
         onRequest.addAll(new PartialFailures(operator, victims, progress, recorder).all());
+        onRequest.addAll(disks.ofHosts());
     }
 
     /** Adds the brief faults. Deals these kinds, or if none is named, the brief ones and those that replace a leader. */
