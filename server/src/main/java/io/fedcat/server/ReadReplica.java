@@ -1,6 +1,7 @@
 package io.fedcat.server;
 
 import io.fedcat.model.cluster.NodeConfig;
+import io.fedcat.server.audit.Auditor;
 import io.fedcat.server.barrier.Barrier;
 import io.fedcat.server.feed.Subscription;
 import io.fedcat.server.history.RemoteHistory;
@@ -54,6 +55,7 @@ final class ReadReplica {
                         watch));
         roster.start(node::status);
         subscription.start();
+        new Auditor(config.member(), peers, machine, roster::voters, 0).start();
         barrier.keepUpWhileIdle();
         LOG.info(
                 "{} of cluster {} is listening at {}, as a read replica",

@@ -3,6 +3,7 @@ package io.fedcat.server;
 import static java.util.Map.entry;
 
 import io.fedcat.model.cluster.NodeConfig;
+import io.fedcat.server.audit.Auditor;
 import io.fedcat.server.barrier.Barrier;
 import io.fedcat.server.barrier.Confirmer;
 import io.fedcat.server.barrier.VoterRounds;
@@ -65,6 +66,12 @@ final class Server {
 
         Tail tail = new Tail();
         RaftNode raft = RaftNode.start(config, directory, disk, gate, peers, tail);
+        Auditor auditor = new Auditor(
+                config.member(),
+                peers,
+                raft.machine(),
+                disk::voters,
+                disk.position().index());
         Confirmer confirmer = new Confirmer(config.member(), peers, gate, disk, raft.machine());
         Recovery recovery = new Recovery(config, peers, gate, disk, confirmer);
         VoterRounds rounds = new VoterRounds(config.member(), confirmer, raft.machine(), raft.inbox()::learnCommit);
@@ -86,6 +93,7 @@ final class Server {
         peers.listen(Map.ofEntries(
                 entry(Verb.RAFT, raft.inbox()::receive),
                 entry(Verb.CONFIRM, confirmer::answer),
+                entry(Verb.AUDIT, auditor::answer),
                 entry(Verb.LOOK, lookout::answer),
                 entry(Verb.REPORT, recovery::answer),
                 entry(Verb.SUBMIT, forwarder::receiveSubmission),
@@ -98,6 +106,7 @@ final class Server {
                 entry(Verb.HEALTH, health::answer),
                 entry(Verb.RELAY, new Relay(peers, disk::voters)::answer)));
         recovery.start();
+        auditor.start();
         lookout.start();
         DiskProbe.start(Path.of(config.dataDir()), disk.health());
         health.start();

@@ -2,8 +2,8 @@ package io.fedcat.server.barrier;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.fedcat.catalog.Catalog;
 import io.fedcat.server.state.Applied;
+import io.fedcat.server.state.Checkpoint;
 import io.fedcat.server.state.Machine;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
@@ -21,14 +21,14 @@ public final class Barrier {
 
     private static final long IDLE_CHECK_MS = 50;
 
-    private record Confirmed(long round, long index) {}
+    private record Confirmed(long round, long index, long hash) {}
 
     private final EventLoop loop;
     private final Planner planner;
     private final Machine machine;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private volatile long passed;
-    private volatile Applied fresh = new Applied(0, Catalog.EMPTY);
+    private volatile Applied fresh = Applied.NOTHING;
 
     /** Rounds that wait for this node to apply what they confirmed. Guarded by this. */
     private final Deque<Confirmed> unapplied = new ArrayDeque<>();
@@ -79,13 +79,14 @@ public final class Barrier {
         listeners.add(listener);
     }
 
-    private void confirmed(long round, long index) {
+    private void confirmed(long round, Checkpoint checkpoint) {
+        long index = checkpoint.index();
         synchronized (this) {
             // A round with an index no higher makes the earlier ones pointless, which keeps this queue short.
             while (!unapplied.isEmpty() && unapplied.getLast().index >= index && unapplied.getLast().round < round) {
                 unapplied.removeLast();
             }
-            unapplied.add(new Confirmed(round, index));
+            unapplied.add(new Confirmed(round, index, checkpoint.hash()));
         }
         pass();
     }
@@ -111,7 +112,8 @@ public final class Barrier {
             if (confirmed == null) {
                 // This node has only later catalogs. Another round will find one of them revealed.
                 ticket();
-            } else {
+            } else if (confirmed.index() > oldest.index || confirmed.hash() == oldest.hash) {
+                // With another hash the round never passes, and the auditor finds out which node has diverged.
                 fresh = confirmed;
                 passed = Math.max(passed, oldest.round);
             }

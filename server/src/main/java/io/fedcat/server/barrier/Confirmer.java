@@ -9,6 +9,7 @@ import io.fedcat.server.disk.Position;
 import io.fedcat.server.gate.Gate;
 import io.fedcat.server.peer.Network;
 import io.fedcat.server.peer.Verb;
+import io.fedcat.server.state.Applied;
 import io.fedcat.server.state.Leadership;
 import io.fedcat.server.state.Machine;
 import java.util.ArrayList;
@@ -36,6 +37,7 @@ public final class Confirmer {
 
     private final Map<Member, Integer> owed = new HashMap<>();
     private Position newestRevealed = Position.NONE;
+    private long newestRevealedHash;
 
     public Confirmer(Member self, Network peers, Gate gate, DiskState disk, Machine machine) {
         this.self = self;
@@ -108,6 +110,7 @@ public final class Confirmer {
     private Confirmation remember(Confirmation confirmation) {
         if (newestRevealed.isBehind(confirmation.revealed())) {
             newestRevealed = confirmation.revealed();
+            newestRevealedHash = confirmation.hash();
         }
         return confirmation;
     }
@@ -119,7 +122,7 @@ public final class Confirmer {
         DiskState.View view = disk.view();
         Standing own = standing(cleared, view);
         boolean settled = own.logEnd().equals(newestRevealed);
-        Tally tally = new Tally(settled ? own.logEnd() : Position.NONE, names(view.voters()));
+        Tally tally = new Tally(settled ? own.logEnd() : Position.NONE, newestRevealedHash, names(view.voters()));
         if (open) {
             tally.add(self.name(), own).ifPresent(result::complete);
         }
@@ -132,14 +135,20 @@ public final class Confirmer {
         long term = Math.max(view.term(), gate.leastTerm());
         Position logEnd = cleared ? view.position() : Position.NONE;
         Leadership leadership = machine.leadership();
-        return leadership != null && leadership.isEstablished() && leadership.term() == term
-                ? new Standing(
-                        term,
-                        logEnd,
-                        leadership.holdBack().revealed().index(),
-                        leadership.committedIndex(),
-                        names(leadership.voters()))
-                : new Standing(term, logEnd, 0, 0, List.of());
+        if (leadership == null
+                || !leadership.isEstablished()
+                || leadership.term() != term
+                || !machine.isCorroborated()) {
+            return new Standing(term, logEnd, 0, 0, 0, List.of());
+        }
+        Applied revealed = leadership.holdBack().revealed();
+        return new Standing(
+                term,
+                logEnd,
+                revealed.index(),
+                revealed.hash(),
+                leadership.committedIndex(),
+                names(leadership.voters()));
     }
 
     private static List<String> names(List<Member> members) {

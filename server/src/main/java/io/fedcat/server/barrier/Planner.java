@@ -3,6 +3,7 @@ package io.fedcat.server.barrier;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.fedcat.server.state.Checkpoint;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -23,7 +24,7 @@ final class Planner {
     private static final long IDLE_NANOS = MILLISECONDS.toNanos(200);
 
     interface Listener {
-        void confirmed(long round, long index);
+        void confirmed(long round, Checkpoint checkpoint);
     }
 
     private final EventLoop loop;
@@ -105,11 +106,11 @@ final class Planner {
         }
         long round = started + 1;
         started = round;
-        rounds.begin(troubled, reads.sumThenReset()).whenComplete((index, failure) -> {
+        rounds.begin(troubled, reads.sumThenReset()).whenComplete((checkpoint, failure) -> {
             if (failure == null) {
                 newestConfirmed = Math.max(newestConfirmed, round);
                 usualNanos += (Math.min(System.nanoTime() - startNanos, STALL_NANOS) - usualNanos) / 16;
-                listener.confirmed(round, index);
+                listener.confirmed(round, checkpoint);
             } else {
                 newestFailed = Math.max(newestFailed, round);
             }

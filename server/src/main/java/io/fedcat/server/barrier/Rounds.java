@@ -1,5 +1,6 @@
 package io.fedcat.server.barrier;
 
+import io.fedcat.server.state.Checkpoint;
 import java.util.concurrent.CompletableFuture;
 
 /** How a node learns which catalog it must answer from. A voter asks a majority; a read replica asks a voter. */
@@ -9,7 +10,7 @@ public interface Rounds {
      *
      * @param troubled whether the round before this one failed, or is overdue
      * @param reads about how many have come since the round before
-     * @return the index of a revealed entry, beyond which nothing had been acknowledged or served when the round began
+     * @return the checkpoint of a revealed entry, beyond which nothing had been acknowledged or served when the round began
      */
-    CompletableFuture<Long> begin(boolean troubled, long reads);
+    CompletableFuture<Checkpoint> begin(boolean troubled, long reads);
 }

@@ -12,14 +12,17 @@ import java.util.function.Predicate;
 final class Tally {
     private final Map<String, Standing> answers = new HashMap<>(8);
     private final Position settled;
+    private final long settledHash;
     private final List<String> ownVoters;
 
     /**
      * @param settled where the asker's log ends, if a leader has revealed that entry; otherwise {@link Position#NONE}
+     * @param settledHash the running hash that the leader gave for that entry
      * @param ownVoters the voters according to that log
      */
-    Tally(Position settled, List<String> ownVoters) {
+    Tally(Position settled, long settledHash, List<String> ownVoters) {
         this.settled = settled;
+        this.settledHash = settledHash;
         this.ownVoters = ownVoters;
     }
 
@@ -38,6 +41,7 @@ final class Tally {
             if (leader.leads() && isMajority(leader.voters(), voter -> voter.term() <= leader.term())) {
                 return Optional.of(new Confirmation(
                         new Position(leader.term(), leader.revealed()),
+                        leader.hash(),
                         new Position(leader.term(), leader.committed()),
                         each.getKey(),
                         leader.voters(),
@@ -58,7 +62,8 @@ final class Tally {
         boolean agreed = settled.index() > 0
                 && isMajority(ownVoters, voter -> voter.logEnd().equals(settled));
         return agreed
-                ? Optional.of(new Confirmation(settled, settled, null, ownVoters, Set.copyOf(answers.keySet())))
+                ? Optional.of(
+                        new Confirmation(settled, settledHash, settled, null, ownVoters, Set.copyOf(answers.keySet())))
                 : Optional.empty();
     }
 

@@ -3,6 +3,7 @@ package io.fedcat.server.barrier;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.server.disk.Position;
+import io.fedcat.server.state.Checkpoint;
 import io.fedcat.server.state.Machine;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -27,7 +28,7 @@ public final class VoterRounds implements Rounds {
     }
 
     @Override
-    public CompletableFuture<Long> begin(boolean troubled, long reads) {
+    public CompletableFuture<Checkpoint> begin(boolean troubled, long reads) {
         return confirmer.confirmAfter(troubled ? null : last, reads).thenApply(this::confirmed);
     }
 
@@ -36,7 +37,7 @@ public final class VoterRounds implements Rounds {
         return leftOut;
     }
 
-    private long confirmed(Confirmation confirmation) {
+    private Checkpoint confirmed(Confirmation confirmation) {
         last = confirmation;
         leftOut = !confirmation.voters().contains(self.name());
         if (leftOut) {
@@ -46,6 +47,6 @@ public final class VoterRounds implements Rounds {
         if (machine.appliedIndex() < confirmation.committed().index() && machine.leadership() == null) {
             learnCommit.accept(confirmation.committed());
         }
-        return confirmation.revealed().index();
+        return new Checkpoint(confirmation.revealed().index(), confirmation.hash());
     }
 }

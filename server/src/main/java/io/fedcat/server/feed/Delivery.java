@@ -2,6 +2,7 @@ package io.fedcat.server.feed;
 
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.server.state.Checkpoint;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -12,11 +13,11 @@ import org.jspecify.annotations.Nullable;
  * @param leader the member that it follows; empty if none
  * @param run the entries above {@code after}, which may go beyond {@code confirmed}; absent if the voter no longer has them
  */
-record Delivery(long confirmed, String leader, long after, Tail.@Nullable Run run) {
+record Delivery(Checkpoint confirmed, String leader, long after, Tail.@Nullable Run run) {
     static Delivery decode(byte[] bytes) {
         ByteReader in = new ByteReader(bytes);
         return new Delivery(
-                in.number(),
+                Checkpoint.read(in),
                 in.text(),
                 in.number(),
                 in.flag() ? new Tail.Run(in.number(), ByteBuffer.wrap(in.rest())) : null);
@@ -24,8 +25,8 @@ record Delivery(long confirmed, String leader, long after, Tail.@Nullable Run ru
 
     @SuppressWarnings("ByteBufferBackingArray") // A run's buffer is the whole of its array.
     byte[] encode() {
-        ByteWriter out = new ByteWriter(128 + (run == null ? 0 : run.entries().limit()))
-                .number(confirmed)
+        ByteWriter out = confirmed
+                .write(new ByteWriter(128 + (run == null ? 0 : run.entries().limit())))
                 .text(leader)
                 .number(after)
                 .flag(run != null);

@@ -8,6 +8,7 @@ import io.fedcat.server.barrier.Barrier;
 import io.fedcat.server.barrier.Lobby;
 import io.fedcat.server.peer.Network;
 import io.fedcat.server.state.Applied;
+import io.fedcat.server.state.Checkpoint;
 import io.fedcat.server.state.Machine;
 import java.util.HashMap;
 import java.util.Map;
@@ -56,7 +57,7 @@ public final class Feed {
                 ? whenFresh(() -> {
                     Applied fresh = barrier.fresh();
                     long id = copies.open(fresh.catalog());
-                    return new ByteWriter().number(id).number(fresh.index()).toArray();
+                    return fresh.checkpoint().write(new ByteWriter().number(id)).toArray();
                 })
                 : copies.next(new ByteReader(request).number());
     }
@@ -65,7 +66,7 @@ public final class Feed {
         Cursor cursor = cursors.get(replica);
         long after =
                 cursor != null && cursor.series == pull.series() ? Math.max(cursor.sent, pull.after()) : pull.after();
-        long confirmed = barrier.fresh().index();
+        Checkpoint confirmed = barrier.fresh().checkpoint();
         // Entries that are still held back go too, so that the replica has applied them by the time they are revealed.
         Tail.Run run = tail.read(after, machine.appliedIndex(), ENOUGH_BYTES);
         if (cursors.size() >= MOST_CURSORS) {

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.fedcat.catalog.CatalogSnapshot;
 import io.fedcat.catalog.error.BrokenInvariant;
 import io.fedcat.server.process.Halt;
+import io.fedcat.server.state.Applied;
+import io.fedcat.server.state.Checkpoint;
 import io.fedcat.server.state.Entries;
 import io.fedcat.server.state.Machine;
 import java.io.IOException;
@@ -35,14 +37,14 @@ final class Mirror {
     private volatile boolean caughtUp;
     private volatile boolean abandoned;
 
-    /** @param index the last entry that the copy includes */
-    Mirror(Executor applyThread, Machine machine, long index, InputStream copy) {
+    /** @param copied the last entry that the copy includes */
+    Mirror(Executor applyThread, Machine machine, Checkpoint copied, InputStream copy) {
         this.applyThread = applyThread;
         this.machine = machine;
-        this.received = index;
+        this.received = copied.index();
         applyThread.execute(() -> {
             try {
-                machine.restore(index, CatalogSnapshot.read(copy));
+                machine.restore(new Applied(copied.index(), copied.hash(), CatalogSnapshot.read(copy)));
             } catch (IOException | UncheckedIOException | BrokenInvariant e) {
                 abandon("its copy did not arrive whole: " + e.getMessage());
             }
@@ -95,7 +97,7 @@ final class Mirror {
 
     private void apply(long index, ByteBuffer entry) {
         try {
-            machine.apply(0, index, Entries.decode(entry));
+            machine.apply(0, index, entry, Entries.decode(entry));
         } catch (RuntimeException e) {
             throw Halt.because(
                     "entry " + index + " of the log cannot be applied",

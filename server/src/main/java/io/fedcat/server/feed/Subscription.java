@@ -12,6 +12,7 @@ import io.fedcat.server.peer.Network;
 import io.fedcat.server.peer.Verb;
 import io.fedcat.server.process.Halt;
 import io.fedcat.server.roster.Roster;
+import io.fedcat.server.state.Checkpoint;
 import io.fedcat.server.state.Machine;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.HashMap;
@@ -111,11 +112,11 @@ public final class Subscription implements Rounds {
     }
 
     @Override
-    public CompletableFuture<Long> begin(boolean troubled, long reads) {
+    public CompletableFuture<Checkpoint> begin(boolean troubled, long reads) {
         return pull();
     }
 
-    private CompletableFuture<Long> pull() {
+    private CompletableFuture<Checkpoint> pull() {
         Series current = series();
         if (current == null || !hasRoomIn(current)) {
             return CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.exception("this replica is behind"));
@@ -181,9 +182,9 @@ public final class Subscription implements Rounds {
             if (failure == null) {
                 ByteReader in = new ByteReader(reply);
                 Download copy = new Download(peers, voter, in.number());
-                long index = in.number();
-                requireNotAhead(confirmedBefore, index);
-                mirror = new Mirror(applyThread, machine, index, copy);
+                Checkpoint copied = Checkpoint.read(in);
+                requireNotAhead(confirmedBefore, copied.index());
+                mirror = new Mirror(applyThread, machine, copied, copy);
                 pull();
             } else {
                 giveUpOn(voter, Problem.of(failure).message());
@@ -218,9 +219,9 @@ public final class Subscription implements Rounds {
         series = null;
     }
 
-    private long take(Series from, long confirmedBefore, Delivery delivery) {
-        requireNotAhead(confirmedBefore, delivery.confirmed());
-        newestConfirmed = Math.max(newestConfirmed, delivery.confirmed());
+    private Checkpoint take(Series from, long confirmedBefore, Delivery delivery) {
+        requireNotAhead(confirmedBefore, delivery.confirmed().index());
+        newestConfirmed = Math.max(newestConfirmed, delivery.confirmed().index());
         Mirror into = from.mirror;
         Tail.Run run = delivery.run();
         if (run == null && delivery.after() == into.received() && !into.isAbandoned()) {
@@ -229,7 +230,7 @@ public final class Subscription implements Rounds {
         if (run == null || delivery.after() > into.received()) {
             throw ErrorCode.UNAVAILABLE.exception("entries after %d are missing", into.received());
         }
-        from.level = run.through() >= delivery.confirmed();
+        from.level = run.through() >= delivery.confirmed().index();
         into.add(run, from.level);
         if (from.equals(series)) {
             follow(delivery.leader());

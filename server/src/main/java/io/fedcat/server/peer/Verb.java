@@ -8,6 +8,8 @@ public enum Verb {
     CONFIRM,
     /** A recovering voter's question: what does your disk hold? */
     REPORT,
+    /** Any node's question to a voter: what is your running hash at this entry? */
+    AUDIT,
     /** A client's request, passed on to the leader. */
     SUBMIT,
     /** An operator's change of the voters, likewise. */

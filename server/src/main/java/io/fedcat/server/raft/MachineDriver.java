@@ -12,7 +12,6 @@ import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
-import io.fedcat.catalog.Catalog;
 import io.fedcat.catalog.Command;
 import io.fedcat.server.disk.DiskState;
 import io.fedcat.server.disk.Lineup;
@@ -20,6 +19,7 @@ import io.fedcat.server.disk.Position;
 import io.fedcat.server.feed.Tail;
 import io.fedcat.server.history.HistoryFiles;
 import io.fedcat.server.process.Halt;
+import io.fedcat.server.state.Applied;
 import io.fedcat.server.state.Entries;
 import io.fedcat.server.state.Leadership;
 import io.fedcat.server.state.Machine;
@@ -129,7 +129,7 @@ final class MachineDriver extends StateMachineAdapter {
             commands = Entries.decode(entry.getData(), own == null ? List.of() : own.parsed());
         }
         commandsSinceSnapshot += commands.size();
-        List<Result> results = machine.apply(entry.getTerm(), entry.getIndex(), commands);
+        List<Result> results = machine.apply(entry.getTerm(), entry.getIndex(), entry.getData(), commands);
         if (own != null) {
             own.results().complete(results);
         }
@@ -138,13 +138,13 @@ final class MachineDriver extends StateMachineAdapter {
     /** The catalog is an immutable value, so another thread can write it out while entries go on being applied. */
     @Override
     public void onSnapshotSave(SnapshotWriter writer, Closure done) {
-        Catalog catalog = machine.catalog();
-        CompletableFuture<Map<String, Integer>> historyFiles = history.linkInto(Path.of(writer.getPath()), catalog);
+        Applied applied = machine.applied();
+        CompletableFuture<Map<String, Integer>> historyFiles = history.linkInto(Path.of(writer.getPath()), applied.catalog());
         snapshotThread.execute(() -> {
             historyFiles.join().forEach((name, checksum) -> SnapshotStore.addFile(writer, name, checksum));
             Path file = SnapshotFile.in(writer);
             try {
-                SnapshotFile.write(catalog, writer);
+                SnapshotFile.write(applied.hash(), applied.catalog(), writer);
                 snapshotBytes = Files.size(file);
             } catch (IOException e) {
                 throw Halt.because("the snapshot " + file + " cannot be written", e);
@@ -160,8 +160,8 @@ final class MachineDriver extends StateMachineAdapter {
             SnapshotMeta meta = SnapshotStore.checkedMeta(reader);
             snapshotBytes = Files.size(file);
             tail.restartAfter(meta.getLastIncludedIndex());
-            machine.restore(
-                    meta.getLastIncludedIndex(), history.adopt(Path.of(reader.getPath()), SnapshotFile.read(reader)));
+            Applied loaded = SnapshotFile.read(meta.getLastIncludedIndex(), reader);
+            machine.restore(loaded.with(history.adopt(Path.of(reader.getPath()), loaded.catalog())));
             disk.snapshotStored(
                     new Position(meta.getLastIncludedTerm(), meta.getLastIncludedIndex()),
                     new Lineup(PeerIds.parse(meta.getPeersList()), PeerIds.parse(meta.getOldPeersList())));

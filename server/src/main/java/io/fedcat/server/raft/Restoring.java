@@ -9,6 +9,7 @@ import io.fedcat.catalog.Catalog;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.server.disk.DataDirectory;
 import io.fedcat.server.disk.SegmentLog;
+import io.fedcat.server.state.Applied;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -67,7 +68,7 @@ public final class Restoring {
         if (writer == null) {
             throw new IOException("Cannot write to " + directory);
         }
-        SnapshotFile.write(catalog, writer);
+        SnapshotFile.write(Applied.NOTHING.hash(), catalog, writer);
         writer.saveMeta(SnapshotMeta.newBuilder()
                 .setLastIncludedTerm(1)
                 .setLastIncludedIndex(catalog.version())

@@ -7,15 +7,16 @@ import io.fedcat.catalog.Catalog;
 import io.fedcat.catalog.CatalogSnapshot;
 import io.fedcat.server.disk.DataDirectory;
 import io.fedcat.server.disk.PacedOutput;
+import io.fedcat.server.state.Applied;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** The catalog, as the one file in a snapshot of the library's. */
+/** The running hash and then the catalog, as the one file in a snapshot of the library's. */
 final class SnapshotFile {
     static final String NAME = "catalog";
     private static final int BUFFER_BYTES = 1 << 16;
@@ -26,16 +27,25 @@ final class SnapshotFile {
         return Path.of(snapshot.getPath(), NAME);
     }
 
-    static void write(Catalog catalog, SnapshotWriter writer) throws IOException {
-        try (OutputStream out = new BufferedOutputStream(new PacedOutput(in(writer)), BUFFER_BYTES)) {
+    static void write(long hash, Catalog catalog, SnapshotWriter writer) throws IOException {
+        try (DataOutputStream out =
+                new DataOutputStream(new BufferedOutputStream(new PacedOutput(in(writer)), BUFFER_BYTES))) {
+            // The complement checks the hash, which the catalog's own checksum does not cover.
+            out.writeLong(hash);
+            out.writeLong(~hash);
             CatalogSnapshot.write(catalog, out);
         }
         DataDirectory.sync(in(writer));
     }
 
-    static Catalog read(SnapshotReader reader) throws IOException {
-        try (InputStream stream = new BufferedInputStream(Files.newInputStream(in(reader)), BUFFER_BYTES)) {
-            return CatalogSnapshot.read(stream);
+    static Applied read(long index, SnapshotReader reader) throws IOException {
+        try (DataInputStream stream =
+                new DataInputStream(new BufferedInputStream(Files.newInputStream(in(reader)), BUFFER_BYTES))) {
+            long hash = stream.readLong();
+            if (stream.readLong() != ~hash) {
+                throw new IOException("Its running hash is damaged.");
+            }
+            return new Applied(index, hash, CatalogSnapshot.read(stream));
         }
     }
 }

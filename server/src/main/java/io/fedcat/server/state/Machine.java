@@ -5,6 +5,7 @@ import io.fedcat.catalog.Command;
 import io.fedcat.catalog.Step;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.table.TableName;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,12 +28,14 @@ public final class Machine {
     private final LongSupplier nanos;
     private final UnaryOperator<Catalog> offloadHistory;
     private final Watchers watchers = new Watchers();
+    private final Checkpoints checkpoints = new Checkpoints();
     private final Refusals refusals = new Refusals();
     private final List<LeaderListener> leaderListeners = new CopyOnWriteArrayList<>();
 
     private volatile Runnable applyListener = () -> {};
 
-    private volatile Applied applied = new Applied(0, Catalog.EMPTY);
+    private volatile Applied applied = Applied.NOTHING;
+    private volatile boolean corroborated = true;
     private volatile @Nullable Member leader;
     private volatile @Nullable Leadership leadership;
     private volatile CompletableFuture<Void> nextLeader = new CompletableFuture<>();
@@ -60,6 +63,20 @@ public final class Machine {
 
     public Applied applied() {
         return applied;
+    }
+
+    public Checkpoints checkpoints() {
+        return checkpoints;
+    }
+
+    /** Whether the other voters bear out what this node has applied. A leader serves no read or write otherwise. */
+    public boolean isCorroborated() {
+        return corroborated;
+    }
+
+    /** Called by the auditor, on the peer loop. */
+    public void setCorroborated(boolean value) {
+        corroborated = value;
     }
 
     public @Nullable Member leader() {
@@ -101,8 +118,12 @@ public final class Machine {
         }
     }
 
-    /** Applies the commands of one entry. Readers see none of them, then all. */
-    public List<Result> apply(long term, long index, List<Command> commands) {
+    /**
+     * Applies the commands of one entry. Readers see none of them, then all.
+     *
+     * @param logged the entry's bytes, for the running hash
+     */
+    public List<Result> apply(long term, long index, ByteBuffer logged, List<Command> commands) {
         Leadership current = leadership;
         Leadership own = current != null && current.term() == term ? current : null;
         if (own != null) {
@@ -111,14 +132,16 @@ public final class Machine {
         List<Result> results = new ArrayList<>(commands.size());
         List<TableName> changed = new ArrayList<>(commands.size());
         Catalog next = catalog();
+        long hash = RunningHash.withEntry(applied.hash(), index, logged);
         for (Command command : commands) {
             Step step = next.apply(command);
             refusals.note(command, step);
             next = step.catalog();
+            hash = RunningHash.withOutcome(hash, step);
             results.add(new Result(step.answer(), next.clock().clockMs()));
             step.changed().forEach(changed::add);
         }
-        Applied entry = new Applied(index, offloadHistory.apply(next));
+        Applied entry = new Applied(index, hash, offloadHistory.apply(next));
         if (own != null) {
             own.applied(entry);
         }
@@ -127,9 +150,13 @@ public final class Machine {
         return results;
     }
 
-    public void restore(long index, Catalog restored) {
-        publish(new Applied(index, offloadHistory.apply(restored)));
-        LOG.info("Loaded a snapshot of version {}, at entry {}", restored.version(), index);
+    public void restore(Applied restored) {
+        checkpoints.clear();
+        publish(restored.with(offloadHistory.apply(restored.catalog())));
+        LOG.info(
+                "Loaded a snapshot of version {}, at entry {}",
+                restored.catalog().version(),
+                restored.index());
     }
 
     /** Every entry of earlier terms has been applied by now, so the catalog's clock is the last stamp in the log. */
@@ -146,6 +173,7 @@ public final class Machine {
     }
 
     private void publish(Applied entry) {
+        checkpoints.add(entry.index(), entry.hash());
         applied = entry;
         applyListener.run();
     }

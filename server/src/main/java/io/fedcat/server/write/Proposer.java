@@ -7,6 +7,7 @@ import io.fedcat.catalog.Command;
 import io.fedcat.model.access.Identity;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.Submission;
 import io.fedcat.model.retention.Pin;
 import io.fedcat.model.table.CatalogId;
@@ -66,6 +67,10 @@ public final class Proposer {
 
     /** Completes once the request is applied and revealed. */
     CompletableFuture<Result> submit(Identity sender, Submission submission) {
+        if (!machine.isCorroborated()) {
+            return CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.exception(
+                    "no majority has confirmed that the leader's catalog matches its own"));
+        }
         return machine.catalog().id().equals(CatalogId.NONE)
                 ? identify().thenCompose(identified -> enqueue(sender, submission))
                 : enqueue(sender, submission);

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.catalog.Catalog;
 import io.fedcat.model.cluster.Member;
+import io.fedcat.server.state.Applied;
+import io.fedcat.server.state.Checkpoint;
 import io.fedcat.server.state.Machine;
 import io.netty.channel.DefaultEventLoop;
 import io.netty.channel.EventLoop;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -20,11 +23,11 @@ import org.junit.jupiter.api.Test;
 class BarrierTest {
     private final EventLoop loop = new DefaultEventLoop();
     private final Machine machine = new Machine(Member.parse("a@localhost:1:2"), System::nanoTime);
-    private final BlockingQueue<CompletableFuture<Long>> rounds = new LinkedBlockingQueue<>();
+    private final BlockingQueue<CompletableFuture<Checkpoint>> rounds = new LinkedBlockingQueue<>();
     private final Barrier barrier = new Barrier(
             loop,
             (troubled, reads) -> {
-                CompletableFuture<Long> round = new CompletableFuture<>();
+                CompletableFuture<Checkpoint> round = new CompletableFuture<>();
                 rounds.add(round);
                 return round;
             },
@@ -40,7 +43,10 @@ class BarrierTest {
         apply(1);
         long ticket = barrier.ticket();
 
-        confirm(2);
+        Machine leader = new Machine(Member.parse("b@localhost:3:4"), System::nanoTime);
+        leader.restore(machine.applied());
+        leader.apply(1, 2, ByteBuffer.allocate(0), List.of());
+        confirm(leader.applied().checkpoint());
         assertThat(barrier.passed()).isLessThan(ticket);
 
         apply(2);
@@ -62,7 +68,7 @@ class BarrierTest {
     /** Such as one that ends on a change of the voters, which no leader ever reveals. */
     @Test
     void aSnapshotBeyondTheConfirmedEntryIsNotServedEither() throws InterruptedException {
-        machine.restore(5, Catalog.EMPTY);
+        machine.restore(new Applied(5, 0, Catalog.EMPTY));
         long ticket = barrier.ticket();
 
         confirm(4);
@@ -104,13 +110,28 @@ class BarrierTest {
         assertServed(ticket, 2);
     }
 
+    @Test
+    void aCatalogWithAnotherHashThanTheLeadersIsNotServed() throws InterruptedException {
+        apply(1);
+        long ticket = barrier.ticket();
+
+        confirm(new Checkpoint(1, machine.applied().hash() + 1));
+
+        assertThat(barrier.passed()).isLessThan(ticket);
+        assertThat(barrier.fresh().index()).isZero();
+    }
+
     private void apply(long index) {
-        machine.apply(1, index, List.of());
+        machine.apply(1, index, ByteBuffer.allocate(0), List.of());
     }
 
     private void confirm(long index) throws InterruptedException {
-        CompletableFuture<Long> round = requireNonNull(rounds.poll(10, TimeUnit.SECONDS), "no round began");
-        loop.submit(() -> round.complete(index)).sync();
+        confirm(machine.checkpoints().at(index).orElse(new Checkpoint(index, 0)));
+    }
+
+    private void confirm(Checkpoint checkpoint) throws InterruptedException {
+        CompletableFuture<Checkpoint> round = requireNonNull(rounds.poll(10, TimeUnit.SECONDS), "no round began");
+        loop.submit(() -> round.complete(checkpoint)).sync();
     }
 
     private void assertServed(long ticket, long index) {

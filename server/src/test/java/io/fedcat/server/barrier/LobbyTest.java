@@ -9,6 +9,7 @@ import io.fedcat.catalog.Catalog;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.server.state.Checkpoint;
 import io.fedcat.server.state.Machine;
 import io.netty.channel.DefaultEventLoop;
 import io.netty.channel.EventLoop;
@@ -39,7 +40,10 @@ class LobbyTest {
     private final Machine machine = new Machine(Member.parse("a@localhost:1:2"), System::nanoTime);
     private final Lobby lobby = new Lobby(
             loop,
-            new Barrier(peerLoop, (troubled, reads) -> CompletableFuture.supplyAsync(() -> 0L, peerLoop), machine));
+            new Barrier(
+                    peerLoop,
+                    (troubled, reads) -> CompletableFuture.supplyAsync(() -> Checkpoint.NONE, peerLoop),
+                    machine));
     private final AtomicInteger served = new AtomicInteger();
 
     @AfterEach

@@ -8,23 +8,25 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class TallyTest {
+    private static final long HASH = 77;
     private static final List<String> THREE = List.of("a", "b", "c");
     private static final List<String> FIVE = List.of("a", "b", "c", "d", "e");
     private static final Position END = new Position(4, 10);
 
     @Test
     void aFollowerAndItsLeaderAreAMajorityOfThree() {
-        Tally tally = new Tally(Position.NONE, THREE);
+        Tally tally = new Tally(Position.NONE, HASH, THREE);
 
         assertThat(tally.add("b", follower(4, END))).isEmpty();
-        assertThat(tally.add("a", new Standing(4, new Position(4, 13), 11, 12, THREE)))
-                .contains(new Confirmation(new Position(4, 11), new Position(4, 12), "a", THREE, Set.of("a", "b")));
+        assertThat(tally.add("a", new Standing(4, new Position(4, 13), 11, HASH, 12, THREE)))
+                .contains(
+                        new Confirmation(new Position(4, 11), HASH, new Position(4, 12), "a", THREE, Set.of("a", "b")));
     }
 
     @Test
     void aDeposedLeaderIsNotBelieved() {
-        Tally tally = new Tally(Position.NONE, THREE);
-        tally.add("a", new Standing(4, END, 10, 10, THREE));
+        Tally tally = new Tally(Position.NONE, HASH, THREE);
+        tally.add("a", new Standing(4, END, 10, HASH, 10, THREE));
         tally.add("stranger", follower(4, END));
 
         assertThat(tally.add("b", follower(5, new Position(5, 11)))).isEmpty();
@@ -33,33 +35,33 @@ class TallyTest {
     @Test
     void halfIsNoMajority() {
         List<String> four = FIVE.subList(0, 4);
-        Tally tally = new Tally(END, four);
+        Tally tally = new Tally(END, HASH, four);
         tally.add("b", follower(4, END));
 
-        assertThat(tally.add("a", new Standing(4, END, 10, 10, four))).isEmpty();
+        assertThat(tally.add("a", new Standing(4, END, 10, HASH, 10, four))).isEmpty();
     }
 
     @Test
     void fiveVotersNeedThree() {
-        Tally tally = new Tally(END, FIVE);
+        Tally tally = new Tally(END, HASH, FIVE);
         tally.add("b", follower(4, END));
 
-        assertThat(tally.add("a", new Standing(4, END, 10, 10, FIVE))).isEmpty();
+        assertThat(tally.add("a", new Standing(4, END, 10, HASH, 10, FIVE))).isEmpty();
         assertThat(tally.add("c", follower(4, END))).isPresent();
     }
 
     @Test
     void equalLogsNeedNoLeaderEvenDuringAnElection() {
-        Tally tally = new Tally(END, THREE);
+        Tally tally = new Tally(END, HASH, THREE);
         tally.add("b", follower(5, END));
 
         assertThat(tally.add("c", follower(5, END)))
-                .contains(new Confirmation(END, END, null, THREE, Set.of("b", "c")));
+                .contains(new Confirmation(END, HASH, END, null, THREE, Set.of("b", "c")));
     }
 
     @Test
     void anEntryThatOnlyTheOtherHoldsMayHaveBeenAcknowledged() {
-        Tally tally = new Tally(END, THREE);
+        Tally tally = new Tally(END, HASH, THREE);
         tally.add("b", follower(4, END));
 
         assertThat(tally.add("c", follower(4, new Position(4, 11)))).isEmpty();
@@ -67,13 +69,13 @@ class TallyTest {
 
     @Test
     void aVoterThatIsNotClearedSaysNothingOfTheLog() {
-        Tally tally = new Tally(Position.NONE, THREE);
+        Tally tally = new Tally(Position.NONE, HASH, THREE);
         tally.add("b", follower(4, Position.NONE));
 
         assertThat(tally.add("c", follower(4, Position.NONE))).isEmpty();
     }
 
     private static Standing follower(long term, Position logEnd) {
-        return new Standing(term, logEnd, 0, 0, List.of());
+        return new Standing(term, logEnd, 0, 0, 0, List.of());
     }
 }

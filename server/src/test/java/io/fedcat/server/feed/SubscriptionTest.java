@@ -11,6 +11,7 @@ import io.fedcat.model.error.ErrorCode;
 import io.fedcat.server.peer.Network;
 import io.fedcat.server.peer.Verb;
 import io.fedcat.server.roster.Presence;
+import io.fedcat.server.state.Checkpoint;
 import io.fedcat.server.state.Machine;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.nio.ByteBuffer;
@@ -99,7 +100,7 @@ class SubscriptionTest implements Network {
             loop.advanceTimeBy(1, MILLISECONDS);
             loop.runPendingTasks();
             if (nowMs % 10 == 0) {
-                subscription.begin(false, 1).thenAccept(index -> confirmed = Math.max(confirmed, index));
+                subscription.begin(false, 1).thenAccept(round -> confirmed = Math.max(confirmed, round.index()));
             }
             carry(linkBytesPerMs);
         }
@@ -121,7 +122,7 @@ class SubscriptionTest implements Network {
     public CompletableFuture<byte[]> call(Member voter, Verb verb, byte[] request, long timeoutMs) {
         if (verb == Verb.COPY) {
             return CompletableFuture.completedFuture(
-                    new ByteWriter().number(1).number(nowMs).toArray());
+                    new Checkpoint(nowMs, 0).write(new ByteWriter().number(1)).toArray());
         }
         lastAsked = voter;
         CompletableFuture<byte[]> call = new CompletableFuture<>();
@@ -138,7 +139,7 @@ class SubscriptionTest implements Network {
         long after = Math.max(pull.after(), cursors.getOrDefault(pull.series(), 0L));
         Tail.Run run = requireNonNull(tail.read(after, nowMs, Feed.ENOUGH_BYTES));
         cursors.put(pull.series(), run.through());
-        return new Delivery(nowMs, "", after, run).encode();
+        return new Delivery(new Checkpoint(nowMs, 0), "", after, run).encode();
     }
 
     /** The connection is closed, and what it still carried is lost. */

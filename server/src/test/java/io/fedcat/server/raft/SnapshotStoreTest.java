@@ -28,7 +28,7 @@ class SnapshotStoreTest {
         SnapshotStore store = new SnapshotStore(directory.toString(), new RaftOptions());
         store.init(null);
         try (SnapshotWriter writer = requireNonNull(store.create())) {
-            SnapshotFile.write(Catalog.EMPTY, writer);
+            SnapshotFile.write(0, Catalog.EMPTY, writer);
             writer.saveMeta(META);
         }
         assertThat(believed(store)).contains(META);

@@ -22,6 +22,7 @@ import io.fedcat.server.gate.Witness;
 import io.fedcat.server.peer.Peers;
 import io.fedcat.server.peer.Verb;
 import io.fedcat.server.recovery.Recovery;
+import io.fedcat.server.state.Checkpoint;
 import io.fedcat.server.state.Entries;
 import io.fedcat.server.state.Leadership;
 import io.fedcat.server.write.Forwarder;
@@ -156,6 +157,7 @@ final class Voter {
     CompletableFuture<Long> beginRound() {
         return CompletableFuture.supplyAsync(() -> rounds.begin(true, 1), peers.loop())
                 .thenCompose(round -> round)
+                .thenApply(Checkpoint::index)
                 .exceptionally(unconfirmed -> 0L);
     }
 

@@ -7,6 +7,7 @@ import io.fedcat.server.disk.Generations;
 import io.fedcat.server.disk.Lineup;
 import io.fedcat.server.disk.Position;
 import io.fedcat.server.state.Leadership;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -144,7 +145,7 @@ final class Raft {
             Entry entry = log.at(++applied);
             boolean own = leads() && entry.term() == term();
             if (!entry.configures()) {
-                node.machine.apply(entry.term(), applied, List.of(new Command.Tick(0, 0, 1)));
+                node.machine.apply(entry.term(), applied, ByteBuffer.allocate(0), List.of(new Command.Tick(0, 0, 1)));
                 ownApplied = own ? applied : ownApplied;
                 acknowledge();
             } else if (own) {

@@ -114,6 +114,6 @@ class HoldBackTest {
     }
 
     private static Applied entry(long index) {
-        return new Applied(index, Catalog.EMPTY);
+        return new Applied(index, 0, Catalog.EMPTY);
     }
 }
