@@ -48,13 +48,8 @@ class DivergenceIT {
         voters.forEach(LocalNode::kill);
         Path forked = voter.copyDisk();
 
-        for (int i = 0; i < voters.size(); i++) {
-            voters.get(i).restoreDisk(beforeTheFork.get(i));
-            voters.get(i).forgetWitness();
-            voters.get(i).start();
-        }
-        voters.forEach(LocalNode::awaitServing);
-        long kept = addColumns(events, "kept", 20);
+        rollBack(voters, beforeTheFork);
+        long kept = addColumns(events.through(testbed.client(voter)), "kept", 10);
         eventually("this history is the longer one").until(() -> lastIndex(voter) > forkedThrough);
         voter.kill();
         voter.restoreDisk(forked);
@@ -75,12 +70,22 @@ class DivergenceIT {
     @Test
     void aLeaderThatDiffersStopsOnlyItselfAndNobodyServesUntilAMajorityShowsThat() throws IOException {
         LocalCluster cluster = testbed.cluster(3);
+        List<LocalNode> voters = cluster.nodes();
         Events events = Events.create(testbed.client(cluster), Events.NAME, 1);
+        voters.forEach(LocalNode::kill);
+        List<Path> beforeTheFork = voters.stream().map(LocalNode::copyDisk).toList();
+        cluster.start();
+        addColumns(events, "lost", 5);
+        schemaOn(voters.get(0));
+        snapshot(voters.get(0));
+        voters.forEach(LocalNode::kill);
+        byte[] forked = Files.readAllBytes(newestSnapshot(voters.get(0)));
+
+        rollBack(voters, beforeTheFork);
+        events = events.through(testbed.client(cluster));
         LocalNode leader = cluster.leader();
         LocalNode second = cluster.followers().get(0);
         LocalNode third = cluster.followers().get(1);
-        snapshot(leader);
-        byte[] earlier = Files.readAllBytes(newestSnapshot(leader));
         addColumns(events, "saved", 1);
         snapshot(leader);
         // The second voter misses a commit, so it cannot win the election below.
@@ -88,8 +93,8 @@ class DivergenceIT {
         long saved = addColumns(events, "later", 1);
         third.kill();
         leader.kill();
-        // Every checksum passes, but the catalog lacks a commit that its place in the log includes.
-        Files.write(newestSnapshot(leader), earlier);
+        // Every checksum passes, but the catalog is from the other history, and has versions that the others lack.
+        Files.write(newestSnapshot(leader), forked);
         testbed.mayStop(leader);
 
         leader.start();
@@ -102,6 +107,15 @@ class DivergenceIT {
         third.start();
         assertStopsWithoutServing(leader, cut(), Call.post(new RenewClaims(List.of(Long.MAX_VALUE))));
         assertThat(List.of(schemaOn(second), schemaOn(third))).containsOnly(saved);
+    }
+
+    private static void rollBack(List<LocalNode> voters, List<Path> disks) {
+        for (int i = 0; i < voters.size(); i++) {
+            voters.get(i).restoreDisk(disks.get(i));
+            voters.get(i).forgetWitness();
+            voters.get(i).start();
+        }
+        voters.forEach(LocalNode::awaitServing);
     }
 
     private static void assertStopsWithoutServing(LocalNode node, Call... calls) {

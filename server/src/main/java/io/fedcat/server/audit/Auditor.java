@@ -109,7 +109,10 @@ public final class Auditor {
         if (differing.size() > all.size() / 2) {
             throw Halt.because(
                     "this node's catalog has diverged: the running hash of what it applied differs from that of "
-                            + differing + ", a majority of the voters. Keep a copy of its data directory, as evidence",
+                            + differing + ", a majority of the voters",
+                    () ->
+                            "Keep a copy of its data directory, since this takes a bug or a broken assumption. Then, while the other voters serve,"
+                                    + " empty the directory and start the node: it will catch up from them. A read replica only needs to be started.",
                     null);
         }
         if (isMatchedByMajority(all, unmatchedIndex)) {

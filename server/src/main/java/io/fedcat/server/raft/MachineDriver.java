@@ -12,6 +12,7 @@ import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import io.fedcat.catalog.Catalog;
 import io.fedcat.catalog.Command;
 import io.fedcat.server.disk.DiskState;
 import io.fedcat.server.disk.Lineup;

@@ -140,6 +140,11 @@ public final class RaftInbox {
                     .setTerm(gate.leastTerm())
                     .build();
         }
+        // A waived vote promises nothing, so the gate has nothing to protect. Its floor would refuse the candidate.
+        if (request instanceof RequestVoteRequest vote
+                && disk.waivesVote(self, new Position(vote.getLastLogTerm(), vote.getLastLogIndex()))) {
+            return RequestVoteResponse.newBuilder().setTerm(0).setGranted(true).build();
+        }
         if (!GateCheck.passes(gate, request)) {
             throw ErrorCode.UNAVAILABLE.exception("%s is still recovering", self.name());
         }
@@ -155,12 +160,6 @@ public final class RaftInbox {
             return response;
         }
         if (request instanceof RequestVoteRequest vote) {
-            if (disk.waivesVote(self, new Position(vote.getLastLogTerm(), vote.getLastLogIndex()))) {
-                return RequestVoteResponse.newBuilder()
-                        .setTerm(0)
-                        .setGranted(true)
-                        .build();
-            }
             return vote.getPreVote() ? preVote(vote) : library.handleRequestVoteRequest(vote);
         }
         if (request instanceof InstallSnapshotRequest install) {

@@ -109,7 +109,10 @@ public final class Proposer {
             return CompletableFuture.failedFuture(Leadership.lost());
         }
         // The version first: the tick says that the versions before it were superseded by the time of its stamp.
-        long version = leadership.holdBack().revealed().catalog().version();
+        // A version from a catalog that has diverged would halt the healthy followers, which lack it.
+        long version = machine.isCorroborated()
+                ? leadership.holdBack().revealed().catalog().version()
+                : 0;
         Command.Tick tick = new Command.Tick(leadership.stampMs(), version, retentionMs, segmentBytes);
         return raft.propose(leadership, Entries.tick(tick)).thenApply(results -> results.get(0));
     }
@@ -118,7 +121,7 @@ public final class Proposer {
     private void endCostlyPins() {
         Leadership leadership = machine.leadership();
         List<Pin> costly = machine.catalog().pinsHoldingOver(maxPinnedHistoryMib << 20);
-        if (leadership != null && !costly.isEmpty()) {
+        if (leadership != null && machine.isCorroborated() && !costly.isEmpty()) {
             costly.forEach(pin -> LOG.warn("Ending {}, which holds over {} MiB of history", pin, maxPinnedHistoryMib));
             Command.EndPins end = new Command.EndPins(
                     leadership.stampMs(), costly.get(costly.size() - 1).version() + 1);

@@ -67,6 +67,25 @@ class ChangingVotersTest {
         assertThat(cluster.resumes()).isTrue();
     }
 
+    /** It learns of a later term when it reboots, so it is not cleared, and its own log is its floor. */
+    @Test
+    void aLeaverWithTheLastEntryOnItsOwnDiskLetsTheOtherVoterWinAfterARebootToo() {
+        found(2);
+        change(List.of(a));
+        send(a, b);
+        b.raft().campaign();
+        cluster.talk(b, founders);
+        b.raft().sync();
+        send(b, a);
+        b.raft().apply();
+        b.raft().sync();
+        b.powerOff();
+        cluster.campaign(a, List.of());
+        b.start();
+
+        assertThat(cluster.resumes()).isTrue();
+    }
+
     @Test
     void aCandidateThatIsJoiningDoesNotCountAForgottenVote() {
         found(3);

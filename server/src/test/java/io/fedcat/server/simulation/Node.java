@@ -127,6 +127,10 @@ final class Node {
         raft().killAfterTruncating(this::kill);
     }
 
+    void cancelKillAfterTruncating() {
+        raft().killAfterTruncating(null);
+    }
+
     Node restore(Disk backup) {
         kill();
         disks.add(backup);

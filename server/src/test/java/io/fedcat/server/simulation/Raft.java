@@ -74,7 +74,7 @@ final class Raft {
         return storage.now().with(log).voters();
     }
 
-    void killAfterTruncating(Runnable kill) {
+    void killAfterTruncating(@Nullable Runnable kill) {
         killAfterTruncating = kill;
     }
 
@@ -178,11 +178,11 @@ final class Raft {
     }
 
     private Reply vote(Member candidate, long term, Position end) {
-        if (!node.gate.passesVote(term, end)) {
-            return new Reply(0, false);
-        }
         if (node.disk.waivesVote(node.self, end)) {
             return new Reply(0, true);
+        }
+        if (!node.gate.passesVote(term, end)) {
+            return new Reply(0, false);
         }
         if (term > term()) {
             follow(term);

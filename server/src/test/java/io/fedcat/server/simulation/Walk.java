@@ -71,6 +71,7 @@ final class Walk {
             pick(events).accept(pick(cluster.nodes));
             settle();
         }
+        cluster.up().forEach(Node::cancelKillAfterTruncating);
     }
 
     private void allow(int least, int most, Consumer<Node> event) {
