@@ -33,7 +33,8 @@ The code in the server's `gate` and `recovery` packages cites these clauses.
    from the least term up.
 4. It is **cleared**, and serves clients, once its disk has reached both.
 5. Its **witness** records the term and position before any peer can learn of them.
-6. After a restart, the witness stands in for the first counted round.
+6. After a restart, the witness stands in for the first counted round, once a majority has confirmed that it is
+   [the voter's latest](former-hosts.md). That condition was added after a review forked a cluster without it.
 7. A voter that knows it has lost data casts no vote until it is cleared.
 8. With no witness and a voter missing, it waits. It can be removed and added again while a majority serves; otherwise an
    operator must vouch for the disks.
@@ -100,13 +101,14 @@ committed by then, so the remaining voters decide alone. The walks now go down t
 
 ## What it costs
 
-One write of 128 bytes to memory-backed storage for each log sync. After a reboot, a voter needs all the others. With one
+One write of 160 bytes to memory-backed storage for each log sync. After a reboot, a voter needs all the others. With one
 of three rebooted and another down there is no service, which is the price of not guessing.
 
 ## What it does not cover
 
 A majority of disks going back at once, with their witnesses gone too, cannot be noticed by anyone. A removed voter must
-be erased before it is started again. A witness must not be carried over from another run of the same node elsewhere.
+be erased before it is started again. A witness must not be copied, or rolled back with a machine's memory.
+[A witness left on a former host](former-hosts.md) is noticed, with the exceptions listed there.
 
 A disk from before most of today's voters joined finds them only through its configured peers. Keep that list up to date,
 and do not leave removed voters running.

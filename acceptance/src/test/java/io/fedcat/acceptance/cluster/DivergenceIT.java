@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Promise 9.9: a node whose catalog differs from the majority's stops, and serves nothing before it does. */
+/** Promise 9.10: a node whose catalog differs from the majority's stops, and serves nothing before it does. */
 class DivergenceIT {
     @RegisterExtension
     final Testbed testbed = new Testbed();

@@ -66,6 +66,7 @@ class ChangingHostsTest extends Scene {
         // East records the generation and forgets it, and learns from the west side before that has recorded it.
         pivot.process().waitAWhile();
         cluster.deliver(REPORT, pivot, List.of(east));
+        cluster.deliverReplies(REPORT, pivot, List.of(east));
         east.restore(beforeTheMove).start();
         cluster.survey(east, without(all, pivot));
         cluster.exchange(REPORT, pivot, all);

@@ -142,7 +142,7 @@ final class Walk {
     }
 
     /**
-     * The limits of promise 9.8. With a former host's witness, a disk must not go back to when its voter was alone, nor
+     * The limits of promise 9.9. With a former host's witness, a disk must not go back to when its voter was alone, nor
      * meet a removed voter that has not been erased yet.
      */
     private boolean isUndetectable(Node node, Disk backup) {
