@@ -2,6 +2,7 @@ package io.fedcat.server.simulation;
 
 import static io.fedcat.server.simulation.Wire.Kind.REPORT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -70,6 +71,27 @@ class ChangingHostsTest extends Scene {
         east.restore(beforeTheMove).start();
         cluster.survey(east, without(all, pivot));
         cluster.exchange(REPORT, pivot, all);
+
+        assertThat(pivot.gate().isOpen()).isFalse();
+    }
+
+    @Test
+    void disksThatAreBadOneAfterAnotherDoNotConfirmAWitness() {
+        assumeTrue(voters == 5, "Two disks are bad at once, which must be a minority.");
+        cluster.establish(west, all);
+        List<Disk> beforeTheMove = eastSide.stream().map(Node::disk).toList();
+        move(pivot, 1);
+        returnWithOldDisk(pivot);
+
+        pivot.process().waitAWhile();
+        for (int i = 0; i < eastSide.size(); i++) {
+            Node bad = eastSide.get(i);
+            bad.restore(beforeTheMove.get(i)).start();
+            cluster.deliver(REPORT, pivot, List.of(bad));
+            cluster.deliverReplies(REPORT, pivot, List.of(bad));
+            cluster.survey(bad, westSide);
+        }
+        cluster.exchange(REPORT, pivot, List.of());
 
         assertThat(pivot.gate().isOpen()).isFalse();
     }
