@@ -115,7 +115,7 @@ These figures are from the code; we did not time them.
 | A kill after a truncation, 3 and 5 voters | no service | passes |
 | `torture --faults former-host-decides` | as a planted bug, reported under 1.1 and 18 other promises | no violation in a run of 159 s, with `change-host` too |
 
-The walks leave out the second and third undetectable cases. They found none of the four additions; each was reasoned first. We then
+The walks leave out the second and third undetectable cases. The four additions came from reasoning, not from a failed walk. We then
 removed each in turn (the two rounds once for each path, and of the fourth only the rule on empty disks), and a written case in `ChangingHostsTest` or
 `ChangingVotersTest` failed every time. The two cases for the two rounds had to be mended or added before that was so.
 
