@@ -140,7 +140,8 @@ final class MachineDriver extends StateMachineAdapter {
     @Override
     public void onSnapshotSave(SnapshotWriter writer, Closure done) {
         Applied applied = machine.applied();
-        CompletableFuture<Map<String, Integer>> historyFiles = history.linkInto(Path.of(writer.getPath()), applied.catalog());
+        CompletableFuture<Map<String, Integer>> historyFiles =
+                history.linkInto(Path.of(writer.getPath()), applied.catalog());
         snapshotThread.execute(() -> {
             historyFiles.join().forEach((name, checksum) -> SnapshotStore.addFile(writer, name, checksum));
             Path file = SnapshotFile.in(writer);
