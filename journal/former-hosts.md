@@ -110,7 +110,7 @@ These figures are from the code; we did not time them.
 | Check | Old rule | New rule |
 |---|---|---|
 | `OldDisksIT.aWitnessLeftOnAFormerHostDoesNotClearAnOldDisk` | served version 1 after version 2 was saved | passes |
-| Walks with host changes, 3 founders | a committed entry lost, at seed 122 | no violation |
+| Walks with host changes, 3 founders | a committed entry lost, at seed 122 | no violation in 10,000 walks for each of 1 to 5 founders |
 | The same, 4 founders | two leaders in a term, at seed 1176 | the same |
 | A kill after a truncation, 3 and 5 voters | no service | passes |
 | `torture --faults former-host-decides` | as a planted bug, reported under 1.1 and 18 other promises | no violation in a run of 159 s, with `change-host` too |
@@ -121,3 +121,5 @@ removed each in turn (the two rounds once for each path, and of the fourth only 
 
 The longer walks also found a stall that needs no change of hosts. A voter that is leaving, and alone holds the last entry of that change, waives its vote
 so that the others can elect. After a reboot its own floor refused the candidate first. The waiver promises nothing, so it now comes before the gate.
+One other walk ended in a [known stall](old-disks.md#what-it-does-not-cover) that the test failed to recognize, because it took an outsider's log for the best.
+It now looks only at voters.

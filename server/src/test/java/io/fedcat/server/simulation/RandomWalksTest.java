@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -51,6 +52,13 @@ class RandomWalksTest {
         assertThat(new long[] {reads, leaderlessReads, badDisks, voterChanges}).doesNotContain(0);
     }
 
+    /** An outsider's log sets no floor, however long it is. */
+    private static boolean mayBeVoter(Cluster cluster, Node node) {
+        Disk committed = Disk.EMPTY.with(cluster.ledger.committed());
+        return Stream.concat(Stream.of(committed), cluster.nodes.stream().map(Node::disk))
+                .anyMatch(disk -> disk.voters().all().contains(node.member));
+    }
+
     private static void assertResumes(Cluster cluster, boolean afterAPowerLoss) {
         if (afterAPowerLoss) {
             cluster.nodes.forEach(Node::powerOff);
@@ -59,7 +67,9 @@ class RandomWalksTest {
         if (!cluster.resumes()) {
             // The one stall that is meant: the best log is on a voter that knows that it once had a better one.
             Node best = Collections.max(
-                    cluster.nodes,
+                    cluster.nodes.stream()
+                            .filter(node -> mayBeVoter(cluster, node))
+                            .toList(),
                     Comparator.comparing(node -> node.disk().log().end()));
             assertThat(best.gate().knowsOfLoss())
                     .as("service resumes, or waits for an operator")
