@@ -162,7 +162,7 @@ public final class Demo implements AutoCloseable {
         PostgresServer postgres = new PostgresServer(home.resolve("postgres"));
         stage.startServers(StoreServers.of(kafka, postgres));
         String topic = kafka.createTopic(Shipments.TABLE.name(), Shipments.PARTITIONS, Map.of("retention.ms", "-1"));
-        return Shipments.create(topic, postgres.location() + "/postgres", home);
+        return Shipments.create(topic + "?trim=true", postgres.location() + "/postgres", home);
     }
 
     private void play(World world, Checker checker, Duration length) {

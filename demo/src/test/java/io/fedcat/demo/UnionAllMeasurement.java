@@ -60,7 +60,7 @@ class UnionAllMeasurement {
         Stores stores = new Stores(StoreSettings.read(stage.storesFile().orElseThrow()));
         stage.onStop(client::close);
         stage.onStop(stores::close);
-        String topic = kafka.createTopic("events", Shipments.PARTITIONS, Map.of());
+        String topic = kafka.createTopic("events", Shipments.PARTITIONS, Map.of()) + "?trim=true";
         client.submit(Commit.of("test", Shipments.create(topic, postgres.location() + "/postgres", stage.dir())))
                 .join()
                 .orThrow();

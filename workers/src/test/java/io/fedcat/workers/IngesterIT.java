@@ -54,7 +54,8 @@ class IngesterIT extends OnOneTable {
 
     @Test
     void aLogThatFailsInOneLaneIsSaidToHoldPartOfTheBatch() throws IOException {
-        Files.createFile(Files.createDirectories(dir.resolve(LOG)).resolve("lane-1"));
+        // The lane reads as empty, so the check before the first append passes, but it cannot be written.
+        Files.createSymbolicLink(Files.createDirectories(dir.resolve(LOG)).resolve("lane-1"), dir.resolve("nowhere"));
 
         assertThatThrownBy(() -> new Ingester(shipments.context("ingest"), LOG).write(shipments.expectNew(50)))
                 .hasMessageContaining("some of the rows 1 to 50 may be in 'log'");

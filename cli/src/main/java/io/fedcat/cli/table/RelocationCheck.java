@@ -4,6 +4,7 @@ import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.LogStore;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.error.MisfitException;
 import io.fedcat.stores.error.StoreException;
@@ -21,7 +22,9 @@ final class RelocationCheck {
         try (Stores stores = new Stores();
                 Stream<Split> splits = scan.splits(stores, relocated)) {
             // Opening checks the form of the location, even if the source shows no rows.
-            stores.open(scan.table(), relocated);
+            if (stores.open(scan.table(), relocated) instanceof LogStore log) {
+                log.check(relocated.lanes());
+            }
             // Listing a file store reads its manifests. A lane store checks a range before it gives the first row.
             splits.filter(Split.OfLane.class::isInstance).forEach(split -> {
                 try (RowReader rows = scan.read(stores, split)) {

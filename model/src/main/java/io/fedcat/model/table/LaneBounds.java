@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The bounds of a log or a row store: lane {@code i} shows the positions {@code [start[i], end[i])}.
  *
- * @param revision for a row store, the revision as of which each lane is read. For a log, the epoch in which each
- *     lane's last published position was written, counted from 1, by which a reader can tell that the log was truncated.
+ * @param revision for a row store, the revision as of which each lane is read. For a log, the epoch of each lane's
+ *     last published position: a number of the log's own, such as Kafka's leader epoch, that shows whether it was truncated.
  *     It is 0 where that is unknown, and the vector is empty until an epoch is known.
  * @param identity of the log that the positions belong to, such as a Kafka cluster's id and a topic's id. It is set once,
  *     when the log is attached or first published, and every user of the log compares it with the log's own.

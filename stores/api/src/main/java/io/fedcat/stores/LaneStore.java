@@ -3,6 +3,7 @@ package io.fedcat.stores;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.RowReader;
+import java.time.Duration;
 import java.time.Instant;
 
 /** A store whose rows have positions in lanes: a log or a row store. */
@@ -21,4 +22,13 @@ public interface LaneStore extends Store {
      * mover what is old enough to move. It goes by the writers' wall clocks, so nothing else may depend on it.
      */
     long positionAt(LaneRange range, Instant time);
+
+    /**
+     * The latest time at which a row can have arrived, allowing for clocks that differ. A row with a later timestamp
+     * must count as old in {@link #positionAt}, or it would stop its lane until that time comes.
+     */
+    static long latestPlausibleMs(Instant time) {
+        return Math.max(time.toEpochMilli(), System.currentTimeMillis())
+                + Duration.ofMinutes(1).toMillis();
+    }
 }

@@ -1,5 +1,7 @@
 package io.fedcat.stores;
 
+import io.fedcat.model.retention.Retention;
+import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
 import java.util.List;
 import java.util.Optional;
@@ -34,6 +36,17 @@ public interface LogStore extends LaneStore {
      * @param lanes how many the table has. A log that has gained more gives them too.
      */
     LaneVector ends(int lanes);
+
+    /**
+     * Checks that the log is the one that the table published from, and that it still holds what was published. A
+     * publisher must publish only the ends that this returns, or its publish could hide a truncation from readers.
+     *
+     * @throws io.fedcat.stores.error.StoreException that says what happened to the log and how to go on
+     */
+    LogEnds check(LaneBounds published);
+
+    /** Says, for people, which lanes {@link #collect} does not trim, because they hold records that the table never took. */
+    List<String> withheld(Retention retention);
 
     /** Whether it may leave positions without a record. If not, one that has no row shows a gap. */
     default boolean skipsPositions() {

@@ -2,6 +2,7 @@ package io.fedcat.stores;
 
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.CatalogId;
+import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
@@ -11,18 +12,33 @@ import io.fedcat.stores.error.StoreException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One table's use of one store. The catalog lets any number of tables name a location, so a store is always opened for
  * a tenancy, and keeps what each one needs safe from the others.
+ *
+ * @param identity that the log must have, if the table has recorded one
  */
 public record Tenancy(
-        CatalogId catalogId, TableName table, long tableId, String source, SourceKind kind, Location location) {
+        CatalogId catalogId,
+        TableName table,
+        long tableId,
+        String source,
+        SourceKind kind,
+        Location location,
+        @Nullable String identity) {
     public Tenancy {
         if (catalogId.equals(CatalogId.NONE)) {
             throw new StoreException(
                     "expected %s to have a catalog id; found none. Take the table from a cut".formatted(table));
         }
+    }
+
+    /** A tenancy with no identity to check. */
+    public Tenancy(
+            CatalogId catalogId, TableName table, long tableId, String source, SourceKind kind, Location location) {
+        this(catalogId, table, tableId, source, kind, location, null);
     }
 
     public static Tenancy of(Table table, Source source) {
@@ -32,7 +48,8 @@ public record Tenancy(
                 table.id(),
                 source.name(),
                 source.kind(),
-                new Location(source.location()));
+                new Location(source.location()),
+                source.bounds() instanceof LaneBounds lanes ? lanes.identity() : null);
     }
 
     public static Tenancy of(CatalogId catalogId, TableName table, Retention.Departed source) {
@@ -76,5 +93,15 @@ public record Tenancy(
             }
         }
         return LaneVector.of(lowest);
+    }
+
+    /** The position at which each lane of this log was attached. It is empty if the table no longer has the log here. */
+    public LaneVector attachedAt(Retention retention) {
+        return retainedBy(retention).stream()
+                .filter(store -> location.isSameStore(new Location(store.location())))
+                .map(Retention.Store::attachedAt)
+                .filter(lanes -> lanes.size() > 0)
+                .findFirst()
+                .orElse(LaneVector.EMPTY);
     }
 }

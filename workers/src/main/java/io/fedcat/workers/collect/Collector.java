@@ -4,6 +4,7 @@ import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.LogStore;
 import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
@@ -12,7 +13,10 @@ import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.turn.Catalog;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
@@ -27,6 +31,9 @@ public final class Collector extends Worker {
 
     private final Catalog catalog;
     private final Set<Retention.Departed> vacated = new HashSet<>();
+
+    /** By source, so that each reason is reported once and not in every round. */
+    private final Map<String, List<String>> lastWithheld = new HashMap<>();
 
     public Collector(WorkerContext context, Duration every) {
         super(context, every);
@@ -46,10 +53,7 @@ public final class Collector extends Worker {
             return false;
         }
         found.ifPresent(table -> table.sources()
-                .forEach(source -> free(
-                        source.name(),
-                        retention,
-                        () -> context.stores().open(table, source).collect(retention))));
+                .forEach(source -> free(source.name(), retention, () -> collect(table, source, retention))));
         vacated.retainAll(Set.copyOf(retention.departed()));
         for (Retention.Departed source : retention.departed()) {
             if (!vacated.contains(source)
@@ -84,6 +88,21 @@ public final class Collector extends Worker {
             }
         }
         return false;
+    }
+
+    private long collect(Table table, Source source, Retention retention) {
+        if (source.kind() != SourceKind.LOG) {
+            return context.stores().open(table, source).collect(retention);
+        }
+        LogStore log = context.stores().log(table, source);
+        // In a log that was truncated or created again, the retention's positions name records that never moved.
+        log.check(source.lanes());
+        long bytes = log.collect(retention);
+        List<String> withheld = log.withheld(retention);
+        if (!withheld.equals(lastWithheld.put(source.name(), withheld))) {
+            withheld.forEach(reason -> context.report(Step.WITHHELD, source.name(), 0, reason));
+        }
+        return bytes;
     }
 
     /** A table has one hold on a log, under however many spellings it is attached. */

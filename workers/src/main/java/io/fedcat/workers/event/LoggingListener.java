@@ -15,7 +15,7 @@ final class LoggingListener implements Listener {
             case CLAIMED, SEALED, COPYING, COPIED, STAGED, PUBLISHED, RELEASED, SURVEYED, COLLECTING ->
                 LOG.debug("{}", event);
             case SAVED, COLLECTED -> LOG.info("{}", event);
-            case UNKNOWN, REFUSED -> LOG.warn("{}", event);
+            case UNKNOWN, REFUSED, WITHHELD -> LOG.warn("{}", event);
             case LANE_STOPPED -> LOG.error("{}", event);
             case FAILED -> logFailure(event);
         }

@@ -29,6 +29,8 @@ public enum Step {
     COLLECTING,
     /** The collector has freed space in a store. */
     COLLECTED,
+    /** The collector leaves a lane of a log untrimmed, because it holds records that the table never took. */
+    WITHHELD,
     /** A round has thrown. The worker goes on. */
     FAILED;
 

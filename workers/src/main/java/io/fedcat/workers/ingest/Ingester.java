@@ -102,6 +102,7 @@ public final class Ingester {
         JsonRecords records = new JsonRecords(Projection.all(table, log));
         // So that no row is appended that could not be published.
         Joining.join(context, table, log);
+        store.check(log.lanes());
         Map<Integer, Long> ends = new HashMap<>();
         Map<Integer, List<List<@Nullable Object>>> rowsByLane =
                 batch.byLane(table.schema(), log.lanes().count());
@@ -125,8 +126,12 @@ public final class Ingester {
         try (Publisher publisher = new Publisher(context, source, Publisher.DEFAULT_EVERY)) {
             do {
                 publisher.round();
-                Source log = catalog.table().source(source);
-                ends.entrySet().removeIf(end -> log.lanes().end().get(end.getKey()) >= end.getValue());
+                Table table = catalog.table();
+                Source log = table.source(source);
+                if (ends.entrySet().removeIf(end -> log.lanes().end().get(end.getKey()) >= end.getValue())) {
+                    // A log that was just truncated gives new records positions that already count as published.
+                    context.stores().log(table, log).check(log.lanes());
+                }
             } while (!ends.isEmpty() && patience.pause());
         } catch (CatalogException | UnknownOutcomeException e) {
             throw unpublished(String.valueOf(e.getMessage()));

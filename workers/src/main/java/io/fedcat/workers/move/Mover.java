@@ -33,10 +33,12 @@ public final class Mover extends Worker {
     private static final int LOOKS_PER_INTERVAL = 20;
     private static final long SHORTEST_PAUSE_MS = 20;
     private static final long LONGEST_PAUSE_MS = 1000;
+    private static final Duration IDLE_CHECK_EVERY = Duration.ofSeconds(10);
 
     private final Catalog catalog;
     private final Route route;
     private final Schedule schedule;
+    private long nextCheckNanos = System.nanoTime();
 
     public Mover(WorkerContext context, Route route) {
         this(context, route, InstantSource.system());
@@ -56,6 +58,7 @@ public final class Mover extends Worker {
         Target target = Target.of(context, table, route);
         Optional<LaneSet> block = freeAndDue(table);
         if (block.isEmpty()) {
+            checkIdleLog(table);
             return false;
         }
         Optional<Turn> taken = Turn.tryTake(context, route.from(), ClaimKind.MOVE, block.get());
@@ -69,6 +72,18 @@ public final class Mover extends Worker {
                 // A corrector that the seal has refused is waiting for these lanes; see MoverHold.
                 Patience.giveWay();
             }
+        }
+    }
+
+    /**
+     * A copy checks what it reads. With nothing due, a mover would never learn that its log was replaced by one with only
+     * young records. The check comes after the work, so that rows are still rescued from a topic that is to be compacted.
+     */
+    private void checkIdleLog(Table table) {
+        Source source = table.source(route.from());
+        if (source.kind() == SourceKind.LOG && System.nanoTime() - nextCheckNanos >= 0) {
+            nextCheckNanos = System.nanoTime() + IDLE_CHECK_EVERY.toNanos();
+            context.stores().log(table, source).check(source.lanes());
         }
     }
 

@@ -3,6 +3,8 @@ package io.fedcat.workers.publish;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.LogErrors;
+import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.turn.Catalog;
@@ -28,10 +30,8 @@ public final class Joining {
         // After a long pause it may be only our cut that is behind.
         Source now = new Catalog(context).table().source(log.name());
         laneBelow(floor, now).ifPresent(lane -> {
-            throw new MissingDataException(
-                    ("expected lane %d of %s to have its records from %d on; found that those below %d may be gone."
-                                    + " Detach '%s', and attach it with a later start")
-                            .formatted(lane, now.location(), now.lanes().end().get(lane), floor.get(lane), now.name()));
+            throw new LogErrors(Tenancy.of(table, now))
+                    .deleted(lane, now.lanes().end().get(lane), floor.get(lane));
         });
     }
 

@@ -5,9 +5,13 @@ import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.Publish;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.claim.LaneSet;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.error.Problem;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.LogEnds;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Step;
@@ -15,6 +19,8 @@ import io.fedcat.workers.turn.Catalog;
 import io.fedcat.workers.turn.Turn;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Publisher extends Worker {
     public static final Duration DEFAULT_EVERY = Duration.ofMillis(100);
+
+    private static final Set<ErrorCode> LASTING_REFUSALS = Set.of(ErrorCode.SOURCE_EXISTS, ErrorCode.WRONG_LOG);
 
     private final Catalog catalog;
     private final String source;
@@ -83,12 +91,19 @@ public final class Publisher extends Worker {
             Joining.join(context, table, log);
             joined = true;
         }
-        LaneVector durable = context.stores().log(table, log).ends(published.size());
+        LogEnds ends = context.stores().log(table, log).check(log.lanes());
+        LaneVector durable = ends.end();
+        // A log that others published without an identity gets one from an empty range.
+        boolean unidentified = log.lanes().identity() == null && !published.equals(LaneVector.zeros(published.size()));
         List<LaneRange> ranges = IntStream.range(0, published.size())
-                .filter(lane -> durable.get(lane) > published.get(lane))
-                .mapToObj(lane -> LaneRange.of(lane, published.get(lane), durable.get(lane)))
+                .filter(lane -> durable.get(lane) > published.get(lane) || (unidentified && lane == 0))
+                .mapToObj(lane -> new LaneRange(
+                        lane,
+                        published.get(lane),
+                        durable.get(lane),
+                        ends.revision().get(lane)))
                 .toList();
-        boolean saved = ranges.isEmpty() || commit(turn, table, ranges);
+        boolean saved = ranges.isEmpty() || commit(turn, table, ranges, ends.identity());
         if (durable.size() == published.size()) {
             return saved ? Result.PUBLISHED : Result.REFUSED;
         }
@@ -96,15 +111,23 @@ public final class Publisher extends Worker {
         int added = durable.size() - published.size();
         AddLanes more =
                 new AddLanes(table.name(), table.schema().id(), source, published.size(), LaneVector.zeros(added));
-        return turn.commit(List.of(more), 0, added + " new lanes").isEmpty() ? Result.LANES_ADDED : Result.REFUSED;
+        return isSaved(turn.commit(List.of(more), 0, added + " new lanes")) ? Result.LANES_ADDED : Result.REFUSED;
     }
 
-    private boolean commit(Turn turn, Table table, List<LaneRange> ranges) {
+    private boolean commit(Turn turn, Table table, List<LaneRange> ranges, @Nullable String identity) {
         long records = ranges.stream().mapToLong(LaneRange::length).sum();
         String what = records + " positions";
         turn.report(Step.STAGED, records, what);
         Publish publish =
-                new Publish(table.name(), source, turn.token(), table.schema().id(), ranges);
-        return turn.commit(List.of(publish), Step.PUBLISHED, records, what).isEmpty();
+                new Publish(table.name(), source, turn.token(), table.schema().id(), ranges, identity);
+        return isSaved(turn.commit(List.of(publish), Step.PUBLISHED, records, what));
+    }
+
+    /** Most refusals are lost races, which the next round mends. One that is about the log itself needs an operator. */
+    private static boolean isSaved(Optional<Problem> refusal) {
+        if (refusal.isPresent() && LASTING_REFUSALS.contains(refusal.get().code())) {
+            throw new CatalogException(refusal.get());
+        }
+        return refusal.isEmpty();
     }
 }

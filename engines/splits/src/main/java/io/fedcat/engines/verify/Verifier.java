@@ -49,6 +49,9 @@ public final class Verifier {
     /** Reads the table on all cores. A split that cannot be read is a finding, and the others are read all the same. */
     public static Verification verify(Stores stores, Table table, LanesBegin lanesBegin) {
         Verifier verifier = new Verifier(stores, table, lanesBegin);
+        table.sources().stream()
+                .filter(source -> source.kind() == SourceKind.LOG)
+                .forEach(verifier::checkLog);
         verifier.list().parallelStream().forEach(verifier::read);
         verifier.overlaps
                 .findings()
@@ -68,6 +71,15 @@ public final class Verifier {
             stores.ownLocations().require(scan.table(), source);
         } catch (StoreException e) {
             census.report(Kind.ENDANGERED, 0, String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** This finds what reading cannot: a log that shows no rows was replaced or truncated, or one is to be compacted. */
+    private void checkLog(Source log) {
+        try {
+            stores.log(scan.table(), log).check(log.lanes());
+        } catch (StoreException e) {
+            census.report(Kind.MISSING, 0, "'%s' is not sound: %s".formatted(log.name(), e.getMessage()));
         }
     }
 

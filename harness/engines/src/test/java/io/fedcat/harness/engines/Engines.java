@@ -91,7 +91,7 @@ final class Engines implements AutoCloseable {
     /** As {@link #create}, but in Kafka, PostgreSQL and S3. */
     LiveTable createOnServers(String name, List<String> columns) {
         Locations at = new Locations(
-                kafka.createTopic(name, LiveTable.LANES, Map.of()),
+                kafka.createTopic(name, LiveTable.LANES, Map.of()) + "?trim=true",
                 postgres.location() + "/postgres",
                 s3.location() + "/" + name);
         return new LiveTable(client, stores, at, name, columns);

@@ -72,6 +72,11 @@ public final class Holds {
                 .isEmpty()) {
             post(new Note(catalogId, table, schemaId, LaneVector.EMPTY));
         }
+        return floor(lanes);
+    }
+
+    /** For each lane, the position below which a collector may have trimmed, or may be about to. */
+    LaneVector floor(int lanes) {
         return highest(read(Note::isFloor).values(), lanes);
     }
 

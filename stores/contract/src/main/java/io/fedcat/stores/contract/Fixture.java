@@ -124,7 +124,14 @@ public record Fixture(Table table) {
             List<String> manifests) {
         List<String> fields = source().mapping().stream().map(Field::name).toList();
         Retention.Store store = new Retention.Store(
-                source().kind(), source().location(), start, revision, fields, snapshots, manifests);
+                source().kind(),
+                source().location(),
+                start,
+                revision,
+                fields,
+                snapshots,
+                manifests,
+                LaneVector.zeros(source().kind() == SourceKind.LOG ? start.size() : 0));
         return new Retention(
                 table.schema().id(),
                 table.schema().id(),

@@ -140,6 +140,37 @@ public abstract class LogStoreContract extends StoreContract {
     }
 
     @Test
+    void aLaneWithRecordsThatTheTableNeverTookIsNotTrimmed() {
+        log.append(0, ids(0, 10));
+        log.append(1, ids(0, 10));
+        Retention moved = startingAt(events, 10, 10);
+        Retention.Store store = moved.stores().get(0);
+        Retention late = new Retention(
+                moved.version(),
+                moved.horizon(),
+                0,
+                List.of(),
+                List.of(new Retention.Store(
+                        store.kind(),
+                        store.location(),
+                        store.start(),
+                        store.revision(),
+                        store.fields(),
+                        List.of(),
+                        List.of(),
+                        LaneVector.of(9, 0))),
+                List.of(),
+                moved.catalogId());
+
+        log.collect(late);
+
+        assertThat(log.read(LaneRange.of(0, 0, 10), events.all()).toList()).hasSize(10);
+        assertMissing(LaneRange.of(1, 0, 10));
+        assertThat(log.withheld(late)).singleElement().asString().contains("lane 0", "0 to 9");
+        assertThat(join(events.as("test.audit", 2))).isEqualTo(LaneVector.of(0, 10));
+    }
+
+    @Test
     void recordsStayUntilEveryTableHasLetThemGo() {
         Fixture audit = events.as("test.audit", 2);
         log.append(0, ids(0, 10));
@@ -220,7 +251,7 @@ public abstract class LogStoreContract extends StoreContract {
     void aRetentionOfAnotherStoreFreesNothing() {
         log.append(0, ids(0, 10));
 
-        assertThat(log.collect(startingAt(Fixture.of(SourceKind.LOG, location() + "2"), 10)))
+        assertThat(log.collect(startingAt(Fixture.of(SourceKind.LOG, location().replaceFirst("\\?|$", "2$0")), 10)))
                 .isZero();
         assertThat(log.read(LaneRange.of(0, 0, 10), events.all()).toList()).hasSize(10);
     }

@@ -10,8 +10,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -42,6 +44,8 @@ final class Clients implements AutoCloseable {
     private final Address address;
     private final Map<String, String> settings;
     private final Deque<Consumer<byte[], byte[]>> idle = new ArrayDeque<>();
+    private final Deque<BrokerConnections> idleConnections = new ArrayDeque<>();
+    private volatile @Nullable String clusterId;
     private @Nullable Admin admin;
     private @Nullable Producer<byte[], byte[]> producer;
 
@@ -59,6 +63,37 @@ final class Clients implements AutoCloseable {
             admin = make(() -> Admin.create(config(Map.of())));
         }
         return admin;
+    }
+
+    String clusterId() {
+        String id = clusterId;
+        if (id == null) {
+            id = String.valueOf(
+                    await("ask for the cluster's id", admin().describeCluster().clusterId()));
+            clusterId = id;
+        }
+        return id;
+    }
+
+    /** Lends connections to the brokers to this thread alone. They are not used again after a failure. */
+    <T> T withConnections(Function<BrokerConnections, T> work) {
+        BrokerConnections connections;
+        synchronized (this) {
+            connections = idleConnections.poll();
+        }
+        if (connections == null) {
+            connections = make(() -> new BrokerConnections(new AdminClientConfig(config(Map.of()))));
+        }
+        try {
+            T result = work.apply(connections);
+            synchronized (this) {
+                idleConnections.push(connections);
+            }
+            return result;
+        } catch (RuntimeException e) {
+            connections.close();
+            throw e;
+        }
     }
 
     /** Sends records, and returns the offset after the last once every replica in sync has them all. */
@@ -118,6 +153,8 @@ final class Clients implements AutoCloseable {
     public synchronized void close() {
         idle.forEach(Consumer::close);
         idle.clear();
+        idleConnections.forEach(BrokerConnections::close);
+        idleConnections.clear();
         if (producer != null) {
             producer.close(Duration.ZERO);
         }

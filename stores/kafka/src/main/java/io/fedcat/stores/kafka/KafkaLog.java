@@ -2,45 +2,60 @@ package io.fedcat.stores.kafka;
 
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.retention.Retention;
+import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
+import io.fedcat.stores.LaneStore;
+import io.fedcat.stores.LogEnds;
+import io.fedcat.stores.LogErrors;
 import io.fedcat.stores.LogStore;
 import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.hold.Holds;
+import io.fedcat.stores.hold.TrimLimit;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.RowReader;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.Uuid;
 
 /** A log that is a Kafka topic: a lane is a partition, and a position an offset. */
 final class KafkaLog implements LogStore {
+    /** Bounds the search for a young record. Stopping early only leaves some old records for the next hand-off. */
+    private static final long MAX_SCANNED_POSITIONS = 250_000;
+
     private final Tenancy tenancy;
-    private final boolean trims;
+    private final TopicOptions options;
     private final Clients clients;
     private final Topic topic;
-    private final Holds holds;
+    private final TopicChecks checks;
+    private final Map<Uuid, Holds> holdsByTopicId = new ConcurrentHashMap<>();
     private final AvroSchemas schemas;
 
-    KafkaLog(Tenancy tenancy, String topicName, boolean trims, Clients clients) {
+    KafkaLog(Tenancy tenancy, String topicName, TopicOptions options, Clients clients) {
         this.tenancy = tenancy;
-        this.trims = trims;
+        this.options = options;
         this.clients = clients;
         this.topic = new Topic(clients, topicName);
-        this.holds = new Holds(new TopicBoard(topic), tenancy.catalogId());
+        this.checks = new TopicChecks(topic, new LogErrors(tenancy));
         this.schemas = new AvroSchemas(clients.settings());
     }
 
     @Override
     public LaneVector join(long schemaId, int lanes) {
-        topic.partitionsFor(lanes);
+        TopicDescription description = checks.requireSameTopic();
+        topic.partitionsFor(description, lanes);
         TopicPolicy.of(topic);
-        LaneVector floor = holds.take(tenancy.table(), schemaId, lanes);
+        LaneVector floor = holds(description).take(tenancy.table(), schemaId, lanes);
         LaneVector starts = topic.starts(lanes);
         return LaneVector.of(IntStream.range(0, lanes)
                 .mapToLong(lane -> Math.max(floor.get(lane), starts.get(lane)))
@@ -61,6 +76,11 @@ final class KafkaLog implements LogStore {
         return topic.ends(topic.partitionsFor(lanes));
     }
 
+    @Override
+    public LogEnds check(LaneBounds published) {
+        return checks.check(published);
+    }
+
     /** Transactions take offsets for their markers, and for what they abort. */
     @Override
     public boolean skipsPositions() {
@@ -69,13 +89,22 @@ final class KafkaLog implements LogStore {
 
     @Override
     public RowReader read(LaneRange range, Projection columns) {
-        return new RecordReader(new Cursor(topic, range.lane(), range.from(), range.to()), columns, schemas);
+        return new RecordReader(new CheckedCursor(topic, checks, range, options.ignoresGaps()), columns, schemas);
     }
 
     @Override
     public long positionAt(LaneRange range, Instant time) {
-        long first = topic.offset(range.lane(), OffsetSpec.forTimestamp(Math.max(0, time.toEpochMilli())));
-        return first < 0 ? range.to() : Math.max(range.from(), Math.min(first, range.to()));
+        ListOffsetsResultInfo first = topic.firstFrom(range.lane(), time.toEpochMilli());
+        if (first.offset() < 0 || first.offset() >= range.to()) {
+            return range.to();
+        }
+        long from = Math.max(range.from(), first.offset());
+        long latestMs = LaneStore.latestPlausibleMs(time);
+        // The broker's search always begins at the start of the partition, so it cannot look past a record of the
+        // future.
+        return first.timestamp() <= latestMs
+                ? from
+                : scanForTime(range.onFrom(from).upTo(from + MAX_SCANNED_POSITIONS), time.toEpochMilli(), latestMs);
     }
 
     @Override
@@ -84,19 +113,54 @@ final class KafkaLog implements LogStore {
         if (start.size() == 0) {
             return 0;
         }
+        TopicDescription description = checks.requireSameTopic();
+        Holds holds = holds(description);
         holds.move(tenancy.table(), retention.version(), start);
-        return trims ? trim(holds.trimmable(start)) : 0;
+        return options.trims()
+                ? trim(holds.trimmable(trimLimit(description, retention).below()))
+                : 0;
+    }
+
+    @Override
+    public List<String> withheld(Retention retention) {
+        return options.trims() ? trimLimit(checks.requireSameTopic(), retention).withheld() : List.of();
     }
 
     @Override
     public long vacate(Retention.Departed source) {
-        holds.release(tenancy.table(), source.version() - 1);
+        try {
+            holds(topic.describe()).release(tenancy.table(), source.version() - 1);
+        } catch (MissingDataException deleted) {
+            // A topic that is gone has no records to hold.
+        }
         return 0;
     }
 
     @Override
     public void close() {
         clients.close();
+    }
+
+    private Holds holds(TopicDescription description) {
+        return holdsByTopicId.computeIfAbsent(
+                description.topicId(), id -> new Holds(new TopicBoard(topic, id), tenancy.catalogId()));
+    }
+
+    private TrimLimit trimLimit(TopicDescription description, Retention retention) {
+        return TrimLimit.of(
+                tenancy, retention, topic.starts(description.partitions().size()), holds(description));
+    }
+
+    /** The first position of a range whose timestamp is from {@code fromMs} to {@code toMs}, or the range's end. */
+    private long scanForTime(LaneRange range, long fromMs, long toMs) {
+        try (Cursor cursor = new Cursor(topic, range.lane(), range.from(), range.to())) {
+            for (ConsumerRecord<byte[], byte[]> record = cursor.next(); record != null; record = cursor.next()) {
+                if (record.timestamp() >= fromMs && record.timestamp() <= toMs) {
+                    return record.offset();
+                }
+            }
+            return range.to();
+        }
     }
 
     /** Kafka does not say what a deletion frees, so that is judged by the first record to go. */
@@ -115,6 +179,8 @@ final class KafkaLog implements LogStore {
         }
         int lane = due.firstKey();
         long recordBytes = sizeOfFirst(lane, starts.get(lane), unheld.get(lane));
+        // Kafka deletes by name and not by id, so the last look comes as late as it can.
+        checks.requireSameTopic();
         topic.deleteBelow(due);
         return records * recordBytes;
     }

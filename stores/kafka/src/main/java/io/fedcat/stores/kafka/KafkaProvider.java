@@ -6,13 +6,11 @@ import io.fedcat.stores.Location;
 import io.fedcat.stores.LogStore;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Tenancy;
-import io.fedcat.stores.error.StoreException;
 import java.util.Optional;
-import java.util.Set;
+import org.apache.kafka.clients.admin.TopicDescription;
 
-/** Opens the log at {@code kafka://HOST:PORT,.../TOPIC}. With {@code ?trim=false} after it, no record is ever deleted. */
+/** Opens the log at {@code kafka://HOST:PORT,.../TOPIC}. {@link TopicOptions} may follow. */
 public final class KafkaProvider implements LogStore.Provider {
-    private static final String TRIM = "trim";
 
     @Override
     public boolean opens(Location location) {
@@ -21,27 +19,25 @@ public final class KafkaProvider implements LogStore.Provider {
 
     @Override
     public LogStore open(Tenancy tenancy, StoreSettings settings) {
-        Address address = Address.of(tenancy.location(), Set.of(TRIM));
+        Address address = Address.of(tenancy.location(), TopicOptions.NAMES);
         return new KafkaLog(
-                tenancy, address.name(), trims(address), new Clients(address, settings.at(tenancy.location())));
+                tenancy,
+                address.name(),
+                TopicOptions.of(address),
+                new Clients(address, settings.at(tenancy.location())));
     }
 
     @Override
     public Optional<ExistingLog> inspect(Location location, StoreSettings settings) {
-        Address address = Address.of(location, Set.of(TRIM));
-        boolean trims = trims(address);
+        Address address = Address.of(location, TopicOptions.NAMES);
+        boolean trims = TopicOptions.of(address).trims();
         try (Clients clients = new Clients(address, settings.at(location))) {
             Topic topic = new Topic(clients, address.name());
+            TopicDescription description = topic.describe();
             return Optional.of(new ExistingLog(
-                    topic.starts(topic.partitions()), TopicPolicy.of(topic).warnings(trims)));
+                    topic.identityOf(description),
+                    topic.starts(description.partitions().size()),
+                    TopicPolicy.of(topic).warnings(trims)));
         }
-    }
-
-    private static boolean trims(Address address) {
-        String trim = address.options().getOrDefault(TRIM, "true");
-        if (!trim.matches("true|false")) {
-            throw new StoreException("expected trim=true or trim=false; found trim=" + trim);
-        }
-        return trim.equals("true");
     }
 }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns records' values into rows. The first byte tells Avro from JSON, so one topic may have both. */
 final class RecordReader implements RowReader {
-    private final Cursor cursor;
+    private final CheckedCursor cursor;
     private final Projection columns;
     private final JsonRecords json;
     private final AvroRecords avro;
@@ -17,7 +17,7 @@ final class RecordReader implements RowReader {
     /** Kept until it has been decoded, so that one that does not fit cannot be skipped by asking again. */
     private @Nullable ConsumerRecord<byte[], byte[]> record;
 
-    RecordReader(Cursor cursor, Projection columns, AvroSchemas schemas) {
+    RecordReader(CheckedCursor cursor, Projection columns, AvroSchemas schemas) {
         this.cursor = cursor;
         this.columns = columns;
         this.json = new JsonRecords(columns);

@@ -6,8 +6,12 @@ import static java.util.stream.Collectors.toMap;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
@@ -20,8 +24,18 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
-/** What the brokers say of one topic. It counts only records below every open transaction. */
-record Topic(Clients clients, String name) {
+/**
+ * What the brokers say of one topic. It counts only records below every open transaction.
+ *
+ * @param propagation how long to keep asking a broker that does not know the topic. Brokers learn of a new one in turn.
+ */
+record Topic(Clients clients, String name, Duration propagation) {
+    private static final Duration BACKOFF = Duration.ofMillis(50);
+
+    Topic(Clients clients, String name) {
+        this(clients, name, Duration.ofSeconds(1));
+    }
+
     TopicPartition partition(int lane) {
         return new TopicPartition(name, lane);
     }
@@ -29,9 +43,9 @@ record Topic(Clients clients, String name) {
     /** @throws MissingDataException if there is no such topic */
     TopicDescription describe() {
         try {
-            return requireNonNull(clients.await(
+            return requireNonNull(ask(
                             "describe " + name,
-                            clients.admin().describeTopics(List.of(name)).allTopicNames())
+                            () -> clients.admin().describeTopics(List.of(name)).allTopicNames())
                     .get(name));
         } catch (StoreException e) {
             throw e.getCause() instanceof UnknownTopicOrPartitionException
@@ -41,13 +55,22 @@ record Topic(Clients clients, String name) {
         }
     }
 
+    /** The cluster's id and the topic's. A topic that is deleted and created again has another. */
+    String identityOf(TopicDescription description) {
+        return clients.clusterId() + "/" + description.topicId();
+    }
+
     int partitions() {
         return describe().partitions().size();
     }
 
     /** How many partitions it has, which must be enough for a table's lanes. */
     int partitionsFor(int lanes) {
-        int partitions = partitions();
+        return partitionsFor(describe(), lanes);
+    }
+
+    int partitionsFor(TopicDescription description, int lanes) {
+        int partitions = description.partitions().size();
         if (partitions < lanes) {
             throw new MissingDataException(
                     "expected a partition of '%s' for each of %d lanes; found %d".formatted(name, lanes, partitions));
@@ -57,9 +80,9 @@ record Topic(Clients clients, String name) {
 
     Config config() {
         ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, name);
-        return requireNonNull(clients.await(
+        return requireNonNull(ask(
                         "read the settings of " + name,
-                        clients.admin().describeConfigs(List.of(topic)).all())
+                        () -> clients.admin().describeConfigs(List.of(topic)).all())
                 .get(topic));
     }
 
@@ -83,18 +106,50 @@ record Topic(Clients clients, String name) {
         clients.await("trim " + name, clients.admin().deleteRecords(deletions).all());
     }
 
+    /** The first record of a partition whose timestamp is at or after a time. Its offset is negative if there is none. */
+    ListOffsetsResultInfo firstFrom(int lane, long timeMs) {
+        return list(lane, lane + 1, OffsetSpec.forTimestamp(Math.max(0, timeMs)))
+                .get(0);
+    }
+
+    /** The end of each of these partitions, with the epoch of the leader that gave it. */
+    List<ListOffsetsResultInfo> latest(int fromLane, int toLane) {
+        return list(fromLane, toLane, OffsetSpec.latest());
+    }
+
     private long[] offsets(int fromLane, int toLane, OffsetSpec which) {
+        return list(fromLane, toLane, which).stream()
+                .mapToLong(ListOffsetsResultInfo::offset)
+                .toArray();
+    }
+
+    private List<ListOffsetsResultInfo> list(int fromLane, int toLane, OffsetSpec which) {
         List<TopicPartition> partitions =
                 IntStream.range(fromLane, toLane).mapToObj(this::partition).toList();
-        Map<TopicPartition, ListOffsetsResultInfo> found = clients.await(
+        Map<TopicPartition, ListOffsetsResultInfo> found = ask(
                 "list the offsets of " + name,
-                clients.admin()
+                () -> clients.admin()
                         .listOffsets(
                                 partitions.stream().collect(toMap(partition -> partition, partition -> which)),
                                 new ListOffsetsOptions(IsolationLevel.READ_COMMITTED))
                         .all());
         return partitions.stream()
-                .mapToLong(partition -> requireNonNull(found.get(partition)).offset())
-                .toArray();
+                .map(partition -> requireNonNull(found.get(partition)))
+                .toList();
+    }
+
+    private <T> T ask(String what, Supplier<Future<T>> request) {
+        long since = System.nanoTime();
+        while (true) {
+            try {
+                return clients.await(what, request.get());
+            } catch (StoreException e) {
+                if (!(e.getCause() instanceof UnknownTopicOrPartitionException)
+                        || System.nanoTime() - since > propagation.toNanos()) {
+                    throw e;
+                }
+                LockSupport.parkNanos(BACKOFF.toNanos());
+            }
+        }
     }
 }

@@ -9,13 +9,13 @@ import org.apache.kafka.clients.admin.Config;
 record TopicPolicy(Topic topic, Config config) {
     private static final String UNLIMITED = "-1";
 
-    /** Compaction takes records out of the middle of a range, which no reader could tell from a gap. */
+    /** A compacted topic is refused before it loses records. Readers find those that it has lost; see {@link TopicChecks}. */
     static TopicPolicy of(Topic topic) {
-        topic.describe();
+
         TopicPolicy policy = new TopicPolicy(topic, topic.config());
         if (policy.value("cleanup.policy").contains("compact")) {
             throw new StoreException(
-                    "expected a topic that is not compacted, since its rows would vanish unnoticed; found that '%s' is"
+                    "expected a topic that is not compacted, since compaction deletes rows; found that '%s' is. Set its cleanup.policy to delete"
                             .formatted(topic.name()));
         }
         return policy;
@@ -26,20 +26,25 @@ record TopicPolicy(Topic topic, Config config) {
         for (String limit : List.of("retention.ms", "retention.bytes")) {
             if (!value(limit).equals(UNLIMITED)) {
                 warnings.add(("'%s' has %s=%s. If movers fall behind or a pin lasts, Kafka will delete records that the"
-                                + " table needs, and queries will fail. Set it to -1%s.")
+                                + " table needs, and queries will fail. Set it to %s.")
                         .formatted(
-                                topic.name(), limit, value(limit), trimmed ? ": the collector trims the topic" : ""));
+                                topic.name(),
+                                limit,
+                                value(limit),
+                                trimmed
+                                        ? "-1: the collector trims the topic"
+                                        : "-1, or well above what rows need to move"));
             }
         }
         if (value("min.insync.replicas").equals("1")
                 || value("unclean.leader.election.enable").equals("true")) {
-            warnings.add(("'%s' can lose published records with one machine, and give their offsets to others."
+            warnings.add(("'%s' can lose published records with one machine, and queries will then fail."
                             + " Set min.insync.replicas to 2 or more, and allow no unclean elections.")
                     .formatted(topic.name()));
         }
         if (trimmed) {
             warnings.add(("The collector will delete the records of '%s' once they have moved. If other consumers may"
-                            + " still need them, end the location with ?trim=false.")
+                            + " still need them, leave out trim=true.")
                     .formatted(topic.name()));
         }
         return warnings;

@@ -52,7 +52,8 @@ class KafkaLongIT extends LogStoreContract {
     private static Admin admin;
 
     private final String topic = UUID.randomUUID().toString();
-    private final String location = broker.createTopic(topic, 2, Map.of());
+    private final String untrimmed = broker.createTopic(topic, 2, Map.of());
+    private final String location = untrimmed + "?trim=true";
     private final Fixture events = Fixture.of(SourceKind.LOG, location);
     private final LogStore log = anotherProcess().log(events.table(), events.source());
 
@@ -131,8 +132,8 @@ class KafkaLongIT extends LogStoreContract {
     }
 
     @Test
-    void aTableThatMustNotTrimLetsOthersDoSo() {
-        Fixture guest = Fixture.of(SourceKind.LOG, location + "?trim=false").as("test.guest", 2);
+    void aTableTrimsOnlyIfAskedToAndLetsOthersDoSo() {
+        Fixture guest = Fixture.of(SourceKind.LOG, untrimmed).as("test.guest", 2);
         log.append(0, ids(0, 10));
 
         LaneVector moved = LaneVector.of(10);

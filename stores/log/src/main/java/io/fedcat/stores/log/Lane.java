@@ -91,13 +91,41 @@ final class Lane {
         return freed;
     }
 
-    long positionAt(long from, long to, long timeMs) throws IOException {
+    /** The first position that has not been trimmed. */
+    long first() throws IOException {
+        refresh();
+        Long first = known.ceilingKey(0L);
+        return first == null ? 0 : first;
+    }
+
+    /** The frame that holds a position, or null if it was trimmed, is damaged or was never written. */
+    @Nullable
+    Frame frameOf(long position) throws IOException {
+        refresh();
+        Map.Entry<Long, Segment> segment = known.floorEntry(position);
+        if (segment == null) {
+            return null;
+        }
+        try (FileChannel file = segment.getValue().open()) {
+            FrameScanner frames = segment.getValue().scanFrom(file, position);
+            for (Frame frame = frames.next(); frame != null && frame.first() <= position; frame = frames.next()) {
+                if (frame.end() > position) {
+                    return frame;
+                }
+            }
+            return null;
+        } catch (NoSuchFileException trimmed) {
+            return null;
+        }
+    }
+
+    long positionAt(long from, long to, long timeMs, long latestMs) throws IOException {
         long position = from;
         while (position < to) {
             Segment segment = segmentOf(position);
             long found;
             try (FileChannel file = segment.open()) {
-                found = segment.positionAt(file, position, timeMs);
+                found = segment.positionAt(file, position, timeMs, latestMs);
             }
             if (found <= position) {
                 break;
@@ -128,6 +156,8 @@ final class Lane {
      */
     private Segment.Tail durableTail(Segment segment, FileChannel file) throws IOException {
         Segment.Tail tail = segment.catchUp(file);
+        // The end falls only if somebody has put back an older copy of the lane.
+        durableEnd = Math.min(durableEnd, tail.end());
         if (tail.kind() == Frame.Kind.RECORDS && tail.end() > durableEnd) {
             file.force(false);
             durableEnd = tail.end();

@@ -2,11 +2,16 @@ package io.fedcat.stores.log;
 
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.retention.Retention;
+import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
+import io.fedcat.stores.LaneStore;
+import io.fedcat.stores.LogEnds;
+import io.fedcat.stores.LogErrors;
 import io.fedcat.stores.LogStore;
 import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.hold.Holds;
+import io.fedcat.stores.hold.TrimLimit;
 import io.fedcat.stores.row.JsonRecords;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.RowReader;
@@ -15,7 +20,9 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A log with a directory of segments for each lane. Processes share it without locks, so that a frozen one holds up
@@ -26,22 +33,32 @@ final class LocalLog implements LogStore {
     private final Path directory;
     private final long segmentBytes;
     private final Holds holds;
+    private final IdentityFile identityFile;
+    private final LogErrors errors;
     private final Map<Integer, Lane> lanes = new ConcurrentHashMap<>();
+
+    /** The identity of the log whose files {@link #lanes} remember. */
+    private @Nullable String seen;
 
     LocalLog(Tenancy tenancy, long segmentBytes) {
         this.tenancy = tenancy;
         this.directory = tenancy.location().path();
         this.segmentBytes = segmentBytes;
+        this.identityFile = new IdentityFile(directory);
+        this.errors = new LogErrors(tenancy);
         this.holds = new Holds(new DirectoryBoard(directory.resolve("holds")), tenancy.catalogId());
     }
 
     @Override
     public LaneVector join(long schemaId, int count) {
+        requireSameLog();
+        identityFile.create();
         return holds.take(tenancy.table(), schemaId, count);
     }
 
     @Override
     public long append(int lane, List<byte[]> records) {
+        requireSameLog();
         try {
             return records.isEmpty() ? lane(lane).end() : lane(lane).append(records);
         } catch (IOException e) {
@@ -63,14 +80,46 @@ final class LocalLog implements LogStore {
     }
 
     @Override
+    public LogEnds check(LaneBounds published) {
+        String identity = requireSameLog();
+        LaneVector ends = ends(published.count());
+        long[] revisions = new long[ends.size()];
+        try {
+            for (int lane = 0; lane < ends.size(); lane++) {
+                long end = published.end().get(lane);
+                if (ends.get(lane) < end) {
+                    throw errors.truncated(lane, end, "that it ends at " + ends.get(lane));
+                }
+                revisions[lane] = published.revisionOf(lane);
+                if (ends.get(lane) > end) {
+                    // The new mark is taken first, so that it cannot be of a log that was truncated after the check.
+                    revisions[lane] = FrameMark.at(lane(lane), ends.get(lane));
+                    requireMark(lane, published.revisionOf(lane));
+                }
+            }
+        } catch (IOException e) {
+            throw new StoreException("could not check the log in " + directory, e);
+        }
+        return new LogEnds(identity, ends, LaneVector.of(revisions));
+    }
+
+    @Override
     public RowReader read(LaneRange range, Projection columns) {
-        return new RangeReader(lane(range.lane()), range, new JsonRecords(columns));
+        if (range.length() > 0) {
+            requireSameLog();
+        }
+        return new RangeReader(lane(range.lane()), range, new JsonRecords(columns), () -> {
+            requireSameLog();
+            requireMark(range.lane(), range.revision());
+        });
     }
 
     @Override
     public long positionAt(LaneRange range, Instant time) {
+        requireSameLog();
         try {
-            long position = lane(range.lane()).positionAt(range.from(), range.to(), time.toEpochMilli());
+            long position = lane(range.lane())
+                    .positionAt(range.from(), range.to(), time.toEpochMilli(), LaneStore.latestPlausibleMs(time));
             return Math.max(range.from(), Math.min(position, range.to()));
         } catch (IOException e) {
             throw new StoreException("could not read " + lane(range.lane()), e);
@@ -83,9 +132,10 @@ final class LocalLog implements LogStore {
         if (start.size() == 0) {
             return 0;
         }
+        requireSameLog();
         try {
             holds.move(tenancy.table(), retention.version(), start);
-            LaneVector unheld = holds.trimmable(start);
+            LaneVector unheld = holds.trimmable(trimLimit(retention).below());
             long freed = 0;
             for (int lane = 0; lane < unheld.size(); lane++) {
                 freed += lane(lane).trim(unheld.get(lane));
@@ -97,6 +147,11 @@ final class LocalLog implements LogStore {
     }
 
     @Override
+    public List<String> withheld(Retention retention) {
+        return trimLimit(retention).withheld();
+    }
+
+    @Override
     public long vacate(Retention.Departed source) {
         holds.release(tenancy.table(), source.version() - 1);
         return 0;
@@ -104,6 +159,39 @@ final class LocalLog implements LogStore {
 
     @Override
     public void close() {}
+
+    /** Returns the log's identity. */
+    private synchronized @Nullable String requireSameLog() {
+        String found = identityFile.read();
+        errors.requireIdentity(found);
+        if (!Objects.equals(found, seen)) {
+            lanes.clear();
+            seen = found;
+        }
+        return found;
+    }
+
+    private void requireMark(int lane, long mark) {
+        try {
+            if (FrameMark.isContradicted(lane(lane), mark)) {
+                throw errors.truncated(lane, FrameMark.endOf(mark), "other records there");
+            }
+        } catch (IOException e) {
+            throw new StoreException("could not check " + lane(lane), e);
+        }
+    }
+
+    private TrimLimit trimLimit(Retention retention) {
+        long[] first = new long[tenancy.attachedAt(retention).size()];
+        try {
+            for (int lane = 0; lane < first.length; lane++) {
+                first[lane] = lane(lane).first();
+            }
+        } catch (IOException e) {
+            throw new StoreException("could not find the starts of the log in " + directory, e);
+        }
+        return TrimLimit.of(tenancy, retention, LaneVector.of(first), holds);
+    }
 
     private Lane lane(int number) {
         return lanes.computeIfAbsent(number, unused -> new Lane(directory.resolve("lane-" + number), segmentBytes));

@@ -18,6 +18,7 @@ final class RangeReader implements RowReader {
     private final LaneRange range;
     private final JsonRecords format;
 
+    private final Runnable requireSameLog;
     private long position;
     private @Nullable FileChannel file;
     private @Nullable FrameScanner frames;
@@ -25,7 +26,9 @@ final class RangeReader implements RowReader {
     /** The rest of a frame's records, from {@code position} on. */
     private ByteBuffer records = ByteBuffer.allocate(0);
 
-    RangeReader(Lane lane, LaneRange range, JsonRecords format) {
+    /** @param requireSameLog is run once a file is open, so that the file is known to be of the log that was published */
+    RangeReader(Lane lane, LaneRange range, JsonRecords format, Runnable requireSameLog) {
+        this.requireSameLog = requireSameLog;
         this.lane = lane;
         this.range = range;
         this.format = format;
@@ -57,6 +60,7 @@ final class RangeReader implements RowReader {
             close();
             Segment segment = lane.segmentOf(position);
             file = segment.open();
+            requireSameLog.run();
             frames = segment.scanFrom(file, position);
             if (!findFrame(frames)) {
                 throw lane.missing(position);

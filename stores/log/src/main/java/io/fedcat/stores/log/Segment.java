@@ -65,6 +65,11 @@ final class Segment {
     /** Reads what has been appended since the last time. */
     synchronized Tail catchUp(FileChannel file) throws IOException {
         long size = file.size();
+        if (size < tail.size()) {
+            // Somebody has put an older copy in its place.
+            index.clear();
+            tail = new Tail(first, Frame.Kind.SYNCED, 0, 0);
+        }
         if (size > tail.size()) {
             Tail found = tail;
             FrameScanner frames = new FrameScanner(file, tail.scanned(), size);
@@ -107,8 +112,8 @@ final class Segment {
         return new FrameScanner(file, before == null ? 0 : before.getValue().offset(), file.size());
     }
 
-    /** The position of the first frame from {@code from} on that was written at or after a time, or else the end. */
-    synchronized long positionAt(FileChannel file, long from, long timeMs) throws IOException {
+    /** The position of the first frame from {@code from} on whose time is from {@code timeMs} to {@code latestMs}, or else the end. */
+    synchronized long positionAt(FileChannel file, long from, long timeMs, long latestMs) throws IOException {
         long end = catchUp(file).end();
         long older = from;
         for (Frame frame : index.tailMap(from).values()) {
@@ -119,7 +124,7 @@ final class Segment {
         }
         FrameScanner frames = scanFrom(file, older);
         for (Frame frame = frames.next(); frame != null; frame = frames.next()) {
-            if (frame.end() > from && frame.timeMs() >= timeMs) {
+            if (frame.end() > from && frame.timeMs() >= timeMs && frame.timeMs() <= latestMs) {
                 return frame.first();
             }
         }

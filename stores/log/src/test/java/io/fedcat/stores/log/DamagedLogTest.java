@@ -13,10 +13,13 @@ import io.fedcat.stores.contract.Fixture;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.row.Row;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -36,6 +39,25 @@ class DamagedLogTest {
         events = Fixture.of(SourceKind.LOG, directory.toString());
         segment = Segment.pathOf(directory.resolve("lane-0"), 0);
         open().append(0, ids(0, 2));
+    }
+
+    @Test
+    void aFrameFromTheFutureCountsAsOld() throws IOException {
+        long offset = Files.size(segment);
+        ByteBuffer frame = ByteBuffer.wrap(
+                Frame.encode(offset, Frame.Kind.RECORDS, 2, ids(2, 3)).array());
+        frame.putLong(20, Instant.now().plus(Duration.ofDays(365)).toEpochMilli());
+        frame.putInt(
+                40,
+                Frame.checksum(ByteBuffer.allocate(48)
+                        .put(frame.slice(0, 40))
+                        .putLong(offset)
+                        .flip()));
+        append(frame.array());
+
+        assertThat(open().append(0, ids(3, 4))).isEqualTo(4);
+        assertThat(open().positionAt(LaneRange.of(0, 0, 4), Instant.now().plusSeconds(1)))
+                .isEqualTo(4);
     }
 
     @Test

@@ -24,7 +24,7 @@ public record RealStores(KafkaBroker broker, PostgresServer database) implements
     }
 
     String newLog(String name, int lanes) {
-        return broker.createTopic(name, lanes, Map.of());
+        return broker.createTopic(name, lanes, Map.of()) + "?trim=true";
     }
 
     String rowStore() {

@@ -6,6 +6,7 @@ import io.fedcat.model.change.Destination;
 import io.fedcat.model.change.Fold;
 import io.fedcat.model.change.HandOff;
 import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.change.Publish;
 import io.fedcat.model.change.Seal;
 import io.fedcat.model.table.Field;
 import io.fedcat.model.table.FileBounds;
@@ -44,7 +45,33 @@ final class BoundRules {
                 revision = revision.with(lane, revisionAfter(revision.get(lane), token));
             }
         }
-        return state.with(sourceName, new LaneBounds(source.lanes().start(), end, revision));
+        return state.with(
+                sourceName,
+                new LaneBounds(
+                        source.lanes().start(), end, revision, source.lanes().identity()));
+    }
+
+    /** A log keeps the first identity that a publish names, and each lane has the epoch that its last publish gave. */
+    TableState publish(TableState before, Publish publish) {
+        TableState state = publish(before, publish.source(), publish.token(), publish.ranges());
+        Source source = state.table().source(publish.source());
+        if (source.kind() != SourceKind.LOG) {
+            return state;
+        }
+        LaneBounds lanes = source.lanes();
+        String identity = lanes.identity() == null ? publish.identity() : lanes.identity();
+        if (publish.identity() != null && !publish.identity().equals(identity)) {
+            breaches.accept(
+                    new Breach(Promise.EVERY_ROW_ONCE, "the log was " + identity + ", not " + publish.identity()));
+        }
+        LaneVector epochs = lanes.revision();
+        for (LaneRange range : publish.ranges()) {
+            long epoch = publish.identity() == null ? 0 : range.revision();
+            if (epoch != 0 || epochs.size() > 0) {
+                epochs = epochs.edit(lanes.count()).set(range.lane(), epoch).build();
+            }
+        }
+        return state.with(source.name(), new LaneBounds(lanes.start(), lanes.end(), epochs, identity));
     }
 
     TableState correct(TableState state, Correct correct) {
@@ -112,7 +139,9 @@ final class BoundRules {
         boolean log = source.kind() == SourceKind.LOG;
         expectSameReading(state, source, handOff.schemaId(), lane, log ? range.to() : range.revision());
         TableState moved = state.with(
-                source.name(), new LaneBounds(bounds.start().with(lane, range.to()), bounds.end(), bounds.revision()));
+                source.name(),
+                new LaneBounds(
+                        bounds.start().with(lane, range.to()), bounds.end(), bounds.revision(), bounds.identity()));
         return log ? moved : takeCorrections(moved, range);
     }
 

@@ -90,7 +90,7 @@ public final class Rules {
 
     private TableState change(TableState state, Change change) {
         if (change instanceof Publish publish) {
-            return bounds.publish(state, publish.source(), publish.token(), publish.ranges());
+            return bounds.publish(state, publish);
         }
         if (change instanceof Correct correct) {
             return bounds.correct(state, correct);

@@ -1,0 +1,90 @@
+package io.fedcat.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fedcat.cli.support.ExitCode;
+import io.fedcat.stores.disk.Disk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** What happens to a table when its local log is moved, replaced, put back or attached again. */
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class LocalLogChangesIT extends OnALog {
+    private final Path log = dir.resolve(name);
+
+    @BeforeEach
+    void moveTenRows() {
+        create(log.toString(), "lanes: 1");
+        ingest("log", 0, 10).text();
+        move().text();
+    }
+
+    @Test
+    void aLogThatIsAttachedAgainShowsNoRowTwice() {
+        run("table detach @ log").text();
+
+        attach("log", log.toString(), 0, "").assertFailed(ExitCode.REFUSED, "twice");
+        attach("alias", log + "/.", 0, "").text();
+        run("publisher @ --once").assertFailed(ExitCode.REFUSED, "twice");
+        assertThat(ids()).isEqualTo(range(0, 10));
+        run("table detach @ alias").text();
+        attach("log", log.toString(), 10, "").text();
+        ingest("log", 10, 12).text();
+        assertThat(ids()).isEqualTo(range(0, 12));
+    }
+
+    @Test
+    void aLogFollowsItsDirectoryButNotAnotherLog() throws IOException {
+        ingest("log", 10, 20).text();
+        Path other = dir.resolve(name + "-other");
+        fill(other, 30);
+
+        run("table relocate @ log", other).assertFailed(ExitCode.FAILED, "not relocated");
+        run("table relocate @ files", other).assertFailed(ExitCode.FAILED, "not relocated");
+        run("table relocate @ log --no-check", other).text();
+        assertAllFail("found another");
+        run("table relocate @ log", Files.move(log, dir.resolve(name + "-moved")))
+                .text();
+        ingest("log", 20, 25).text();
+        assertThat(ids()).isEqualTo(range(0, 25));
+    }
+
+    @Test
+    void aDirectoryThatIsCreatedAgainIsAnErrorWithAWayOut() throws IOException {
+        ingest("log", 10, 20).text();
+        Disk.deleteTree(log);
+        assertAllFail("found none");
+        assertThat(log).doesNotExist();
+        fill(log, 30);
+        assertAllFail("found another");
+
+        run("table detach @ log --discard").text();
+        attach("fresh", log.toString(), 0, "--allow-overlap").text();
+        run("publisher @ --once").text();
+        assertThat(ids()).hasSize(40).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aLaneThatIsPutBackIsAnErrorAlsoOnceItHasGrownAgain() throws IOException {
+        Path segment = Disk.list(log.resolve("lane-0")).get(0);
+        Path copy = Files.copy(segment, dir.resolve(name + ".copy"));
+        ingest("log", 10, 20).text();
+        Files.copy(copy, segment, StandardCopyOption.REPLACE_EXISTING);
+
+        assertWritersFail("ends at 10");
+        fill(log, 30);
+        assertAllFail("other records there");
+    }
+
+    /** Appends through another table, as a producer that knows nothing of this one would. */
+    private static void fill(Path directory, int rows) {
+        OnALog other = new OnALog() {};
+        other.create(directory.toString(), "lanes: 1");
+        other.ingest("log", 100, 100 + rows).text();
+    }
+}

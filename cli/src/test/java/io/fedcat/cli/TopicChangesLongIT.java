@@ -1,0 +1,287 @@
+package io.fedcat.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.fedcat.cli.support.ExitCode;
+import io.fedcat.local.stores.KafkaCluster;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** What happens to a table when others change its topic, on three real brokers. */
+@Timeout(value = 400, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@SuppressWarnings("NullAway.Init") // JUnit fills the fields.
+class TopicChangesLongIT extends OnALog {
+    private static KafkaCluster kafka;
+    private static Admin admin;
+
+    private final String topic = "kafka://" + kafka.addresses() + "/" + name;
+    private final TopicPartition partition = new TopicPartition(name, 0);
+
+    @BeforeAll
+    static void startKafka() {
+        kafka = new KafkaCluster(dir.resolve("kafka"), Map.of("log.cleaner.backoff.ms", "200"));
+        kafka.start();
+        admin = Admin.create(Map.of("bootstrap.servers", kafka.addresses()));
+    }
+
+    @AfterAll
+    static void stopKafka() {
+        try (KafkaCluster brokers = kafka) {
+            admin.close(Duration.ZERO);
+        }
+    }
+
+    @Test
+    void trimmingIsAskedForAndSparesWhatTheTableNeverTook() throws Exception {
+        kafka.topics().create(name, 1, Map.of());
+        produce(0, 1000);
+        create(topic, "lanes: 1, start: [990]");
+        run("publisher @ --once").text();
+        move().text();
+        awaitHorizon();
+        run("collector @ --once").text();
+        assertThat(firstOffset()).isZero();
+
+        run("table relocate @ log", topic + "?trim=true").text();
+        assertThat(run("collector @ --once --json").text()).contains("never took its positions 0 to 990");
+        assertThat(firstOffset()).isZero();
+
+        deleteBelow(990);
+        run("collector @ --once").text();
+        assertThat(firstOffset()).isEqualTo(1000);
+        assertThat(ids()).isEqualTo(range(990, 1000));
+    }
+
+    @Test
+    void aTopicUnderAnotherBrokersNameIsTheSameTopic() {
+        kafka.topics().create(name, 1, Map.of());
+        produce(0, 10);
+        create(topic, "lanes: 1");
+        run("publisher @ --once").text();
+        String alias = kafka.brokers().get(1).location() + "/" + name;
+
+        attach("twin", alias, 0, "").assertFailed(ExitCode.REFUSED, "same log");
+        run("table relocate @ log", kafka.topics().create(name + "2", 1, Map.of()))
+                .assertFailed(ExitCode.FAILED, "found another");
+        run("table relocate @ log", alias).text();
+        move().text();
+        run("table detach @ log").text();
+        attach("again", topic, 0, "").assertFailed(ExitCode.REFUSED, "twice");
+        assertThat(ids()).isEqualTo(range(0, 10));
+    }
+
+    @Test
+    void aTopicThatIsCreatedAgainIsAnErrorAndLosesNoRecord() throws Exception {
+        kafka.topics().create(name, 1, Map.of());
+        create(topic + "?trim=true", "lanes: 1");
+        ingest("log", 0, 10).text();
+        move().text();
+        awaitHorizon();
+        run("collector @ --once").text();
+        ingest("log", 10, 20).text();
+
+        admin.deleteTopics(List.of(name)).all().get();
+        await().atMost(PATIENCE).until(() -> query().err().contains("found none"));
+        kafka.topics().create(name, 1, Map.of());
+        produce(100, 130);
+        assertAllFail("found another");
+        assertThat(firstOffset()).isZero();
+
+        run("table detach @ log --discard").text();
+        attach("fresh", topic, 0, "").text();
+        run("publisher @ --once").text();
+        assertThat(ids()).hasSize(40).containsAll(range(0, 10)).containsAll(range(100, 130));
+        run("verify @").text();
+    }
+
+    @Test
+    void recordsThatSomebodyElseDeletesAreAnError() throws Exception {
+        kafka.topics().create(name, 1, Map.of());
+        create(topic, "lanes: 1");
+        ingest("log", 0, 10).text();
+
+        deleteBelow(4);
+        assertAllFail("below 4 were deleted");
+
+        run("table detach @ log --discard").text();
+        attach("log", topic, 4, "").text();
+        run("publisher @ --once").text();
+        assertThat(ids()).isEqualTo(range(4, 10));
+    }
+
+    @Test
+    void compactionIsAnErrorEvenAfterItIsSwitchedOffAgain() {
+        kafka.topics().create(name, 1, Map.of("segment.ms", "100", "min.cleanable.dirty.ratio", "0"));
+        create(topic, "lanes: 1");
+        produce(0, 100);
+        run("publisher @ --once").text();
+
+        kafka.topics().configure(name, Map.of("cleanup.policy", "compact"));
+        // Only a segment that has been rolled is compacted, and only an append rolls one.
+        await().atMost(PATIENCE).pollInterval(Duration.ofMillis(300)).until(() -> {
+            send(Map.of(), producer -> producer.send(new ProducerRecord<>(name, 0, "last", "{\"id\": 100}")));
+            return firstStoredOffset() > 0;
+        });
+        assertAllFail("compact");
+        kafka.topics().configure(name, Map.of("cleanup.policy", "delete"));
+
+        query().assertFailed(ExitCode.FAILED, "compaction has removed");
+        move().assertFailed(ExitCode.FAILED, "compaction has removed");
+        assertThat(run("verify @").assertFailed(ExitCode.FAILED, "faults").out())
+                .contains("compaction has removed");
+        await().atMost(PATIENCE)
+                .until(() -> run("table relocate @ log", topic + "?gaps=ignore").exitCode() == 0);
+        move().text();
+        assertThat(ids()).isEqualTo(range(95, 100));
+    }
+
+    @Test
+    void aRecordFromTheFutureDoesNotStopItsLane() {
+        kafka.topics().create(name, 1, Map.of("message.timestamp.after.max.ms", String.valueOf(Long.MAX_VALUE)));
+        create(topic, "lanes: 1");
+        long future = Instant.now().plus(Duration.ofDays(365)).toEpochMilli();
+        send(Map.of(), producer -> producer.send(new ProducerRecord<>(name, 0, future, "key", "{\"id\": 0}")));
+
+        // The second time, the record has moved and is still in the topic.
+        for (long end : List.of(10L, 20L)) {
+            produce(end == 10 ? 1 : 10, end);
+            run("publisher @ --once").text();
+            move().text();
+            assertThat(start()).isEqualTo(end);
+        }
+        produce(20, 30);
+        run("publisher @ --once").text();
+        run("mover @ --once --from log --to files --every 0s --leave 1h").text();
+        assertThat(start()).as("young records stay").isEqualTo(20);
+    }
+
+    /** A second topic, with transactions and a replica on every broker, goes through the same elections and loses nothing. */
+    @Test
+    void anUncleanElectionIsAnErrorAlsoOnceTheLogHasGrownAgain() throws Exception {
+        Map<String, String> risky = Map.of("min.insync.replicas", "1", "unclean.leader.election.enable", "true");
+        admin.createTopics(List.of(new NewTopic(name, Map.of(0, List.of(0, 1))).configs(risky)))
+                .all()
+                .get();
+        kafka.topics().create(name, 1, risky);
+        create(topic + "?trim=true", "lanes: 1");
+        ingest("log", 0, 10).text();
+        TopicChangesLongIT safe = new TopicChangesLongIT();
+        kafka.topics().create(safe.name, 3, Map.of());
+        safe.create(safe.topic, "lanes: 3");
+        safe.produceInTransactions(0, 30);
+        safe.awaitPublished(30);
+
+        kafka.brokers().get(1).kill();
+        produce(10, 20);
+        run("publisher @ --once").text();
+        assertThat(ids()).isEqualTo(range(0, 20));
+        kafka.brokers().get(0).kill();
+        try {
+            kafka.brokers().get(1).start();
+            await().atMost(PATIENCE).until(() -> kafka.topics().leader(name, 0) == 1);
+        } finally {
+            kafka.brokers().get(0).start();
+        }
+
+        assertAllFail("ends at 10");
+        produce(100, 130);
+        assertAllFail("a later leader's records from 10 on");
+        assertThat(firstOffset()).isZero();
+        run("table detach @ log --discard").text();
+        attach("log", topic, 0, "").text();
+        run("publisher @ --once").text();
+        assertThat(ids()).hasSize(40).containsAll(range(0, 10)).containsAll(range(100, 130));
+
+        kafka.topics().awaitInSync(safe.name);
+        assertThat(safe.ids()).isEqualTo(range(0, 30));
+        safe.produceInTransactions(30, 60);
+        safe.awaitPublished(60);
+        safe.move().text();
+        safe.run("verify @").text();
+    }
+
+    private void awaitPublished(long rows) {
+        await().atMost(PATIENCE).until(() -> {
+            run("publisher @ --once").text();
+            return ids().equals(range(0, rows));
+        });
+    }
+
+    /** There are five keys. */
+    private void produce(long from, long to) {
+        send(Map.of(), producer -> range(from, to).forEach(id -> producer.send(record(0, id))));
+    }
+
+    /** An aborted copy of each row comes before it. */
+    private void produceInTransactions(long from, long to) {
+        send(Map.of("transactional.id", name), producer -> {
+            producer.initTransactions();
+            for (Runnable end : List.<Runnable>of(producer::abortTransaction, producer::commitTransaction)) {
+                producer.beginTransaction();
+                range(from, to).forEach(id -> producer.send(record((int) (id % 3), id)));
+                producer.flush();
+                end.run();
+            }
+        });
+    }
+
+    private ProducerRecord<String, String> record(int lane, long id) {
+        return new ProducerRecord<>(name, lane, "key" + id % 5, "{\"id\": " + id + "}");
+    }
+
+    private static void send(Map<String, Object> settings, java.util.function.Consumer<Producer<String, String>> work) {
+        Map<String, Object> config = new HashMap<>(settings);
+        config.put("bootstrap.servers", kafka.addresses());
+        try (Producer<String, String> producer =
+                new KafkaProducer<>(config, new StringSerializer(), new StringSerializer())) {
+            work.accept(producer);
+        }
+    }
+
+    private long start() {
+        return run("table show @ --json").json().at("/sources/0/bounds/start/0").asLong();
+    }
+
+    private void deleteBelow(long offset) throws ExecutionException, InterruptedException {
+        admin.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(offset)))
+                .all()
+                .get();
+    }
+
+    private long firstOffset() throws ExecutionException, InterruptedException {
+        return admin.listOffsets(Map.of(partition, OffsetSpec.earliest()))
+                .partitionResult(partition)
+                .get()
+                .offset();
+    }
+
+    private long firstStoredOffset() {
+        Map<String, Object> config = Map.of("bootstrap.servers", kafka.addresses(), "auto.offset.reset", "earliest");
+        try (Consumer<String, String> consumer =
+                new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer())) {
+            consumer.assign(List.of(partition));
+            return consumer.poll(PATIENCE).iterator().next().offset();
+        }
+    }
+}

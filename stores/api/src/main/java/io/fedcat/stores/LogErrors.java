@@ -1,0 +1,44 @@
+package io.fedcat.stores;
+
+import io.fedcat.stores.error.MissingDataException;
+import org.jspecify.annotations.Nullable;
+
+/** The errors of a log that no longer holds what a table published from it. Each says how to go on. */
+public record LogErrors(Tenancy tenancy) {
+    /** @param found the identity of the log that is at the location now, or null if there is none */
+    public void requireIdentity(@Nullable String found) {
+        String expected = tenancy.identity();
+        if (expected != null && !expected.equals(found)) {
+            throw new MissingDataException(
+                    ("expected the log %s at '%s'; found %s, so it was deleted or the location is wrong. Mend a wrong"
+                                    + " location with 'fedcat table relocate'. Otherwise %s, and attach the new log under another name")
+                            .formatted(
+                                    expected,
+                                    tenancy.location(),
+                                    found == null ? "none" : "another, " + found,
+                                    discard()));
+        }
+    }
+
+    /** @param found says what is in the lane instead */
+    public MissingDataException truncated(int lane, long end, String found) {
+        return new MissingDataException(
+                ("expected lane %d of '%s' to hold the records that were published, up to position %d; found %s, so the log was"
+                                + " truncated. To go on with the records that it has now, note each lane's start in"
+                                + " 'fedcat cut', %s, and attach the log again from those positions")
+                        .formatted(lane, tenancy.location(), end, found, discard()));
+    }
+
+    public MissingDataException deleted(int lane, long needed, long first) {
+        return new MissingDataException(
+                ("expected lane %d of '%s' to have its records from %d on; found that those below %d were deleted. If the"
+                                + " cut outlived its pin, take a new one. Otherwise the log's own retention or somebody"
+                                + " else deleted them: %s, and attach it with a later start")
+                        .formatted(lane, tenancy.location(), needed, first, discard()));
+    }
+
+    private String discard() {
+        return "run 'fedcat table detach %s %s --discard', which drops the rows that have not moved"
+                .formatted(tenancy.table(), tenancy.source());
+    }
+}

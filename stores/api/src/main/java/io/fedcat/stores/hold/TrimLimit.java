@@ -1,0 +1,41 @@
+package io.fedcat.stores.hold;
+
+import io.fedcat.model.retention.Retention;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.stores.Tenancy;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * How far a table may trim a log without deleting a record that it never took. A log can only lose a prefix, so one such
+ * record keeps its whole lane from being trimmed.
+ *
+ * @param below for each lane, the position below which the table has no objection
+ * @param withheld says, for people, which lanes are left alone and why
+ */
+public record TrimLimit(LaneVector below, List<String> withheld) {
+    /** @param first for every lane that the log has, the first position that it still holds */
+    public static TrimLimit of(Tenancy tenancy, Retention retention, LaneVector first, Holds holds) {
+        LaneVector attachedAt = tenancy.attachedAt(retention);
+        LaneVector start = tenancy.lowest(retention, Retention.Store::start);
+        // Another table took the records below the floor, and has let them go.
+        LaneVector floor = holds.floor(first.size());
+        long[] below = new long[Math.min(attachedAt.size(), first.size())];
+        List<String> withheld = new ArrayList<>();
+        for (int lane = 0; lane < below.length; lane++) {
+            long oldest = Math.max(first.get(lane), floor.get(lane));
+            if (oldest >= attachedAt.get(lane)) {
+                below[lane] = start.get(lane);
+            } else {
+                withheld.add(("lane %d is not trimmed, because the table never took its positions %d to %d."
+                                + " If nobody needs those records, delete them yourself")
+                        .formatted(lane, oldest, attachedAt.get(lane)));
+            }
+        }
+        if (below.length < first.size()) {
+            withheld.add("the lanes from %d on are not trimmed, because the table does not have them"
+                    .formatted(below.length));
+        }
+        return new TrimLimit(LaneVector.of(below), withheld);
+    }
+}

@@ -1,0 +1,153 @@
+package io.fedcat.stores.kafka;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.StreamSupport;
+import org.apache.kafka.clients.ApiVersions;
+import org.apache.kafka.clients.BootstrapConfiguration;
+import org.apache.kafka.clients.ClientRequest;
+import org.apache.kafka.clients.ClientUtils;
+import org.apache.kafka.clients.ManualMetadataUpdater;
+import org.apache.kafka.clients.MetadataRecoveryStrategy;
+import org.apache.kafka.clients.NetworkClient;
+import org.apache.kafka.clients.NetworkClientUtils;
+import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.DisconnectException;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopicCollection;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
+import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.network.Selector;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.internals.LogContext;
+
+/**
+ * Sends two requests of Kafka's protocol that its public clients make for themselves but do not offer: where a leader epoch
+ * ends, and which offsets the stored batches cover. It is the only class that uses the client library's internals, so it
+ * is the one to look at when that library is upgraded. One thread at a time may use it.
+ */
+final class BrokerConnections implements AutoCloseable {
+    private static final int FETCH_BYTES = 1 << 20;
+    private static final int TIMEOUT_MS = 10_000;
+    private static final int BACKOFF_MS = 50;
+    private static final long IDLE_MS = 300_000;
+
+    private final Metrics metrics = new Metrics();
+    private final NetworkClient client;
+
+    /** A partition's leader. A broker refuses a request once the epoch has ended, so all answers are about one log. */
+    record Leader(Node node, Uuid topicId, TopicPartition partition, Optional<Integer> epoch) {}
+
+    /** @param epoch the highest epoch in the log that is not above the one asked for, or -1 if the log is older */
+    record EpochEnd(int epoch, long offset) {}
+
+    /**
+     * A stored batch of records, which may be aborted or be a transaction's marker.
+     *
+     * @param whole whether it still has a record at each of its offsets
+     */
+    record Batch(long first, long end, boolean whole) {}
+
+    BrokerConnections(AdminClientConfig config) {
+        LogContext log = new LogContext();
+        client = new NetworkClient(
+                new Selector(
+                        IDLE_MS,
+                        metrics,
+                        Time.SYSTEM,
+                        "fedcat",
+                        ClientUtils.createChannelBuilder(config, Time.SYSTEM, log),
+                        log),
+                new ManualMetadataUpdater(),
+                "fedcat-check",
+                1,
+                BACKOFF_MS,
+                BACKOFF_MS,
+                config.getInt(AdminClientConfig.SEND_BUFFER_CONFIG),
+                config.getInt(AdminClientConfig.RECEIVE_BUFFER_CONFIG),
+                TIMEOUT_MS,
+                TIMEOUT_MS,
+                TIMEOUT_MS,
+                Time.SYSTEM,
+                true,
+                new ApiVersions(),
+                log,
+                MetadataRecoveryStrategy.NONE,
+                BootstrapConfiguration.DISABLED,
+                false);
+    }
+
+    EpochEnd endOf(Leader leader, int epoch) {
+        OffsetForLeaderTopicCollection topics = new OffsetForLeaderTopicCollection();
+        topics.add(new OffsetForLeaderTopic()
+                .setTopic(leader.partition.topic())
+                .setPartitions(List.of(new OffsetForLeaderPartition()
+                        .setPartition(leader.partition.partition())
+                        .setCurrentLeaderEpoch(leader.epoch.orElse(-1))
+                        .setLeaderEpoch(epoch))));
+        OffsetsForLeaderEpochResponse response = (OffsetsForLeaderEpochResponse)
+                send(leader.node, OffsetsForLeaderEpochRequest.Builder.forConsumer(topics));
+        EpochEndOffset end =
+                response.data().topics().iterator().next().partitions().get(0);
+        Errors.forCode(end.errorCode()).maybeThrow();
+        return new EpochEnd(end.leaderEpoch(), end.endOffset());
+    }
+
+    /** Some of the batches from an offset on. None is decompressed. */
+    List<Batch> batchesFrom(Leader leader, long offset) {
+        FetchRequest.PartitionData wanted = new FetchRequest.PartitionData(
+                leader.topicId, offset, FetchRequest.INVALID_LOG_START_OFFSET, FETCH_BYTES, leader.epoch);
+        FetchResponse response = (FetchResponse) send(
+                leader.node,
+                FetchRequest.Builder.forConsumer(
+                        ApiKeys.FETCH.latestVersion(), 0, 1, Map.of(leader.partition, wanted)));
+        response.error().maybeThrow();
+        if (response.data().responses().isEmpty()) {
+            // A broker answers with nothing while it throttles a client.
+            return List.of();
+        }
+        FetchResponseData.PartitionData found =
+                response.data().responses().get(0).partitions().get(0);
+        Errors.forCode(found.errorCode()).maybeThrow();
+        return StreamSupport.stream(FetchResponse.recordsOrFail(found).batches().spliterator(), false)
+                .map(batch -> new Batch(
+                        batch.baseOffset(),
+                        batch.nextOffset(),
+                        batch.countOrNull() == null || batch.countOrNull() == batch.nextOffset() - batch.baseOffset()))
+                .toList();
+    }
+
+    @Override
+    public void close() {
+        client.close();
+        metrics.close();
+    }
+
+    private AbstractResponse send(Node node, AbstractRequest.Builder<?> builder) {
+        try {
+            if (!NetworkClientUtils.awaitReady(client, node, Time.SYSTEM, TIMEOUT_MS)) {
+                throw new DisconnectException("no connection to " + node);
+            }
+            ClientRequest request = client.newClientRequest(node.idString(), builder, Time.SYSTEM.milliseconds(), true);
+            return NetworkClientUtils.sendAndReceive(client, request, Time.SYSTEM)
+                    .responseBody();
+        } catch (IOException e) {
+            throw new DisconnectException("no answer from " + node, e);
+        }
+    }
+}

@@ -1,0 +1,219 @@
+package io.fedcat.stores.kafka;
+
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.stores.LogEnds;
+import io.fedcat.stores.LogErrors;
+import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.kafka.BrokerConnections.Batch;
+import io.fedcat.stores.kafka.BrokerConnections.EpochEnd;
+import io.fedcat.stores.kafka.BrokerConnections.Leader;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.LeaderNotAvailableException;
+import org.apache.kafka.common.errors.OffsetNotAvailableException;
+import org.apache.kafka.common.errors.RetriableException;
+
+/**
+ * Checks that a topic still holds the records that a table published from it.
+ *
+ * <ul>
+ *   <li>A topic that was created again has another id.
+ *   <li>A partition loses records only when its leader changes. The table records the leader epoch of each lane's last
+ *       published offset. If the partition has that epoch up to that offset, then all before it is unchanged too, by the
+ *       rule by which Kafka's own replicas agree. A lane's revision is that epoch plus one, since 0 means unknown.
+ *   <li>Every offset of a partition that was never compacted is in a stored batch, also those of markers and aborted records.
+ * </ul>
+ */
+final class TopicChecks {
+    private static final Duration PATIENCE = Duration.ofMinutes(1);
+    private static final Duration BACKOFF = Duration.ofMillis(100);
+
+    private final Topic topic;
+    private final LogErrors errors;
+
+    /** By lane. An epoch that has ended stays as it is while one leader leads, so a quiet lane is asked about only once. */
+    private final Map<Integer, KnownEnd> knownEnds = new ConcurrentHashMap<>();
+
+    private record KnownEnd(Leader leader, int epoch, EpochEnd end) {}
+
+    TopicChecks(Topic topic, LogErrors errors) {
+        this.topic = topic;
+        this.errors = errors;
+    }
+
+    /** Describes the topic, which must be the one that the table knows. */
+    TopicDescription requireSameTopic() {
+        TopicDescription description;
+        try {
+            description = topic.describe();
+        } catch (MissingDataException none) {
+            errors.requireIdentity(null);
+            throw none;
+        }
+        errors.requireIdentity(topic.identityOf(description));
+        return description;
+    }
+
+    /** See {@link io.fedcat.stores.LogStore#check}. */
+    LogEnds check(LaneBounds published) {
+        return retrying(() -> {
+            TopicDescription description = requireSameTopic();
+            int partitions = topic.partitionsFor(description, published.count());
+            TopicPolicy.of(topic);
+            LaneVector first = topic.starts(published.count());
+            List<ListOffsetsResultInfo> latest = topic.latest(0, partitions);
+            long[] revisions = new long[partitions];
+            for (int lane = 0; lane < published.count(); lane++) {
+                ListOffsetsResultInfo now = latest.get(lane);
+                LaneRange shown = new LaneRange(
+                        lane, published.start().get(lane), published.end().get(lane), published.revisionOf(lane));
+                requireUntruncated(description, shown, now);
+                if (first.get(lane) > shown.from()) {
+                    throw errors.deleted(lane, shown.from(), first.get(lane));
+                }
+                revisions[lane] =
+                        now.offset() == shown.to() ? shown.revision() : revisionAtEnd(description, shown, now);
+            }
+            LaneVector ends = LaneVector.of(
+                    latest.stream().mapToLong(ListOffsetsResultInfo::offset).toArray());
+            return new LogEnds(topic.identityOf(description), ends, LaneVector.of(revisions));
+        });
+    }
+
+    /** Checks that the records of a range that were fetched before this call are those that were published. */
+    void requirePublished(LaneRange range) {
+        retrying(() -> {
+            TopicDescription description = requireSameTopic();
+            if (range.revision() > 0) {
+                requireUntruncated(
+                        description,
+                        range,
+                        topic.latest(range.lane(), range.lane() + 1).get(0));
+            }
+            return description;
+        });
+    }
+
+    /** Checks one record too, since the partition may have gone back to the right replica after a wrong one was read. */
+    void requirePublished(LaneRange range, long offset, Optional<Integer> epoch) {
+        if (range.revision() > 0 && epoch.orElse(0) >= range.revision()) {
+            throw errors.truncated(range.lane(), range.to(), "a later leader's record at " + offset);
+        }
+    }
+
+    /** Checks that only transactions took the offsets without a committed record in this part of a lane. */
+    void requireUncompacted(int lane, long from, long to) {
+        for (long covered = from; covered < to; ) {
+            for (Batch batch : batchesFrom(lane, covered)) {
+                if (covered < to && (batch.first() > covered || !batch.whole())) {
+                    throw new MissingDataException(
+                            ("expected every offset of %s from %d to %d to be stored; found that compaction has removed"
+                                            + " records. Set the topic's cleanup.policy to delete. Then, to go on with the"
+                                            + " records that are left, add the option gaps=ignore to the source's location"
+                                            + " with 'fedcat table relocate' until they have moved")
+                                    .formatted(topic.partition(lane), covered, to));
+                }
+                covered = batch.end();
+            }
+        }
+    }
+
+    /** The most telling error for a range that a consumer could not read. */
+    MissingDataException explain(LaneRange range, MissingDataException unread) {
+        requirePublished(range);
+        long first = topic.starts(range.lane() + 1).get(range.lane());
+        return first > range.from() ? errors.deleted(range.lane(), range.from(), first) : unread;
+    }
+
+    private List<Batch> batchesFrom(int lane, long offset) {
+        return retrying(() -> {
+            Leader leader = leader(requireSameTopic(), lane, Optional.empty());
+            List<Batch> batches = topic.clients().withConnections(brokers -> brokers.batchesFrom(leader, offset));
+            if (batches.isEmpty()) {
+                throw new OffsetNotAvailableException("the leader gave no batch from offset " + offset);
+            }
+            return batches;
+        });
+    }
+
+    private void requireUntruncated(TopicDescription description, LaneRange range, ListOffsetsResultInfo now) {
+        if (now.offset() < range.to()) {
+            throw errors.truncated(range.lane(), range.to(), "that it ends at " + now.offset());
+        }
+        int epoch = (int) range.revision() - 1;
+        if (epoch < 0 || now.leaderEpoch().orElse(epoch) == epoch) {
+            return;
+        }
+        Leader leader = leader(description, range.lane(), now.leaderEpoch());
+        KnownEnd known = knownEnds.get(range.lane());
+        if (known == null || known.epoch != epoch || !known.leader.equals(leader)) {
+            known = new KnownEnd(leader, epoch, endOf(leader, epoch));
+            knownEnds.put(range.lane(), known);
+        }
+        if (known.end.epoch() != epoch) {
+            throw errors.truncated(range.lane(), range.to(), "none of the records of leader epoch " + epoch);
+        }
+        if (known.end.offset() < range.to()) {
+            throw errors.truncated(
+                    range.lane(), range.to(), "a later leader's records from %d on".formatted(known.end.offset()));
+        }
+    }
+
+    /** The last offset may be older than the present leader, whose epoch a later leader's log need not have at all. */
+    private long revisionAtEnd(TopicDescription description, LaneRange shown, ListOffsetsResultInfo now) {
+        int epoch = now.leaderEpoch().orElse(-1);
+        while (epoch >= Math.max(1, shown.revision())) {
+            EpochEnd earlier = endOf(leader(description, shown.lane(), now.leaderEpoch()), epoch - 1);
+            if (earlier.offset() < now.offset()) {
+                break;
+            }
+            epoch = earlier.epoch();
+        }
+        return epoch + 1L;
+    }
+
+    private EpochEnd endOf(Leader leader, int epoch) {
+        return topic.clients().withConnections(brokers -> brokers.endOf(leader, epoch));
+    }
+
+    private Leader leader(TopicDescription description, int lane, Optional<Integer> epoch) {
+        Node node = description.partitions().get(lane).leader();
+        if (node == null || node.isEmpty()) {
+            throw new LeaderNotAvailableException(topic.partition(lane) + " has no leader");
+        }
+        return new Leader(node, description.topicId(), topic.partition(lane), epoch);
+    }
+
+    /** Starts a check over when a leader changes during it. */
+    private <T> T retrying(Supplier<T> check) {
+        long since = System.nanoTime();
+        while (true) {
+            try {
+                return check.get();
+            } catch (KafkaException e) {
+                if (!(e instanceof RetriableException)
+                        || Thread.currentThread().isInterrupted()
+                        || System.nanoTime() - since > PATIENCE.toNanos()) {
+                    throw topic.clients().failure("check " + topic.name(), e);
+                }
+                LockSupport.parkNanos(BACKOFF.toNanos());
+            } catch (LinkageError e) {
+                throw new StoreException(
+                        "expected the kafka-clients that fedcat was built with; found another version first on the class path",
+                        e);
+            }
+        }
+    }
+}
