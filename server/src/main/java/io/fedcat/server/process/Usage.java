@@ -8,7 +8,10 @@ import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -80,7 +83,7 @@ public final class Usage {
         if (measuring.isDone()) {
             File directory = dataDirectory.toFile();
             measuring = CompletableFuture.supplyAsync(
-                    () -> new Space(sizeOf(directory), directory.getUsableSpace()), diskThread);
+                    () -> new Space(sizeOf(directory, new HashSet<>()), directory.getUsableSpace()), diskThread);
             return measuring
                     .copy()
                     .completeOnTimeout(Space.UNKNOWN, 1, TimeUnit.SECONDS)
@@ -89,11 +92,19 @@ public final class Usage {
         return Space.UNKNOWN;
     }
 
-    /** By {@link File}, to which a file that is deleted meanwhile is just empty. */
-    private static long sizeOf(File file) {
+    /** Snapshots share files by hard links, so each file counts once. A file that is deleted meanwhile counts as empty. */
+    private static long sizeOf(File file, Set<Object> counted) {
         File[] children = file.listFiles();
-        return children == null
-                ? file.length()
-                : Arrays.stream(children).mapToLong(Usage::sizeOf).sum();
+        if (children != null) {
+            return Arrays.stream(children)
+                    .mapToLong(child -> sizeOf(child, counted))
+                    .sum();
+        }
+        try {
+            BasicFileAttributes attributes = Files.readAttributes(file.toPath(), BasicFileAttributes.class);
+            return attributes.fileKey() == null || counted.add(attributes.fileKey()) ? attributes.size() : 0;
+        } catch (IOException deleted) {
+            return 0;
+        }
     }
 }
