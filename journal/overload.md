@@ -1,5 +1,7 @@
 # Overload
 
+> **Status.** The queues are in force. When an overload counts as lasting, and what the client then does, is now decided as in [admission.md](admission.md).
+
 All figures are measured, in single runs on 12 to 18 cores of a shared machine, with three nodes of **one** core. † marks a void run, whose
 generator was late. No answer was wrong in any. `harness/compare DIR flood swamp apart-capacity apart-twice` repeats the workloads.
 

@@ -4,12 +4,14 @@ import static io.fedcat.acceptance.support.Events.LOG;
 import static io.fedcat.model.claim.ClaimKind.MOVE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fedcat.acceptance.api.BusyReaders;
 import io.fedcat.acceptance.support.Events;
 import io.fedcat.acceptance.support.Testbed;
 import io.fedcat.client.FedcatClient;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.Receipt;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,7 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Movers that fall due together wait, and other work passes them. The order of versions shows it on any machine. */
+/** While readers are busy, movers that fall due together wait, and other work passes them. The order of versions shows it on any machine. */
 class BurstIT {
     private static final int MOVERS = 2400;
 
@@ -25,8 +27,8 @@ class BurstIT {
     static final Testbed TESTBED = new Testbed();
 
     @Test
-    void aBurstOfHandOffsIsSpreadAndOtherWorkPassesIt() {
-        FedcatClient client = TESTBED.client(TESTBED.cluster(builder -> builder.nodes(1)));
+    void aBurstOfHandOffsIsSpreadAndOtherWorkPassesIt() throws IOException {
+        FedcatClient client = TESTBED.client(clusterWithBusyReaders());
         Events abusive = Events.create(client, MOVERS);
         Events quiet = Events.create(client, 1);
         long abusiveWriter = abusive.fillLog(1);
@@ -49,8 +51,8 @@ class BurstIT {
     }
 
     @Test
-    void claimsThatWaitOutTheirTimeInTheClientAreNotGrantedBehindItsBack() {
-        LocalCluster cluster = TESTBED.cluster(builder -> builder.nodes(1));
+    void claimsThatWaitOutTheirTimeInTheClientAreNotGrantedBehindItsBack() throws IOException {
+        LocalCluster cluster = clusterWithBusyReaders();
         Events table = Events.create(TESTBED.client(cluster), 2 * MOVERS);
         FedcatClient hasty = TESTBED.client(cluster.node(0).clientOptions().withTimeout(Duration.ofSeconds(2)));
 
@@ -67,6 +69,12 @@ class BurstIT {
         assertThat(known).isBetween(1L, 2L * MOVERS - 1);
         // A slow machine may leave a few unanswered. A client that gives up on all that are under way leaves 256.
         assertThat(granted - known).isLessThan(32);
+    }
+
+    private static LocalCluster clusterWithBusyReaders() throws IOException {
+        LocalCluster cluster = TESTBED.cluster(builder -> builder.nodes(1));
+        TESTBED.closing(new BusyReaders(cluster.node(0)));
+        return cluster;
     }
 
     private static long versionOf(CompletableFuture<Outcome<Receipt.Committed>> outcome) {

@@ -14,6 +14,8 @@ public final class Caller {
     private final Loop loop;
     private final Nodes nodes;
     private final Patience patience = new Patience();
+    private final RetryBudget readRetries = RetryBudget.forReads(System.nanoTime());
+    private final RetryBudget writeRetries = RetryBudget.forWrites(System.nanoTime());
     private final long timeoutNanos;
     private final Set<Exchange> underWay = new HashSet<>(4);
     private boolean closed;
@@ -45,7 +47,15 @@ public final class Caller {
                 return;
             }
             long deadline = startedAtNanos + timeoutNanos + MILLISECONDS.toNanos(call.extraMs());
-            Exchange exchange = new Exchange(loop, nodes, patience, call, deadline, reply, underWay::remove);
+            Exchange exchange = new Exchange(
+                    loop,
+                    nodes,
+                    patience,
+                    call.isWrite() ? writeRetries : readRetries,
+                    call,
+                    deadline,
+                    reply,
+                    underWay::remove);
             underWay.add(exchange);
             exchange.advance();
         });

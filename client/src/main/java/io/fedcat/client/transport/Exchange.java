@@ -31,9 +31,16 @@ final class Exchange {
     /** Fewer, since each refusal of a connection costs a node a quarter of serving it. */
     private static final int REFUSALS_OF_CONNECTIONS = 2;
 
+    /** Without a token of the {@link RetryBudget}, a call waits this long, or up to twice this, between attempts. */
+    private static final long UNBUDGETED_PAUSE_MS = 200;
+
+    /** A cut outwaits a lasting overload only while it has more time left than this, which is a whole default timeout. */
+    private static final long GIVE_UP_WITHIN_MS = 5000;
+
     private final Loop loop;
     private final Nodes nodes;
     private final Patience patience;
+    private final RetryBudget budget;
     private final Call call;
     private final long startedAtNanos = System.nanoTime();
     private final long deadlineNanos;
@@ -45,6 +52,7 @@ final class Exchange {
     private @Nullable NodeConnections last;
     private @Nullable ScheduledFuture<?> timer;
     private int copiesNotForbidden;
+    private long lastSentAtNanos;
     private int failures;
 
     /** The failures that were a read's being told {@code overloaded}. */
@@ -61,6 +69,7 @@ final class Exchange {
             Loop loop,
             Nodes nodes,
             Patience patience,
+            RetryBudget budget,
             Call call,
             long deadlineNanos,
             CompletableFuture<Reply> result,
@@ -68,6 +77,7 @@ final class Exchange {
         this.loop = loop;
         this.nodes = nodes;
         this.patience = patience;
+        this.budget = budget;
         this.call = call;
         this.deadlineNanos = deadlineNanos;
         this.result = result;
@@ -86,15 +96,30 @@ final class Exchange {
             advanceAfter(patienceMs - last.msSinceDecided());
             return;
         }
-        advanceAfter(patienceMs);
         NodeConnections node = nodes.next(call, last, asked);
-        if (node != null) {
+        long earlyMs = node == null || first == null ? 0 : msUntilNextAttempt();
+        advanceAfter(earlyMs > 0 ? earlyMs : patienceMs);
+        if (node != null && earlyMs <= 0) {
             first = first == null ? node : first;
             last = node;
+            lastSentAtNanos = System.nanoTime();
             asked.add(node);
             copiesNotForbidden++;
             node.send(call, nodes.wantsNews()).onComplete((reply, failure) -> answered(node, reply, failure));
         }
+    }
+
+    /** An attempt without a token waits for a silent node as long as a running node may take to answer. */
+    private long msUntilNextAttempt() {
+        long now = System.nanoTime();
+        // A node that refuses a read does so at once and keeps no copy, and backOff paces the attempts that follow.
+        if ((asked.isEmpty() && mildestRefusal != null) || budget.tryTake(now)) {
+            return 0;
+        }
+        long pauseMs = ThreadLocalRandom.current().nextLong(UNBUDGETED_PAUSE_MS, 2 * UNBUDGETED_PAUSE_MS);
+        long gapMs = asked.contains(last) ? call.extraMs() + Call.ANSWER_MS : pauseMs;
+        // It looks again after a pause at the latest, since the bucket may have a token by then.
+        return Math.min(pauseMs, gapMs - NANOSECONDS.toMillis(now - lastSentAtNanos));
     }
 
     void fail(CatalogException why) {
@@ -123,6 +148,7 @@ final class Exchange {
         }
         if (failure == null && !reply.asksForRetry()) {
             long tookNanos = System.nanoTime() - startedAtNanos;
+            budget.answered();
             nodes.answered(node, node.equals(first), call, reply, tookNanos);
             // Refused or not: where nodes are overloaded, a client that stayed impatient would add copies to their
             // queues.
@@ -156,7 +182,7 @@ final class Exchange {
         }
     }
 
-    /** Asks the next node, or pauses as the nodes ask. A cut fails instead if the client is {@link Shedding}. */
+    /** Asks the next node, or pauses as the nodes ask. A cut fails instead if they say that the overload is lasting. */
     private void backOff(Problem refusal, int enoughRefusals) {
         Problem mildest = refusalsSincePause == 0
                         || mildestRefusal == null
@@ -165,10 +191,7 @@ final class Exchange {
                 : mildestRefusal;
         mildestRefusal = mildest;
         refusals++;
-        long now = System.nanoTime();
-        boolean lasting = call.isCut() && asked.isEmpty() && mildest.retryAfterMs() >= Problem.LASTING_MS;
-        if (++refusalsSincePause < Math.min(enoughRefusals, nodes.count())
-                && !(lasting && nodes.shedding().presumesAllOverloaded(now))) {
+        if (++refusalsSincePause < Math.min(enoughRefusals, nodes.count())) {
             advance();
             return;
         }
@@ -177,8 +200,8 @@ final class Exchange {
         // By chance, so that clients do not come back together, but in time for one more try.
         long pauseMs =
                 leastMs + ThreadLocalRandom.current().nextLong(Math.max(1, Math.min(leastMs, msLeft() / 2 - leastMs)));
-        long timeoutMs = NANOSECONDS.toMillis(deadlineNanos - startedAtNanos);
-        if (lasting && (nodes.shedding().givesUp(pauseMs, timeoutMs, now) || pauseMs >= msLeft())) {
+        boolean lasting = call.isCut() && asked.isEmpty() && mildest.retryAfterMs() >= Problem.LASTING_MS;
+        if (lasting && msLeft() <= GIVE_UP_WITHIN_MS) {
             fail(new CatalogException(mildest));
         } else {
             advanceAfter(pauseMs);

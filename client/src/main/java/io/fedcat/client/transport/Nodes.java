@@ -40,7 +40,6 @@ public final class Nodes {
     private final Map<URI, NodeConnections> connections = new HashMap<>(4);
 
     private final Standby standby = new Standby();
-    private final Shedding shedding = new Shedding(System.nanoTime());
 
     private List<URI> known;
     private URI reader;
@@ -96,10 +95,6 @@ public final class Nodes {
     /** Whether asking a second node costs just a frame, and no new connection. */
     boolean hasStandby() {
         return standby.isKept();
-    }
-
-    Shedding shedding() {
-        return shedding;
     }
 
     boolean wantsNews() {

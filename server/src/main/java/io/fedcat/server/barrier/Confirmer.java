@@ -56,7 +56,10 @@ public final class Confirmer {
         Leadership leadership = machine.leadership();
         if (leadership != null && leadership.voters().contains(asker)) {
             ByteReader asked = new ByteReader(question);
-            leadership.holdBack().asked(asker.name(), asked.number(), asked.number());
+            long appliedIndex = asked.number();
+            long reads = asked.number();
+            leadership.holdBack().asked(asker.name(), appliedIndex, reads);
+            leadership.readRate().add(reads, System.nanoTime());
         }
         boolean cleared = gate.isCleared();
         return CompletableFuture.completedFuture(standing(cleared, disk.view()).encode());
@@ -80,6 +83,10 @@ public final class Confirmer {
     }
 
     private CompletableFuture<Confirmation> confirm(List<Member> nodes, long reads) {
+        Leadership leadership = machine.leadership();
+        if (leadership != null) {
+            leadership.readRate().add(reads, System.nanoTime());
+        }
         CompletableFuture<Confirmation> result = new CompletableFuture<>();
         Tally tally = begin(result);
         byte[] question =

@@ -6,6 +6,7 @@ import io.fedcat.catalog.Catalog;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
+import io.fedcat.server.admission.QueueLimit;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.ScheduledExecutorService;
@@ -16,14 +17,14 @@ import java.util.function.Consumer;
  * Where one event loop's requests wait for the {@link Barrier}. It is woken once a round, however many they are.
  *
  * <p>It is also where reads queue when there are too many. They are served in slices, between which the loop gets to its
- * writes. A cut that would wait too long is refused as it arrives, by the rules of {@link Overload}.
+ * writes. A cut that would wait too long is refused as it arrives, by the rules of {@link QueueLimit}.
  */
 public final class Lobby {
     private static final int MOST_WAITING = 50_000;
     private static final long SWEEP_MS = 50;
     private static final long SLICE_NANOS = MILLISECONDS.toNanos(5);
-    private static final long LONGEST_WAIT_AT_FIRST_NANOS = MILLISECONDS.toNanos(500);
-    private static final long LONGEST_WAIT_ONCE_LASTING_NANOS = MILLISECONDS.toNanos(200);
+    private static final long MAX_WAIT_IN_BURST_NANOS = MILLISECONDS.toNanos(500);
+    private static final long MAX_WAIT_WHEN_LASTING_NANOS = MILLISECONDS.toNanos(150);
 
     /** A slice counts for no longer, so that a pause of this process is not taken for overload. */
     private static final long LONGEST_SLICE_NANOS = MILLISECONDS.toNanos(50);
@@ -37,8 +38,8 @@ public final class Lobby {
 
     private final Deque<Waiting> waiting = new ArrayDeque<>();
     private final AtomicBoolean needsWaking = new AtomicBoolean();
-    private final Overload overload =
-            new Overload(LONGEST_WAIT_AT_FIRST_NANOS, LONGEST_WAIT_ONCE_LASTING_NANOS, System.nanoTime());
+    private final QueueLimit limit =
+            new QueueLimit(MAX_WAIT_IN_BURST_NANOS, MAX_WAIT_WHEN_LASTING_NANOS, System.nanoTime());
 
     /** How many slices in a row have ended with reads unserved that had passed the barrier. Another is then due. */
     private long fullSlices;
@@ -70,11 +71,9 @@ public final class Lobby {
     public void requireRoom() {
         // A single full slice may have been a pause, and says nothing of the pace.
         if (fullSlices >= SLICES_AVERAGED
-                && !overload.admits((long) (waiting.size() * nanosPerSlice / readsPerSlice), System.nanoTime())) {
+                && !limit.admits((long) (waiting.size() * nanosPerSlice / readsPerSlice), System.nanoTime())) {
             throw new CatalogException(new Problem(
-                    ErrorCode.OVERLOADED,
-                    "this node is asked for more cuts than it can serve",
-                    overload.retryAfterMs()));
+                    ErrorCode.OVERLOADED, "this node is asked for more cuts than it can serve", limit.retryAfterMs()));
         }
     }
 

@@ -1,7 +1,7 @@
 package io.fedcat.server.http;
 
 import com.sun.management.UnixOperatingSystemMXBean;
-import io.fedcat.server.barrier.Overload;
+import io.fedcat.server.admission.QueueLimit;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -47,7 +47,7 @@ final class Doorway extends ChannelInboundHandlerAdapter {
      */
     private final AtomicInteger newcomers = new AtomicInteger();
 
-    private final Overload overload;
+    private final QueueLimit limit;
     private final boolean secured;
     private final AtomicLong turnedAway = new AtomicLong();
     private final AtomicLong connections = new AtomicLong();
@@ -55,7 +55,7 @@ final class Doorway extends ChannelInboundHandlerAdapter {
     private long warnAtNanos = System.nanoTime();
 
     Doorway(int loops, boolean secured) {
-        this.overload = new Overload(
+        this.limit = new QueueLimit(
                 (long) loops * MOST_NEWCOMERS_AT_FIRST, (long) loops * MOST_NEWCOMERS_ONCE_LASTING, System.nanoTime());
         this.secured = secured;
         long files = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
@@ -82,7 +82,7 @@ final class Doorway extends ChannelInboundHandlerAdapter {
             // It has no event loop yet, which an ordinary close needs.
             channel.unsafe().closeForcibly();
             noteTurnedAway("too many are connected. Raise the limit on open files, or add read replicas.");
-        } else if (overload.admits(newcomers.get(), System.nanoTime())) {
+        } else if (limit.admits(newcomers.get(), System.nanoTime())) {
             newcomers.incrementAndGet();
             count(channel);
             listener.fireChannelRead(channel);
@@ -90,7 +90,7 @@ final class Doorway extends ChannelInboundHandlerAdapter {
             (channel.isOpen() ? channel.eventLoop() : listener.executor()).execute(newcomers::decrementAndGet);
         } else {
             count(channel);
-            (secured ? Rebuff.BEFORE_HANDSHAKE : Rebuff.withHint(overload.retryAfterMs()))
+            (secured ? Rebuff.BEFORE_HANDSHAKE : Rebuff.withHint(limit.retryAfterMs()))
                     .give(channel, listener.channel().eventLoop());
             noteTurnedAway("they connect faster than they can be served. Reuse clients, or add read replicas.");
         }

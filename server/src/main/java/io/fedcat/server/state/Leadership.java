@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.server.admission.RecentRate;
 import java.util.List;
 import java.util.function.LongSupplier;
 
@@ -14,6 +15,7 @@ public final class Leadership {
     private final long clockAtStartMs;
     private final long startNanos = System.nanoTime();
     private final HoldBack holdBack;
+    private final RecentRate readRate = new RecentRate(System.nanoTime());
     private volatile long committedIndex;
     private volatile boolean established;
     private volatile List<Member> voters;
@@ -46,6 +48,11 @@ public final class Leadership {
     /** Whether it has revealed an entry of its own. From then on, no node has acknowledged or served a later one. */
     public boolean isEstablished() {
         return established;
+    }
+
+    /** The reads that all the voters' quorum rounds are for. A read replica's pull counts as one read. */
+    public RecentRate readRate() {
+        return readRate;
     }
 
     public HoldBack holdBack() {

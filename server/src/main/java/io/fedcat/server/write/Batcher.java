@@ -3,6 +3,7 @@ package io.fedcat.server.write;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.RequestId;
 import io.fedcat.model.request.Submission;
+import io.fedcat.server.admission.WriteQueue;
 import io.fedcat.server.raft.RaftNode;
 import io.fedcat.server.state.Entries;
 import io.fedcat.server.state.Leadership;
@@ -22,10 +23,10 @@ import java.util.concurrent.Executors;
  * request goes at once if the log is idle, and otherwise with all those that arrive until an entry has been applied.
  */
 final class Batcher {
-    private static final int MOST_UNDER_WAY = 2;
+    private static final int MAX_UNDER_WAY = 2;
 
-    /** A full entry gains nothing by waiting, and between distant voters two at a time would cap the rate. */
-    private static final int MOST_FULL_UNDER_WAY = 8;
+    /** A full entry gains nothing by waiting. This many allow 60,000 commits a second when an entry takes 100 ms. */
+    private static final int MAX_FULL_UNDER_WAY = 24;
 
     private record Awaited(Sent sent, CompletableFuture<Result> result) {
         boolean isRetriedBy(Sent later) {
@@ -36,10 +37,10 @@ final class Batcher {
     }
 
     private final RaftNode raft;
-    private final Backlog<Awaited> backlog = new Backlog<>();
+    private final WriteQueue<Awaited> queue = new WriteQueue<>();
 
     /**
-     * The requests in the backlog. A retry shares the place of its earlier attempt, so that retries cannot fill the backlog
+     * The requests in the queue. A retry shares the place of its earlier attempt, so that retries cannot fill the queue
      * while the log is slow. Their entry is proposed after both arrived, so the answer is as fresh as if each had its own.
      */
     private final Map<RequestId, Awaited> waitingById = new HashMap<>();
@@ -59,7 +60,7 @@ final class Batcher {
             return earlier.result.copy();
         }
         Awaited awaited = new Awaited(sent, new CompletableFuture<>());
-        if (!backlog.offer(Backlog.lineOf(sent.submission().request()), awaited, bytes)) {
+        if (!queue.offer(WriteQueue.lineOf(sent.submission().request()), awaited, bytes)) {
             return CompletableFuture.failedFuture(
                     ErrorCode.OVERLOADED.exception("the leader has too many requests waiting"));
         }
@@ -69,9 +70,9 @@ final class Batcher {
     }
 
     private void proposeWhatMayGo() {
-        while (backlog.count() > 0
-                && underWay < (backlog.count() >= Backlog.MOST_IN_ENTRY ? MOST_FULL_UNDER_WAY : MOST_UNDER_WAY)) {
-            List<Awaited> batch = backlog.take();
+        while (queue.count() > 0
+                && underWay < (queue.count() >= WriteQueue.MAX_IN_ENTRY ? MAX_FULL_UNDER_WAY : MAX_UNDER_WAY)) {
+            List<Awaited> batch = queue.take();
             batch.forEach(taken -> waitingById.remove(taken.sent.submission().id()));
             Leadership leadership = raft.machine().leadership();
             if (leadership == null) {

@@ -11,6 +11,8 @@ import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.Submission;
 import io.fedcat.model.retention.Pin;
 import io.fedcat.model.table.CatalogId;
+import io.fedcat.server.admission.HeapLimiter;
+import io.fedcat.server.admission.MoverRateLimiter;
 import io.fedcat.server.process.OldHeap;
 import io.fedcat.server.raft.RaftNode;
 import io.fedcat.server.state.Entries;
@@ -42,8 +44,8 @@ public final class Proposer {
     private final long maxPinnedHistoryMib;
     private final RaftNode raft;
     private final Machine machine;
-    private final Headroom headroom = new Headroom(OldHeap.OF_THIS_PROCESS);
-    private final Throttle throttle = new Throttle(System.nanoTime());
+    private final HeapLimiter heap = new HeapLimiter(OldHeap.OF_THIS_PROCESS);
+    private final MoverRateLimiter movers = new MoverRateLimiter(System.nanoTime());
     private final Batcher batcher;
 
     public Proposer(NodeConfig config, RaftNode raft) {
@@ -61,7 +63,7 @@ public final class Proposer {
         ScheduledExecutorService timers =
                 Executors.newScheduledThreadPool(2, new DefaultThreadFactory("fedcat-ticks", true));
         timers.scheduleWithFixedDelay(this::tick, 0, TICK_MS, MILLISECONDS);
-        timers.scheduleWithFixedDelay(headroom::check, 0, TICK_MS, MILLISECONDS);
+        timers.scheduleWithFixedDelay(heap::check, 0, TICK_MS, MILLISECONDS);
         timers.scheduleWithFixedDelay(this::endCostlyPins, 0, TICK_MS, MILLISECONDS);
     }
 
@@ -87,14 +89,17 @@ public final class Proposer {
     }
 
     private CompletableFuture<Result> enqueue(Identity sender, Submission submission) {
-        long bytes = submission.bytes().length + Headroom.growth(submission.request());
+        long bytes = submission.bytes().length + HeapLimiter.growth(submission.request());
         try {
-            headroom.admit(submission.request(), bytes);
+            heap.admit(submission.request(), bytes);
         } catch (CatalogException full) {
             return CompletableFuture.failedFuture(full);
         }
         Sent sent = new Sent(sender, submission);
-        long delayNanos = throttle.delayNanos(submission.id(), submission.request(), System.nanoTime());
+        Leadership leadership = machine.leadership();
+        long delayNanos = leadership == null
+                ? 0
+                : movers.delayNanos(submission.id(), submission.request(), leadership.readRate(), System.nanoTime());
         return delayNanos == 0
                 ? batcher.submit(sent, bytes)
                 : CompletableFuture.completedFuture(sent)

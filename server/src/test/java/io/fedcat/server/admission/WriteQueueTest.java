@@ -1,4 +1,4 @@
-package io.fedcat.server.write;
+package io.fedcat.server.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,18 +9,18 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-class BacklogTest {
+class WriteQueueTest {
     private static final TableName BUSY = TableName.parse("a.busy");
     private static final TableName QUIET = TableName.parse("a.quiet");
 
-    private final Backlog<String> backlog = new Backlog<>();
+    private final WriteQueue<String> backlog = new WriteQueue<>();
 
     @Test
     void aFloodedTableLeavesRoomAndTheNextEntryToAnother() {
         flood(BUSY, 100);
 
         assertThat(backlog.offer(QUIET, "quiet", 100)).isTrue();
-        assertThat(backlog.take()).contains("quiet").hasSize(Backlog.MOST_IN_ENTRY);
+        assertThat(backlog.take()).contains("quiet").hasSize(WriteQueue.MAX_IN_ENTRY);
     }
 
     @Test

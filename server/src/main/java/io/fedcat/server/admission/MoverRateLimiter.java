@@ -1,4 +1,4 @@
-package io.fedcat.server.write;
+package io.fedcat.server.admission;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -9,19 +9,23 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * Spreads a burst of movers' requests over seconds. Movers that fall due together would otherwise take the nodes' cores,
- * and list manifests faster than they are folded, each of which every cut then carries. Nobody waits for a hand-off as a
- * query waits for a cut. Other requests are never held back.
+ * Makes movers yield to readers, by spreading a burst of movers' requests over time while the catalog is busy with cuts.
+ *
+ * <p>Movers that fall due together would otherwise take the nodes' cores, and list manifests faster than they are folded,
+ * and every cut would carry those manifests. A catalog with few readers has nobody to protect, so there no mover waits.
+ * Other requests are never held back.
  */
-final class Throttle {
-    private static final int LEAST_FOR_A_TABLE = 200;
-    private static final int LEAST_FOR_ALL = 2500;
+public final class MoverRateLimiter {
+    private static final int BUSY_READS_PER_SECOND = 2000;
+
+    private static final int MIN_FOR_A_TABLE = 200;
+    private static final int MIN_FOR_ALL = 2500;
 
     /** Requests go in groups, which share an entry. A table's readers then see fewer versions, and share their replies. */
     private static final long BEAT_NANOS = MILLISECONDS.toNanos(10);
 
     /** A node must answer soon after this. Later turns wrap round, since a refusal would bring a storm of retries. */
-    private static final long LONGEST_NANOS = MILLISECONDS.toNanos(1000);
+    private static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(1000);
 
     /** More than can have a burst, or be waiting, at one time. */
     private static final int REMEMBERED = 8192;
@@ -35,14 +39,16 @@ final class Throttle {
     /** A client that hears nothing sends copies, which go with the first and must not use up turns. */
     private final Map<RequestId, Long> dueNanos = recent();
 
-    Throttle(long nowNanos) {
-        all = new Ramp(LEAST_FOR_ALL, nowNanos);
+    public MoverRateLimiter(long nowNanos) {
+        all = new Ramp(MIN_FOR_ALL, nowNanos);
     }
 
     /** How long a request must wait before it is proposed. */
-    long delayNanos(RequestId id, Request<?> request, long nowNanos) {
-        TableName table = Backlog.lineOf(request);
-        return table != null && request.byMover() ? takeTurn(id, new Flow(table, request.getClass()), nowNanos) : 0;
+    public long delayNanos(RequestId id, Request<?> request, RecentRate reads, long nowNanos) {
+        TableName table = WriteQueue.lineOf(request);
+        return table != null && request.byMover() && reads.perSecond(nowNanos) >= BUSY_READS_PER_SECOND
+                ? takeTurn(id, new Flow(table, request.getClass()), nowNanos)
+                : 0;
     }
 
     private synchronized long takeTurn(RequestId id, Flow flow, long nowNanos) {
@@ -50,8 +56,8 @@ final class Throttle {
         if (dueAlready != null) {
             return Math.max(0, dueAlready - nowNanos);
         }
-        Ramp own = ramps.computeIfAbsent(flow, unused -> new Ramp(LEAST_FOR_A_TABLE, nowNanos));
-        long delay = Math.max(own.takeTurn(nowNanos), all.takeTurn(nowNanos)) % LONGEST_NANOS;
+        Ramp own = ramps.computeIfAbsent(flow, unused -> new Ramp(MIN_FOR_A_TABLE, nowNanos));
+        long delay = Math.max(own.takeTurn(nowNanos), all.takeTurn(nowNanos)) % MAX_DELAY_NANOS;
         if (delay == 0) {
             return 0;
         }

@@ -1,4 +1,4 @@
-package io.fedcat.server.write;
+package io.fedcat.server.admission;
 
 import io.fedcat.model.request.AcquireClaim;
 import io.fedcat.model.request.Commit;
@@ -18,11 +18,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It is not thread-safe.
  */
-final class Backlog<T> {
+public final class WriteQueue<T> {
     /** A cut waits for the entries before it to be applied, so one must not take long. */
-    static final int MOST_IN_ENTRY = 256;
+    public static final int MAX_IN_ENTRY = 256;
 
-    private static final int MOST_BYTES_IN_ENTRY = 256 << 10;
+    private static final int MAX_BYTES_IN_ENTRY = 256 << 10;
 
     /** Beyond this, a longer wait would only outlast the clients' patience. */
     private static final int ROOM = 32 << 20;
@@ -60,19 +60,19 @@ final class Backlog<T> {
     private int count;
 
     /** The table in whose line a request waits; null for upkeep. */
-    static @Nullable TableName lineOf(Request<?> request) {
+    public static @Nullable TableName lineOf(Request<?> request) {
         if (request instanceof Commit commit) {
             return commit.changes().get(0).table();
         }
         return request instanceof AcquireClaim claim ? claim.table() : null;
     }
 
-    int count() {
+    public int count() {
         return count;
     }
 
     /** A line may grow only as large as the room that is left, so there is always some for another table. */
-    boolean offer(@Nullable TableName table, T request, long bytes) {
+    public boolean offer(@Nullable TableName table, T request, long bytes) {
         Waiting<T> arrival = new Waiting<>(request, bytes);
         Line line = table == null ? upkeep : lines.getOrDefault(table, new Line(table));
         if (line.size + arrival.size() > ROOM - (table == null ? upkeep.size : tablesSize)) {
@@ -91,16 +91,16 @@ final class Backlog<T> {
     }
 
     /** The requests for the next entry. Upkeep gets half of it at most, so that neither side can starve the other. */
-    List<T> take() {
+    public List<T> take() {
         List<T> entry = new ArrayList<>();
         long bytes = 0;
-        while (!upkeep.waiting.isEmpty() && entry.size() < MOST_IN_ENTRY / 2 && bytes < MOST_BYTES_IN_ENTRY / 2) {
+        while (!upkeep.waiting.isEmpty() && entry.size() < MAX_IN_ENTRY / 2 && bytes < MAX_BYTES_IN_ENTRY / 2) {
             Waiting<T> next = upkeep.next();
             entry.add(next.request);
             bytes += next.bytes;
         }
         bytes = 0;
-        while (!turns.isEmpty() && entry.size() < MOST_IN_ENTRY && bytes < MOST_BYTES_IN_ENTRY) {
+        while (!turns.isEmpty() && entry.size() < MAX_IN_ENTRY && bytes < MAX_BYTES_IN_ENTRY) {
             Line line = turns.remove();
             Waiting<T> next = line.next();
             entry.add(next.request);

@@ -1,4 +1,4 @@
-package io.fedcat.server.write;
+package io.fedcat.server.admission;
 
 import io.fedcat.model.Limits;
 import io.fedcat.model.change.Alter;
@@ -24,11 +24,11 @@ import org.slf4j.LoggerFactory;
  * Keeps the catalog from outgrowing the heap. Every node holds the same state and replays the same log, so running out
  * of memory would stop them all, and again on each restart. The leader therefore turns commits away in good time.
  */
-final class Headroom {
-    private static final Logger LOG = LoggerFactory.getLogger(Headroom.class);
+public final class HeapLimiter {
+    private static final Logger LOG = LoggerFactory.getLogger(HeapLimiter.class);
 
     /** The rest is for the collector, snapshots, and requests under way. */
-    private static final double MOST_IN_USE = 0.7;
+    private static final double MAX_IN_USE = 0.7;
 
     private static final long COLLECT_EVERY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -51,14 +51,14 @@ final class Headroom {
     private long unmeasuredAtLastCheck;
     private long collectAtNanos = System.nanoTime();
 
-    Headroom(OldHeap heap) {
+    public HeapLimiter(OldHeap heap) {
         this.heap = heap;
-        mostBytes = (long) (MOST_IN_USE * heap.mostBytes());
+        mostBytes = (long) (MAX_IN_USE * heap.mostBytes());
         freeBytes = mostBytes;
     }
 
     /** About how much the state can grow by a request, beyond the request's own bytes. */
-    static long growth(Request<?> request) {
+    public static long growth(Request<?> request) {
         if (request instanceof AcquireClaim claim) {
             return BYTES_PER_CLAIMED_RUN * (1L + claim.lanes().runs().size());
         }
@@ -77,7 +77,7 @@ final class Headroom {
     }
 
     /** Renewals, releases, pins and dropping tables always pass: they keep work alive, or make room. */
-    void admit(Request<?> request, long bytes) {
+    public void admit(Request<?> request, long bytes) {
         if (request instanceof AcquireClaim
                 || (request instanceof Commit commit
                         && !commit.changes().stream().allMatch(DropTable.class::isInstance))) {
@@ -90,7 +90,7 @@ final class Headroom {
     }
 
     /** Called several times a second, by one thread. */
-    void check() {
+    public void check() {
         long collectionsNow = ManagementFactory.getGarbageCollectorMXBeans().stream()
                 .filter(collector -> !collector.getName().endsWith("Pauses"))
                 .mapToLong(GarbageCollectorMXBean::getCollectionCount)

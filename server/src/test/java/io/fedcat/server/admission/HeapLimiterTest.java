@@ -1,4 +1,4 @@
-package io.fedcat.server.write;
+package io.fedcat.server.admission;
 
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,7 +17,7 @@ import java.lang.reflect.Proxy;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class HeadroomTest {
+class HeapLimiterTest {
     private static final long HEAP = 1000;
     private static final AcquireClaim CLAIM =
             new AcquireClaim(TableName.parse("a.b"), "log", ClaimKind.WRITE, LaneSet.NONE, "w", 1, false);
@@ -37,7 +37,7 @@ class HeadroomTest {
     }
 
     private static void admitWith(MemoryPoolMXBean... pools) {
-        Headroom headroom = new Headroom(new OldHeap(List.of(pools)));
+        HeapLimiter headroom = new HeapLimiter(new OldHeap(List.of(pools)));
         headroom.check();
         headroom.admit(CLAIM, 1);
     }
@@ -51,6 +51,6 @@ class HeadroomTest {
             default -> throw new UnsupportedOperationException(method.getName());
         };
         return (MemoryPoolMXBean) Proxy.newProxyInstance(
-                HeadroomTest.class.getClassLoader(), new Class<?>[] {MemoryPoolMXBean.class}, answers);
+                HeapLimiterTest.class.getClassLoader(), new Class<?>[] {MemoryPoolMXBean.class}, answers);
     }
 }

@@ -1,4 +1,4 @@
-package io.fedcat.server.write;
+package io.fedcat.server.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,15 +11,30 @@ import io.fedcat.model.request.RequestId;
 import io.fedcat.model.table.TableName;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class ThrottleTest {
+class MoverRateLimiterTest {
     private static final long MS = 1_000_000;
     private static final List<LaneRange> RANGES = List.of(LaneRange.of(0, 0, 1));
 
-    private final Throttle throttle = new Throttle(0);
+    private final MoverRateLimiter throttle = new MoverRateLimiter(0);
     private long now;
     private int ids;
+    private RecentRate reads = new RecentRate(0);
+
+    @BeforeEach
+    void readersAreBusyThroughout() {
+        reads.add(Integer.MAX_VALUE, 0);
+    }
+
+    @Test
+    void withFewReadersNoMoverWaits() {
+        reads = new RecentRate(0);
+        reads.add(2000, 0);
+
+        assertThat(IntStream.range(0, 5000).mapToLong(i -> delayOf(handOff(0)))).containsOnly(0L);
+    }
 
     @Test
     void aBurstOnOneTableDelaysNoOtherAndNoPublish() {
@@ -47,10 +62,10 @@ class ThrottleTest {
     void aCopyGoesWithTheFirstAndTakesNoTurn() {
         IntStream.range(0, 100).forEach(i -> delayOf(handOff(0)));
         RequestId id = new RequestId(0, "copied");
-        long delay = throttle.delayNanos(id, handOff(0), 0);
+        long delay = throttle.delayNanos(id, handOff(0), reads, 0);
 
         for (int copy = 0; copy < 1000; copy++) {
-            assertThat(throttle.delayNanos(id, handOff(0), 100 * MS)).isEqualTo(delay - 100 * MS);
+            assertThat(throttle.delayNanos(id, handOff(0), reads, 100 * MS)).isEqualTo(delay - 100 * MS);
         }
     }
 
@@ -67,7 +82,7 @@ class ThrottleTest {
     }
 
     private long delayOf(Commit commit) {
-        return throttle.delayNanos(new RequestId(0, "n" + ++ids), commit, now);
+        return throttle.delayNanos(new RequestId(0, "n" + ++ids), commit, reads, now);
     }
 
     private static Commit handOff(int table) {
