@@ -44,7 +44,7 @@ Making every `ByteReader.text` strict failed a test: packed lists check their te
 Only a client's commit is read strictly.
 
 The fuzz target now also compares each table with its JSON cut, binary cut, delta and backup, every read before and after a snapshot, and each outcome with its
-retry. The default build puts seven hostile texts in place of each string of a script, and flips bits in 1,000 binary requests.
+retry. The default build puts seven hostile texts in place of each string of a script, and flips bits in 1,000 binary requests. One minute of Jazzer made 38,759 runs and found nothing.
 
 ## Getting past an entry
 
@@ -61,3 +61,6 @@ The halt stays: a node that skipped by itself would fork from one whose release 
 The halting node tries the entry's requests one by one on its immutable catalog, so it names exactly those at fault. A skipped request is remembered as
 refused. Without that its client, which heard *unknown*, would retry under the same id and stop the voters again. A voter does not feed such an entry to
 its read replicas; they take a new copy, and need no list.
+
+The price of a list on each disk is that an operator can make the lists differ. The [running hash](running-hash.md) covers whether each request was saved, so
+that cannot stay silent. `UnappliableEntryIT` gives one voter an incomplete list and a release without the bug, and sees it stop.

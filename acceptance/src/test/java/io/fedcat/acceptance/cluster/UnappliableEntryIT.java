@@ -76,8 +76,16 @@ class UnappliableEntryIT {
         for (LocalNode voter : voters) {
             runRemedy(voter);
         }
-        // The outcome must not depend on whether a voter's release still has the bug.
-        voters.get(0).runUnder(List.of(), Map.of());
+        // One voter gets a release without the bug, and at first an incomplete list, so it applies what the others
+        // skip.
+        LocalNode upgraded = voters.get(0);
+        Path skipList = upgraded.dataDir().resolve("skip-list");
+        Files.write(skipList, Files.readAllLines(skipList).subList(0, 1));
+        upgraded.runUnder(List.of(), Map.of());
+        voters.forEach(LocalNode::start);
+        eventually("the voter that differs has stopped").until(() -> !upgraded.isRunning());
+        assertThat(Files.readString(upgraded.logFile())).contains("has diverged");
+        runRemedy(upgraded);
         cluster.start();
 
         for (LocalNode node : cluster.nodes()) {

@@ -91,7 +91,8 @@ public final class SkipList {
                 .toList();
         return missing.isEmpty()
                 ? "No request in the entry fails when it is tried again, so there is nothing to skip. Start the node again."
-                : ("If any voter has applied the entry, skip nothing: run that voter's release on this node. If every voter"
+                : ("If any voter has applied the entry, skip nothing: give this node that voter's release and skip list."
+                                + " If every voter"
                                 + " stops here, run this on each of them and start them again: printf '%%s\\n' %s >>%s"
                                 + " (see \"An entry that cannot be applied\" in docs/runbook.md).")
                         .formatted(String.join(" ", missing), file);
