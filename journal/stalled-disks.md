@@ -85,3 +85,6 @@ clients that each took and released pins. This was before changes 2 and 4. The m
 | takes 300 ms, 1 s and then 2 s, as do all others | no election in 54 s | 2.2, 6.3 and 12.4 s | 0 |
 
 The hung node's resident memory went from 243 to 248 MiB in those 30 s. It was ready 0.3 s after its disk came back.
+
+The same trials on the final code gave 1.26 to 1.33 s, and again no failed call and no election while all disks were slow. When the leader was then
+killed, with every sync taking 2 s, another led after 11 s and one election. Before change 2 that had taken 17 s and two terms.
