@@ -105,7 +105,7 @@ public final class Claims {
             cleared = cleared.minus(rival);
         }
         Claims granted = cleared.plus(claim);
-        Limits.atMost("runs of lanes under live claims", granted.byLane.runs().size(), Limits.CLAIMED_RUNS);
+        Limits.atMost("runs of lanes under live claims", granted.byLane.size(), Limits.CLAIMED_RUNS);
         return granted;
     }
 

@@ -1,5 +1,6 @@
 package io.fedcat.catalog.claims;
 
+import io.fedcat.catalog.collections.ShardedMap;
 import io.fedcat.model.claim.Claim;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.claim.LaneSet;
@@ -7,25 +8,29 @@ import io.fedcat.model.table.TableName;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.pcollections.TreePMap;
 
-/** Which claim covers which lanes. It has an entry for each run of lanes, and runs of one kind never overlap. */
-record LaneIndex(TreePMap<Start, Cover> runs) {
-    static final LaneIndex EMPTY = new LaneIndex(TreePMap.empty());
+/**
+ * Which claim covers which lanes. It has an entry for each run of lanes, and runs of one kind never overlap. Each table has
+ * a small tree of its own, because one tree for all would compare eighteen table names in every look-up.
+ *
+ * @param size the number of runs in all tables
+ */
+record LaneIndex(ShardedMap<TableName, TreePMap<Start, Cover>> byTable, int size) {
+    static final LaneIndex EMPTY = new LaneIndex(ShardedMap.empty(), 0);
 
     /** A file store has no lanes, and is claimed as if it had one. */
     private static final List<LaneSet.Run> WHOLE_STORE = LaneSet.first(1).runs();
 
-    record Start(TableName table, String source, ClaimKind kind, int lane) implements Comparable<Start> {
-        private static final Comparator<Start> ORDER = Comparator.comparing(Start::table)
-                .thenComparing(Start::source)
-                .thenComparing(Start::kind)
-                .thenComparingInt(Start::lane);
+    record Start(String source, ClaimKind kind, int lane) implements Comparable<Start> {
+        private static final Comparator<Start> ORDER =
+                Comparator.comparing(Start::source).thenComparing(Start::kind).thenComparingInt(Start::lane);
 
         static Start of(Claim claim, int lane) {
-            return new Start(claim.table(), claim.source(), claim.kind(), lane);
+            return new Start(claim.source(), claim.kind(), lane);
         }
 
         @Override
@@ -39,6 +44,7 @@ record LaneIndex(TreePMap<Start, Cover> runs) {
     /** The tokens of the claims that share a lane with this one, and its kind. */
     SortedSet<Long> rivalsOf(Claim claim) {
         SortedSet<Long> rivals = new TreeSet<>();
+        TreePMap<Start, Cover> runs = runsOn(claim.table());
         Start laneZero = Start.of(claim, 0);
         for (LaneSet.Run run : runsOf(claim)) {
             Map.Entry<Start, Cover> entry = runs.floorEntry(Start.of(claim, run.last()));
@@ -54,31 +60,31 @@ record LaneIndex(TreePMap<Start, Cover> runs) {
 
     SortedSet<Long> tokensOn(TableName table) {
         SortedSet<Long> tokens = new TreeSet<>();
-        // No source has an empty name, so this comes before all of the table's runs.
-        for (Map.Entry<Start, Cover> entry :
-                runs.tailMap(new Start(table, "", ClaimKind.WRITE, 0)).entrySet()) {
-            if (!entry.getKey().table.equals(table)) {
-                break;
-            }
-            tokens.add(entry.getValue().token);
-        }
+        runsOn(table).values().forEach(cover -> tokens.add(cover.token));
         return tokens;
     }
 
     LaneIndex plus(Claim claim) {
-        TreePMap<Start, Cover> more = runs;
+        TreePMap<Start, Cover> more = runsOn(claim.table());
         for (LaneSet.Run run : runsOf(claim)) {
             more = more.plus(Start.of(claim, run.first()), new Cover(run.last(), claim.token()));
         }
-        return new LaneIndex(more);
+        return new LaneIndex(
+                byTable.plus(claim.table(), more), size + runsOf(claim).size());
     }
 
     LaneIndex minus(Claim claim) {
-        TreePMap<Start, Cover> fewer = runs;
+        TreePMap<Start, Cover> fewer = runsOn(claim.table());
         for (LaneSet.Run run : runsOf(claim)) {
             fewer = fewer.minus(Start.of(claim, run.first()));
         }
-        return new LaneIndex(fewer);
+        return new LaneIndex(
+                fewer.isEmpty() ? byTable.minus(claim.table()) : byTable.plus(claim.table(), fewer),
+                size - runsOf(claim).size());
+    }
+
+    private TreePMap<Start, Cover> runsOn(TableName table) {
+        return Objects.requireNonNullElse(byTable.get(table), TreePMap.empty());
     }
 
     private static List<LaneSet.Run> runsOf(Claim claim) {
