@@ -28,6 +28,7 @@ import io.fedcat.cli.worker.FolderCommand;
 import io.fedcat.cli.worker.IngestCommand;
 import io.fedcat.cli.worker.MoverCommand;
 import io.fedcat.cli.worker.PublisherCommand;
+import io.fedcat.cli.worker.RendererCommand;
 import io.fedcat.cli.worker.SalvageCommand;
 import io.fedcat.cli.writer.ClaimCommand;
 import io.fedcat.cli.writer.ClockCommand;
@@ -76,6 +77,7 @@ public final class Fedcat {
             MoverCommand.class,
             CorrectorCommand.class,
             FolderCommand.class,
+            RendererCommand.class,
             CollectorCommand.class,
             CommitCommand.class,
             ClaimCommand.class,

@@ -4,6 +4,7 @@ import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.stores.attach.ExistingTable;
+import io.fedcat.stores.cache.CacheDirectory;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.RowReader;
 import java.time.Instant;
@@ -75,6 +76,9 @@ public interface FileStore extends Store {
      * @param token above all tokens and versions of the old catalog, and not above any of the new one
      */
     void fenceBelow(long token);
+
+    /** Where the table's logs and row stores are cached as Parquet. {@link #open} and {@link #check} work on those files too. */
+    CacheDirectory cache();
 
     /** Found by {@link java.util.ServiceLoader}. */
     interface Provider extends StoreProvider<FileStore> {

@@ -53,6 +53,15 @@ public interface RowStore extends LaneStore {
     boolean isBuiltOn(int lane, long committed, long earlier);
 
     /**
+     * The positions of a range whose rows were corrected or deleted between the range's revision and another committed one,
+     * which may be earlier or later. The cost depends on the number of corrections, not of rows.
+     *
+     * @throws io.fedcat.stores.error.MissingDataException if the store cannot tell, because it lacks one of the revisions or the
+     *     lane was salvaged between them
+     */
+    List<Long> differences(LaneRange range, long otherRevision);
+
+    /**
      * Stages a revision that holds whatever is left of a lane that has lost writes or has damaged rows. A publish of no rows
      * then makes it visible. Every position whose row cannot be read becomes a deleted row.
      *

@@ -7,6 +7,7 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.attach.ExistingTable;
+import io.fedcat.stores.cache.TableCache;
 import io.fedcat.stores.error.StoreException;
 import java.util.Map;
 import java.util.Optional;
@@ -19,6 +20,7 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 public final class Stores implements AutoCloseable {
     private final Map<Tenancy, Store> opened = new ConcurrentHashMap<>();
+    private final Map<Tenancy, TableCache> caches = new ConcurrentHashMap<>();
     private final StoreSettings settings;
     private final OwnLocations ownLocations;
 
@@ -50,6 +52,13 @@ public final class Stores implements AutoCloseable {
 
     public FileStore files(Table table, Source source) {
         return open(table, source, FileStore.class);
+    }
+
+    /** The rows of the table's logs and row stores as Parquet. Ask again for each cut, since the cache moves with the file store. */
+    public TableCache cache(Table table) {
+        return TableCache.homeOf(table)
+                .map(home -> caches.computeIfAbsent(Tenancy.of(table, home), tenancy -> new TableCache(this)))
+                .orElseGet(() -> new TableCache(this));
     }
 
     /** A store of any kind. */
@@ -122,5 +131,6 @@ public final class Stores implements AutoCloseable {
     public void close() {
         opened.values().forEach(Store::close);
         opened.clear();
+        caches.clear();
     }
 }

@@ -6,6 +6,8 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.LogStore;
 import io.fedcat.stores.Tenancy;
+import io.fedcat.stores.cache.CacheCollector;
+import io.fedcat.stores.cache.TableCache;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.Worker;
@@ -20,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Frees what no version from the horizon on needs: moved records, old revisions, dropped columns, replaced files,
@@ -34,6 +37,9 @@ public final class Collector extends Worker {
 
     /** By source, so that each reason is reported once and not in every round. */
     private final Map<String, List<String>> lastWithheld = new HashMap<>();
+
+    private @Nullable Tenancy cacheHome;
+    private @Nullable CacheCollector cache;
 
     public Collector(WorkerContext context, Duration every) {
         super(context, every);
@@ -54,6 +60,7 @@ public final class Collector extends Worker {
         }
         found.ifPresent(table -> table.sources()
                 .forEach(source -> free(source.name(), retention, () -> collect(table, source, retention))));
+        found.ifPresent(table -> TableCache.homeOf(table).ifPresent(home -> collectCache(table, home)));
         vacated.retainAll(Set.copyOf(retention.departed()));
         for (Retention.Departed source : retention.departed()) {
             if (!vacated.contains(source)
@@ -66,6 +73,26 @@ public final class Collector extends Worker {
             }
         }
         return false;
+    }
+
+    private void collectCache(Table table, Source home) {
+        try {
+            long bytes = cacheCollector(table, home).collect(catalog::retention);
+            if (bytes > 0) {
+                context.report(Step.COLLECTED, home.name(), bytes, "freed %d bytes of the cache".formatted(bytes));
+            }
+        } catch (StoreException e) {
+            context.reportFailure(e);
+        }
+    }
+
+    private CacheCollector cacheCollector(Table table, Source home) {
+        Tenancy tenancy = Tenancy.of(table, home);
+        if (cache == null || !tenancy.equals(cacheHome)) {
+            cacheHome = tenancy;
+            cache = new CacheCollector(context.stores().files(table, home).cache(), CacheCollector.DEFAULT_GRACE);
+        }
+        return cache;
     }
 
     /** If a row store has lost writes, what the table's other stores still hold may be the only copy of some rows. */

@@ -23,6 +23,8 @@ public enum Step {
     PUBLISHED,
     REFUSED,
     RELEASED,
+    /** A renderer has written files of the cache, and has published an index of them. */
+    RENDERED,
     /** The collector has read a retention, and has yet to read the table. */
     SURVEYED,
     /** The collector is about to act on that retention in one store. */

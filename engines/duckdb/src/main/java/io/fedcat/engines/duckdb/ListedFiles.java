@@ -52,9 +52,12 @@ record ListedFiles(TableScan scan, Source source, List<Split.OfFile> files, bool
     }
 
     /** The paths go into a variable as one string. Written into the SQL as a list, they take far more memory. */
-    String select(Database database) {
-        String variable = "files_%s_of_table_%s"
-                .formatted(scan.table().sources().indexOf(source), scan.table().id());
+    String select(Database database, String variablePrefix) {
+        String variable = variablePrefix
+                + "_%s_of_table_%s"
+                        .formatted(
+                                scan.table().sources().indexOf(source),
+                                scan.table().id());
         database.setVariable(
                 variable,
                 files.stream().map(split -> literally(split.file().path())).collect(joining("\0")));

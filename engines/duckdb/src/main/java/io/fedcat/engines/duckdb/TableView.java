@@ -7,6 +7,7 @@ import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.Location;
 import io.fedcat.stores.Stores;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,12 +15,27 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** Shows one table of a cut to DuckDB, as a view over the files that DuckDB reads, and the splits that we do. */
-record TableView(Stores stores, TableScan scan, List<ListedFiles> listed, List<Split> lanes) {
+/**
+ * Shows one table of a cut to DuckDB, as a view over the files that DuckDB reads, and the splits that we do.
+ *
+ * @param cached files of the table's cache that DuckDB reads. They are checked already, since a damaged one is read from its
+ *     store instead, and that must be known before the view is defined.
+ */
+record TableView(Stores stores, TableScan scan, List<ListedFiles> listed, List<ListedFiles> cached, List<Split> lanes) {
     /** A query that may stop early is given no list, since all of a list is checked before the first row. */
     static TableView of(Stores stores, Need need, SqlOptions options) {
         TableScan scan = need.scan();
         long most = need.mayStopEarly() ? 0 : options.mostListedFiles();
+        List<Split> lanes = scan.laneSplitsThroughCache(stores);
+        if (lanes.size() <= most) {
+            lanes = lanes.parallelStream()
+                    .map(split -> isLocalCache(split) ? scan.asFileIfPossible(stores, split) : split)
+                    .toList();
+        }
+        List<Split.OfFile> cached = lanes.stream()
+                .filter(Split.OfFile.class::isInstance)
+                .map(Split.OfFile.class::cast)
+                .toList();
         return new TableView(
                 stores,
                 scan,
@@ -27,10 +43,11 @@ record TableView(Stores stores, TableScan scan, List<ListedFiles> listed, List<S
                         .filter(source -> source.kind() == SourceKind.FILES)
                         .map(source -> ListedFiles.first(most, stores, scan, source))
                         .toList(),
-                scan.table().sources().stream()
-                        .filter(source -> source.kind() != SourceKind.FILES)
-                        .flatMap(source -> scan.splits(stores, source))
-                        .toList());
+                cached.isEmpty()
+                        ? List.of()
+                        : List.of(new ListedFiles(
+                                scan, scan.table().source(cached.get(0).source()), cached, true)),
+                lanes.stream().filter(split -> !(split instanceof Split.OfFile)).toList());
     }
 
     /** A query with the table's columns. */
@@ -41,7 +58,10 @@ record TableView(Stores stores, TableScan scan, List<ListedFiles> listed, List<S
     void createIn(Database database) {
         Table table = scan.table();
         List<String> parts = new ArrayList<>();
-        listed.stream().filter(some -> !some.files().isEmpty()).forEach(some -> parts.add(some.select(database)));
+        listed.stream()
+                .filter(some -> !some.files().isEmpty())
+                .forEach(some -> parts.add(some.select(database, "files")));
+        cached.forEach(some -> parts.add(some.select(database, "cache")));
         if (!lanes.isEmpty() || !listed.stream().allMatch(ListedFiles::all)) {
             String function = "splits_of_table_" + table.id();
             long laneRows = lanes.stream().mapToLong(Split::mostRows).sum();
@@ -57,6 +77,11 @@ record TableView(Stores stores, TableScan scan, List<ListedFiles> listed, List<S
     /** Checks what DuckDB is about to read. What we read is checked as it is opened. */
     void check(BooleanSupplier cancelled) {
         listed.forEach(some -> some.check(stores, cancelled));
+    }
+
+    private static boolean isLocalCache(Split split) {
+        return split instanceof Split.OfCache cached
+                && new Location(cached.file().path()).isLocal();
     }
 
     private Stream<Split> unlisted() {

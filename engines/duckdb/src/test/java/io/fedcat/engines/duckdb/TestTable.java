@@ -21,6 +21,8 @@ import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.Tenancy;
+import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.correct.Correction;
@@ -30,8 +32,11 @@ import io.fedcat.workers.ingest.Ingester;
 import io.fedcat.workers.move.Mover;
 import io.fedcat.workers.move.Route;
 import io.fedcat.workers.publish.Publisher;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -114,8 +119,25 @@ final class TestTable {
                 });
     }
 
+    /** Moves the rows that reached {@code from} before a time. */
+    void moveOlder(String from, String to, Instant before) {
+        new Mover(context, Route.of(from, to).every(Duration.ZERO).lanesPerHandOff(1), InstantSource.fixed(before))
+                .drain();
+    }
+
+    /** What a directory of its cache holds, the oldest first. */
+    List<Path> cacheFiles(String directory) throws IOException {
+        Table table = cut().table();
+        Tenancy files = Tenancy.of(table, table.source(FILES));
+        return Disk.list(files.location().path().resolve("fedcat/" + files.directoryName() + "/cache/" + directory));
+    }
+
     void foldAndCompact() {
         new Folder(context, FILES, Duration.ZERO, Folder.DEFAULT_TARGET_BYTES).drain();
+    }
+
+    WorkerContext context() {
+        return context;
     }
 
     void correct(Correction correction) {

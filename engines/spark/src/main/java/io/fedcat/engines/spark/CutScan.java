@@ -91,7 +91,7 @@ final class CutScan implements Batch, SupportsReportStatistics {
 
     private synchronized List<Split> splits() {
         if (splits == null) {
-            try (Stream<Split> listed = scan.splits(TaskReaders.STORES)) {
+            try (Stream<Split> listed = scan.splitsThroughCache(TaskReaders.STORES)) {
                 splits = listed.toList();
             }
         }

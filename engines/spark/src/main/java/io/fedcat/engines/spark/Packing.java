@@ -62,6 +62,9 @@ record Packing(long mostBytes, long openBytes, int cores) {
     }
 
     private long workOf(Split split) {
+        if (split instanceof Split.OfCache cached) {
+            return cached.file().bytes() + openBytes;
+        }
         return split instanceof Split.OfFile ofFile
                 ? ofFile.file().bytes() + openBytes
                 : split.mostRows() * BYTES_PER_LANE_ROW;

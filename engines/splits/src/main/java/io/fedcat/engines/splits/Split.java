@@ -2,6 +2,7 @@ package io.fedcat.engines.splits;
 
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.stores.DataFile;
+import java.util.List;
 
 /**
  * A piece of a table that one thread can read, with no help from the catalog. Every row of a cut is in exactly one of
@@ -24,6 +25,29 @@ public sealed interface Split {
         @Override
         public String toString() {
             return "positions [%d, %d) of lane %d of '%s'".formatted(range.from(), range.to(), range.lane(), source);
+        }
+    }
+
+    /**
+     * Positions of a log or a row store whose rows are in a file of the table's cache. If the file is gone or damaged, they are
+     * read from the store.
+     *
+     * @param whole whether the file has no other rows
+     */
+    record OfCache(String source, DataFile file, List<LaneRange> ranges, boolean whole) implements Split {
+        public OfCache {
+            ranges = List.copyOf(ranges);
+        }
+
+        @Override
+        public long mostRows() {
+            return Math.min(
+                    file.rows(), ranges.stream().mapToLong(LaneRange::length).sum());
+        }
+
+        @Override
+        public String toString() {
+            return "the cached file %s of '%s'".formatted(file.path(), source);
         }
     }
 

@@ -7,14 +7,22 @@ import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.DataFile;
 import io.fedcat.stores.FileBytes;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.cache.CacheDirectory;
+import io.fedcat.stores.cache.Cover;
+import io.fedcat.stores.cache.TableCache;
+import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Projection;
+import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns one table of a cut into splits, and reads them. It never calls the catalog, so it works while the catalog is
@@ -77,7 +85,54 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
         return source.kind() == SourceKind.FILES ? fileSplits(stores, source) : laneSplits(source);
     }
 
+    /** The same rows as {@link #splits(Stores)} has, but from the table's cache as far as that has them. Close the stream. */
+    public Stream<Split> splitsThroughCache(Stores stores) {
+        return table.sources().stream()
+                .filter(source -> source.kind() == SourceKind.FILES)
+                .map(source -> splits(stores, source))
+                .reduce(laneSplitsThroughCache(stores).stream(), Stream::concat);
+    }
+
+    /** The splits of all logs and row stores: the cached files that may match the filter, and the positions that are not cached. */
+    public List<Split> laneSplitsThroughCache(Stores stores) {
+        Cover cover = stores.cache(table).available(table);
+        List<Split> splits = new ArrayList<>();
+        cover.gaps().forEach(gap -> laneSplits(gap.source(), gap.range()).forEach(splits::add));
+        if (!cover.pieces().isEmpty()) {
+            CacheDirectory cache = stores.files(table, cacheHome()).cache();
+            Projection filtered = Projection.of(
+                    table, cacheHome(), filter.columns().distinct().toList());
+            for (Cover.Piece piece : cover.pieces()) {
+                DataFile file = cache.describe(piece.file(), filtered);
+                if (file.rows() > 0 && filter.mayMatch(file)) {
+                    splits.add(new Split.OfCache(piece.source(), file, piece.ranges(), piece.whole()));
+                }
+            }
+        }
+        return splits;
+    }
+
+    /**
+     * For an engine with a Parquet reader of its own. It gives a cached split as an ordinary file, if all of the file is wanted and
+     * the scan's columns pass their checksums. Any other split comes back as it is.
+     */
+    public Split asFileIfPossible(Stores stores, Split split) {
+        if (split instanceof Split.OfCache cached && cached.whole()) {
+            Split.OfFile file = new Split.OfFile(cacheHome().name(), cached.file());
+            try {
+                check(stores, file);
+                return file;
+            } catch (StoreException goneOrDamaged) {
+                return split;
+            }
+        }
+        return split;
+    }
+
     public RowReader read(Stores stores, Split split) {
+        if (split instanceof Split.OfCache cached) {
+            return readCached(stores, cached);
+        }
         Source source = table.source(split.source());
         Projection projection = Projection.of(table, source, columns);
         if (split instanceof Split.OfFile ofFile) {
@@ -110,6 +165,48 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
         }
     }
 
+    /** Falls back on the store up to the first row. The file has been checked and opened by then. */
+    private RowReader readCached(Stores stores, Split.OfCache split) {
+        RowReader rest = RowReader.of(List.of());
+        try {
+            rest = stores.files(table, cacheHome())
+                    .cache()
+                    .read(split.file(), split.ranges(), Projection.of(table, cacheHome(), columns));
+            Row first = rest.next();
+            return new Resumed(first, rest);
+        } catch (StoreException goneOrDamaged) {
+            rest.close();
+            return RowReader.concat(split.ranges(), range -> read(stores, new Split.OfLane(split.source(), range)));
+        }
+    }
+
+    /** A reader whose first row has been taken already. */
+    private static final class Resumed implements RowReader {
+        private final RowReader rest;
+        private @Nullable Row first;
+
+        Resumed(@Nullable Row first, RowReader rest) {
+            this.first = first;
+            this.rest = rest;
+        }
+
+        @Override
+        public @Nullable Row next() {
+            Row row = first;
+            first = null;
+            return row == null ? rest.next() : row;
+        }
+
+        @Override
+        public void close() {
+            rest.close();
+        }
+    }
+
+    private Source cacheHome() {
+        return TableCache.homeOf(table).orElseThrow();
+    }
+
     private static RuntimeException changed(String what) {
         return ErrorCode.SCHEMA_CHANGED.exception(
                 "expected %s as it was when the query was planned; found it changed or dropped. Plan the query again",
@@ -131,8 +228,12 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
     private static Stream<Split> laneSplits(Source source) {
         return IntStream.range(0, source.lanes().count())
                 .mapToObj(lane -> LaneRange.shownBy(source, lane))
-                .flatMap(lane -> Stream.iterate(lane, rest -> rest.length() > 0, rest -> rest.onFrom(stop(rest))))
-                .map(rest -> new Split.OfLane(source.name(), rest.upTo(stop(rest))));
+                .flatMap(lane -> laneSplits(source.name(), lane));
+    }
+
+    private static Stream<Split> laneSplits(String source, LaneRange range) {
+        return Stream.iterate(range, rest -> rest.length() > 0, rest -> rest.onFrom(stop(rest)))
+                .map(rest -> new Split.OfLane(source, rest.upTo(stop(rest))));
     }
 
     private static long stop(LaneRange rest) {

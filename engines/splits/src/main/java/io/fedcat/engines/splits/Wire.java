@@ -23,6 +23,12 @@ public final class Wire {
         COMPARE
     }
 
+    private enum SplitKind {
+        FILE,
+        CACHE,
+        LANE
+    }
+
     private Wire() {}
 
     public static byte[] encode(TableScan scan) {
@@ -43,13 +49,14 @@ public final class Wire {
 
     /** A file's ranges stay behind, since they have done their work. */
     public static byte[] encode(Split split) {
-        ByteWriter out = new ByteWriter().text(split.source()).flag(split instanceof Split.OfFile);
+        ByteWriter out = new ByteWriter().text(split.source());
         if (split instanceof Split.OfFile ofFile) {
-            DataFile file = ofFile.file();
-            out.text(file.path()).number(file.rows()).number(file.bytes());
+            write(out.number(SplitKind.FILE.ordinal()), ofFile.file());
+        } else if (split instanceof Split.OfCache cached) {
+            write(out.number(SplitKind.CACHE.ordinal()), cached.file());
+            out.list(cached.ranges(), Wire::write).flag(cached.whole());
         } else {
-            LaneRange range = ((Split.OfLane) split).range();
-            out.number(range.lane()).number(range.from()).number(range.to()).number(range.revision());
+            write(out.number(SplitKind.LANE.ordinal()), ((Split.OfLane) split).range());
         }
         return out.toArray();
     }
@@ -57,10 +64,27 @@ public final class Wire {
     public static Split decodeSplit(byte[] bytes) {
         ByteReader in = new ByteReader(bytes);
         String source = in.text();
-        return in.flag()
-                ? new Split.OfFile(source, new DataFile(in.text(), in.number(), in.number(), Map.of()))
-                : new Split.OfLane(
-                        source, new LaneRange(in.upTo(Integer.MAX_VALUE), in.number(), in.number(), in.number()));
+        return switch (in.oneOf(List.of(SplitKind.values()))) {
+            case FILE -> new Split.OfFile(source, readFile(in));
+            case CACHE -> new Split.OfCache(source, readFile(in), in.list(Wire::readRange), in.flag());
+            case LANE -> new Split.OfLane(source, readRange(in));
+        };
+    }
+
+    private static void write(ByteWriter out, DataFile file) {
+        out.text(file.path()).number(file.rows()).number(file.bytes());
+    }
+
+    private static DataFile readFile(ByteReader in) {
+        return new DataFile(in.text(), in.number(), in.number(), Map.of());
+    }
+
+    private static void write(ByteWriter out, LaneRange range) {
+        out.number(range.lane()).number(range.from()).number(range.to()).number(range.revision());
+    }
+
+    private static LaneRange readRange(ByteReader in) {
+        return new LaneRange(in.upTo(Integer.MAX_VALUE), in.number(), in.number(), in.number());
     }
 
     private static void write(ByteWriter out, Filter filter, List<Column> schema) {

@@ -8,6 +8,7 @@ import io.fedcat.model.table.Snapshot;
 import io.fedcat.stores.FileBytes;
 import io.fedcat.stores.FileStore;
 import io.fedcat.stores.Tenancy;
+import io.fedcat.stores.cache.CacheDirectory;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.iceberg.parquet.CheckedFile;
@@ -51,12 +52,14 @@ final class IcebergStore implements FileStore {
     private final SupportsPrefixOperations io;
     private final Layout layout;
     private final RestoreFence fence;
+    private final IcebergCache cache;
 
     IcebergStore(Tenancy tenancy, SupportsPrefixOperations io) {
         this.tenancy = tenancy;
         this.io = io;
         this.layout = new Layout(tenancy);
         this.fence = new RestoreFence(io, layout);
+        this.cache = new IcebergCache(io, layout);
     }
 
     @Override
@@ -159,7 +162,8 @@ final class IcebergStore implements FileStore {
                 "vacate",
                 () -> fence.above(source.version()).isPresent()
                         ? 0
-                        : new Orphans(io, layout).delete(token -> token <= source.lastToken(), List.of()));
+                        : new Orphans(io, layout).delete(token -> token <= source.lastToken(), List.of())
+                                + cache.deleteBelow(source.version()));
     }
 
     @Override
@@ -179,6 +183,11 @@ final class IcebergStore implements FileStore {
             fence.raise(token);
             return token;
         });
+    }
+
+    @Override
+    public CacheDirectory cache() {
+        return cache;
     }
 
     @Override

@@ -81,6 +81,11 @@ final class JdbcRowStore implements RowStore {
     }
 
     @Override
+    public List<Long> differences(LaneRange range, long otherRevision) {
+        return read(range, versions -> versions.differences(range, otherRevision));
+    }
+
+    @Override
     public long salvage(long token, LaneRange shown, boolean keepLastWrite, Projection columns) {
         AtomicLong givenUp = new AtomicLong();
         database.write(

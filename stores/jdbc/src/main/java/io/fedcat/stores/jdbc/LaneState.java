@@ -64,8 +64,8 @@ final class LaneState {
         Checksum ofZeros = new Checksum();
         LongStream.of(new long[7]).forEach(ofZeros::add);
         sql.execute("INSERT INTO lane VALUES (0, 0, 0, 0, 0, 0, 0, ?)", ofZeros.finish());
-        sql.execute("CREATE TABLE revisions (revision BIGINT PRIMARY KEY, end_position BIGINT)");
-        sql.execute("INSERT INTO revisions VALUES (0, 0)");
+        sql.execute("CREATE TABLE revisions (revision BIGINT PRIMARY KEY, end_position BIGINT, salvaged INTEGER)");
+        sql.execute("INSERT INTO revisions VALUES (0, 0, 0)");
         Fields.create(sql);
     }
 
@@ -138,7 +138,20 @@ final class LaneState {
     /** Records a staged revision, in place of all that were staged after the revision that it is built on. */
     void record(long builtOn, Held staged) throws SQLException {
         sql.execute("DELETE FROM revisions WHERE revision > ?", builtOn);
-        sql.execute("INSERT INTO revisions VALUES (?, ?)", staged.revision(), staged.end());
+        sql.execute("INSERT INTO revisions VALUES (?, ?, 0)", staged.revision(), staged.end());
+    }
+
+    /** A salvage may give up rows that have no version left to supersede, so only this mark shows that they changed. */
+    void markSalvaged(long revision) throws SQLException {
+        sql.execute("UPDATE revisions SET salvaged = 1 WHERE revision = ?", revision);
+    }
+
+    void requireNoSalvage(long after, long upTo) throws SQLException {
+        String query = "SELECT revision FROM revisions WHERE revision > ? AND revision <= ? AND salvaged = 1";
+        if (!sql.query(row -> row.getLong(1), query, after, upTo).isEmpty()) {
+            throw new MissingDataException(
+                    "lane %d was salvaged between revisions %d and %d".formatted(lane, after, upTo));
+        }
     }
 
     /** The newest revision that the lane holds at or below this one. */

@@ -84,6 +84,7 @@ final class Stagings {
                         .map(position -> codec.encodeDeleted(position, revision))
                         .toList());
         state.record(survivor.revision(), new Held(revision, shown.to()));
+        state.markSalvaged(revision);
         state.save();
         return givenUp.size();
     }

@@ -90,6 +90,27 @@ final class Versions {
                 List.of(revision, revision));
     }
 
+    /** See {@link io.fedcat.stores.RowStore#differences}. */
+    List<Long> differences(LaneRange range, long otherRevision) throws SQLException {
+        state.requireRange(range);
+        state.requireRevision(otherRevision);
+        long earlier = Math.min(range.revision(), otherRevision);
+        long later = Math.max(range.revision(), otherRevision);
+        state.requireNoSalvage(earlier, later);
+        // The positions are tested here, so that the database has no index to choose but that of superseded versions.
+        return sql
+                .query(
+                        row -> row.getLong(1),
+                        "SELECT fedcat_position FROM versions WHERE fedcat_until > ? AND fedcat_until <= ?",
+                        earlier,
+                        later)
+                .stream()
+                .filter(position -> position >= range.from() && position < range.to())
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
     long positionAt(LaneRange range, long timeMs) throws SQLException {
         state.requireRevision(range.revision());
         List<Long> first = sql.query(

@@ -63,7 +63,7 @@ public final class TaskReaders implements PartitionReaderFactory {
             while (batch == null && waiting.hasNext()) {
                 close();
                 Task.Slice slice = waiting.next();
-                Split split = slice.split();
+                Split split = scan.asFileIfPossible(STORES, slice.split());
                 open = split instanceof Split.OfFile file
                         ? FileBatches.open(scan, file, slice)
                         : new LaneBatches(scan.columns(), scan.read(STORES, split));

@@ -49,7 +49,7 @@ public final class Splits implements ConnectorSplitSource {
 
     private List<ConnectorSplit> next(int most) {
         if (listing == null) {
-            listing = scan.splits(stores);
+            listing = scan.splitsThroughCache(stores);
             waiting = listing.iterator();
         }
         List<ConnectorSplit> batch = new ArrayList<>();

@@ -46,7 +46,7 @@ public record PageSources(Stores stores) implements ConnectorPageSourceProvider 
                         .toList(),
                 Filter.ANY_ROW);
         SplitHandle slice = (SplitHandle) split;
-        return Failures.coded(() -> slice.split() instanceof Split.OfFile file
+        return Failures.coded(() -> scan.asFileIfPossible(stores, slice.split()) instanceof Split.OfFile file
                 ? FilePages.open(new ParquetBytes(scan.open(stores, file), file), scan, slice, handle.wanted(), memory)
                 : new LanePages(scan.columns(), scan.read(stores, slice.split()), memory));
     }

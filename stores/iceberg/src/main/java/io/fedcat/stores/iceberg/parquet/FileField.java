@@ -18,6 +18,19 @@ public record FileField(int id, String name, ColumnType type) {
             new FileField(DataFile.ORIGIN_LANE, "origin-lane", ColumnType.of(ColumnType.Kind.INT)),
             new FileField(DataFile.ORIGIN_POSITION, "origin-position", ColumnType.of(ColumnType.Kind.LONG)));
 
+    /** Where a cached row is in its log or row store. */
+    static final FileField LANE = new FileField(2_000_000_011, "cached-lane", ColumnType.of(ColumnType.Kind.INT));
+
+    static final FileField POSITION =
+            new FileField(2_000_000_012, "cached-position", ColumnType.of(ColumnType.Kind.LONG));
+
+    /** The fields of a cached file: one for each column, then the row's lane and position, then its origin. */
+    public static List<FileField> ofCached(Projection columns) {
+        List<FileField> fields = new ArrayList<>(of(columns));
+        fields.addAll(columns.size(), List.of(LANE, POSITION));
+        return List.copyOf(fields);
+    }
+
     /** One for each column, then the origin's source, lane and position. */
     public static List<FileField> of(Projection columns) {
         List<FileField> fields = new ArrayList<>();

@@ -11,6 +11,7 @@ import io.fedcat.stores.row.RowReader;
 import io.fedcat.stores.row.Values;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.LongStream;
 import org.apache.iceberg.io.FileIO;
 import org.duckdb.DuckDBChunkedResult;
@@ -33,9 +34,14 @@ public final class ParquetReader implements RowReader {
     private long position;
 
     public ParquetReader(FileIO io, DataFile file, Projection projection) {
+        this(io, file, FileField.of(projection), projection.size());
+    }
+
+    /** @param columns how many of the fields are values of a row. The origin's fields follow them. */
+    public ParquetReader(FileIO io, DataFile file, List<FileField> fields, int columns) {
         this.file = file;
-        this.fields = FileField.of(projection);
-        this.columns = projection.size();
+        this.fields = fields;
+        this.columns = columns;
         this.local = new LocalCopies(io);
         try {
             this.path = local.withFields(file.path(), fields);

@@ -1,6 +1,10 @@
 package io.fedcat.stores.iceberg.parquet;
 
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.stores.cache.CacheDirectory;
+import io.fedcat.stores.cache.DamagedCacheException;
 import io.fedcat.stores.disk.Disk;
+import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
@@ -27,6 +31,7 @@ import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.util.DateTimeUtil;
 import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
+import org.jspecify.annotations.Nullable;
 
 /** Writes durable Parquet files with field ids, through DuckDB. */
 public final class ParquetWriter {
@@ -51,7 +56,7 @@ public final class ParquetWriter {
         for (Row first = rows.next(); first != null; first = rows.next()) {
             try (LocalCopies local = new LocalCopies(io);
                     DuckDBConnection database = Sql.connect()) {
-                long count = buffer(database, first, rows);
+                long count = buffer(database, first, rows, BUFFER_BYTES);
                 files.add(save(database, local, "FROM buffer", count));
             } catch (SQLException | IOException e) {
                 throw new StoreException("could not write a Parquet file", e);
@@ -76,7 +81,45 @@ public final class ParquetWriter {
         }
     }
 
-    private long buffer(DuckDBConnection database, Row first, RowReader rest) throws SQLException {
+    /**
+     * Writes exactly one {@linkplain FileField#ofCached cached file}, even if it has no rows.
+     *
+     * @throws DamagedCacheException if a file to copy from is gone or damaged
+     */
+    public DataFile assemble(List<CacheDirectory.Selection> copied, RowReader fresh) {
+        try (LocalCopies local = new LocalCopies(io);
+                DuckDBConnection database = Sql.connect();
+                Statement sql = database.createStatement()) {
+            List<String> copies = new ArrayList<>();
+            for (CacheDirectory.Selection selection : copied) {
+                try {
+                    copies.add(select(local.withFields(selection.file().path(), fields), selection.ranges()));
+                } catch (MissingDataException e) {
+                    throw new DamagedCacheException(selection.file(), e);
+                }
+            }
+            long count = buffer(database, fresh.next(), fresh, Long.MAX_VALUE);
+            for (String copy : copies) {
+                count += sql.executeUpdate("INSERT INTO buffer " + copy);
+            }
+            return save(database, local, "FROM buffer", count);
+        } catch (SQLException | IOException e) {
+            throw new StoreException("could not write a cached Parquet file", e);
+        }
+    }
+
+    private String select(String path, List<LaneRange> ranges) {
+        return """
+                SELECT cached.* FROM %s cached SEMI JOIN (VALUES %s) wanted(lane, low, high)
+                ON cached.%s = wanted.lane AND cached.%4$s >= wanted.low AND cached.%4$s < wanted.high""".formatted(
+                        Sql.readParquet(List.of(path), fields),
+                        Sql.each(ranges, range -> "(%s, %s, %s)".formatted(range.lane(), range.from(), range.to())),
+                        Sql.name(FileField.LANE),
+                        Sql.name(FileField.POSITION));
+    }
+
+    private long buffer(DuckDBConnection database, @Nullable Row first, RowReader rest, long maxBytes)
+            throws SQLException {
         try (Statement sql = database.createStatement()) {
             sql.execute("CREATE TABLE buffer (%s)"
                     .formatted(Sql.each(fields, field -> Sql.name(field) + " " + Sql.type(field))));
@@ -84,7 +127,7 @@ public final class ParquetWriter {
         long count = 0;
         long bytes = 0;
         try (DuckDBAppender buffer = database.createAppender("buffer")) {
-            for (Row row = first; row != null; row = bytes < BUFFER_BYTES ? rest.next() : null) {
+            for (Row row = first; row != null; row = bytes < maxBytes ? rest.next() : null) {
                 bytes += append(buffer, row);
                 count++;
             }

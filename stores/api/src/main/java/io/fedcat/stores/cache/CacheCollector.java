@@ -1,0 +1,92 @@
+package io.fedcat.stores.cache;
+
+import io.fedcat.model.retention.Retention;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * Deletes the cached files and indexes of one table that no pinned cut can be reading.
+ *
+ * <p>A file is in use when it first appears, and whenever a new index or the newest one lists it. Processes go on giving it to cuts
+ * for at most {@link KnownChunks#LEASE} after that. So once a file has been out of use for longer, every cut that has it is at or
+ * below the catalog's present version, and the file can go when the horizon has passed that version.
+ *
+ * <p>All of this is kept in memory. A collector that starts takes every file for new, which only delays its deletion.
+ */
+public final class CacheCollector {
+    /** The lease, with room for a slow render. */
+    public static final Duration DEFAULT_GRACE = KnownChunks.LEASE.multipliedBy(4);
+
+    private static final long UNKNOWN = Long.MAX_VALUE;
+
+    private static final class Use {
+        final long nanoTime = System.nanoTime();
+        long lastVersion = UNKNOWN;
+    }
+
+    private final CacheDirectory directory;
+    private final Duration grace;
+    private final Map<String, Use> uses = new HashMap<>();
+    private final Set<String> indexesRead = new HashSet<>();
+    private Index newest = Index.NONE;
+
+    public CacheCollector(CacheDirectory directory, Duration grace) {
+        this.directory = directory;
+        this.grace = grace;
+    }
+
+    /**
+     * @param retention reads the table's retention from the catalog. It is not called if there is nothing to delete.
+     * @return how many bytes of cached files were freed
+     */
+    public long collect(Supplier<Retention> retention) {
+        long surveyedAt = System.nanoTime();
+        Map<String, Long> files = directory.listFiles();
+        List<String> indexes = directory.listIndexes();
+        Set<String> present = new HashSet<>(files.keySet());
+        present.addAll(indexes);
+        present.forEach(name -> uses.putIfAbsent(name, new Use()));
+        indexesRead.retainAll(present);
+        for (String name : indexes) {
+            if (!indexesRead.contains(name)) {
+                Index.read(directory, name).ifPresent(this::markInUse);
+            }
+        }
+        newest = Index.newest(directory, newest);
+        markInUse(newest);
+        uses.keySet().retainAll(present);
+
+        Map<String, Use> unused = new HashMap<>(uses);
+        unused.values().removeIf(use -> surveyedAt - use.nanoTime < grace.toNanos());
+        if (unused.isEmpty()) {
+            return 0;
+        }
+        Retention now = retention.get();
+        long freed = 0;
+        for (Map.Entry<String, Use> entry : unused.entrySet()) {
+            Use use = entry.getValue();
+            use.lastVersion = Math.min(use.lastVersion, now.version());
+            if (now.horizon() > use.lastVersion) {
+                Long bytes = files.get(entry.getKey());
+                if (bytes == null) {
+                    directory.deleteIndex(entry.getKey());
+                } else {
+                    directory.deleteFile(entry.getKey());
+                    freed += bytes;
+                }
+            }
+        }
+        return freed;
+    }
+
+    private void markInUse(Index index) {
+        indexesRead.add(index.name());
+        uses.put(index.name(), new Use());
+        index.fileNames().forEach(name -> uses.put(name, new Use()));
+    }
+}

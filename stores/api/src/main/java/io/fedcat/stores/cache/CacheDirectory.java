@@ -1,0 +1,55 @@
+package io.fedcat.stores.cache;
+
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.stores.DataFile;
+import io.fedcat.stores.row.Projection;
+import io.fedcat.stores.row.RowReader;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/**
+ * The place beside a file store in which a table's cached files and their indexes are kept. Every file has a new name that
+ * begins with the version of the table that it was made for. All methods may throw a {@link io.fedcat.stores.error.StoreException}.
+ */
+public interface CacheDirectory {
+    /** The rows that a file has at some positions. */
+    record Selection(CachedFile file, List<LaneRange> ranges) {}
+
+    /**
+     * Writes one durable file. Rows that are copied from other cached files do not pass through Java.
+     *
+     * @param columns all of the table's columns, in the file store
+     * @param fresh ranges to take from {@code read}, whose rows have those columns
+     * @throws DamagedCacheException if a file in {@code copied} is gone or damaged
+     */
+    CachedFile write(
+            long version,
+            Projection columns,
+            List<Selection> copied,
+            List<LaneRange> fresh,
+            Function<LaneRange, RowReader> read);
+
+    /** Checks these columns of a file, and then streams its rows within the ranges, each with its position in its lane. */
+    RowReader read(DataFile file, List<LaneRange> ranges, Projection columns);
+
+    /** The file as a file store would list it, with the ranges of these columns. */
+    DataFile describe(CachedFile file, Projection columns);
+
+    String pathOf(String fileName);
+
+    /** The length of each cached file, by its name. */
+    Map<String, Long> listFiles();
+
+    void deleteFile(String name);
+
+    /** The names of the indexes, in the order of their versions and the newest first. */
+    List<String> listIndexes();
+
+    byte[] readIndex(String name);
+
+    /** Returns the index's name. */
+    String writeIndex(long version, byte[] content);
+
+    void deleteIndex(String name);
+}

@@ -1,0 +1,28 @@
+package io.fedcat.stores.cache;
+
+import io.fedcat.model.change.LaneRange;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * A cached file, with all that is needed to tell whether a cut may read it.
+ *
+ * @param ranges the positions whose rows it has, each with a revision or epoch at which the lane showed exactly those rows
+ */
+record Chunk(CachedFile file, ChunkSchema schema, List<LaneRange> ranges) {
+    Chunk {
+        ranges = List.copyOf(ranges);
+    }
+
+    long positions() {
+        return LaneRanges.positions(ranges);
+    }
+
+    long positionsPerLane() {
+        return positions() / Math.max(1, lanes().count());
+    }
+
+    IntStream lanes() {
+        return ranges.stream().mapToInt(LaneRange::lane).distinct();
+    }
+}

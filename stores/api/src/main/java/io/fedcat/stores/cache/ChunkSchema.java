@@ -1,0 +1,86 @@
+package io.fedcat.stores.cache;
+
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.table.Field;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.Table;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * The store that a chunk's rows came from, and the columns and mappings under which they were read.
+ *
+ * @param store the source's location and identity
+ * @param columns by column id
+ */
+record ChunkSchema(String source, String store, long schemaId, Map<Integer, Mapped> columns) {
+    /**
+     * @param field the name of the column's field in the log or row store
+     * @param since the id of the schema that set that field
+     * @param fileField the column's field id in the cached file
+     */
+    record Mapped(ColumnType type, String field, long since, String fileField) {
+        boolean readsTheSameAs(Mapped now) {
+            // A float that is widened is a new field, so its `since` differs.
+            return field.equals(now.field)
+                    && since == now.since
+                    && fileField.equals(now.fileField)
+                    && (type.equals(now.type) || type.widensTo(now.type));
+        }
+    }
+
+    ChunkSchema {
+        columns = Map.copyOf(columns);
+    }
+
+    static ChunkSchema of(Table table, Source source, Source home) {
+        Map<Integer, Mapped> columns = new HashMap<>();
+        Iterator<Field> fields = source.mapping().iterator();
+        Iterator<Field> fileFields = home.mapping().iterator();
+        for (Column column : table.schema().columns()) {
+            Field field = fields.next();
+            columns.put(
+                    column.id(),
+                    new Mapped(
+                            column.type(),
+                            field.name(),
+                            field.since(),
+                            fileFields.next().name()));
+        }
+        String store = source.location() + "\n" + source.lanes().identity();
+        return new ChunkSchema(source.name(), store, table.schema().id(), columns);
+    }
+
+    /**
+     * Compares this schema with that of a cut.
+     *
+     * @return the ids of the columns that were added since, which the file reads as null; or empty if some column
+     *     would not read as it does in the store
+     */
+    Optional<List<Integer>> columnsAddedIn(ChunkSchema cut, Source cutSource) {
+        if (!source.equals(cut.source) || !store.equals(cut.store)) {
+            return Optional.empty();
+        }
+        Set<String> fileFields =
+                columns.values().stream().map(Mapped::fileField).collect(Collectors.toSet());
+        List<Integer> added = new ArrayList<>();
+        for (Field field : cutSource.mapping()) {
+            Mapped now = Objects.requireNonNull(cut.columns.get(field.column()));
+            Mapped then = columns.get(field.column());
+            if (then == null && field.since() > schemaId && !field.exposed() && !fileFields.contains(now.fileField())) {
+                added.add(field.column());
+            } else if (then == null || !then.readsTheSameAs(now)) {
+                return Optional.empty();
+            }
+        }
+        return Optional.of(added);
+    }
+}

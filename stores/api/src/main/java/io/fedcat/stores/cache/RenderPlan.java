@@ -1,0 +1,117 @@
+package io.fedcat.stores.cache;
+
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.stores.error.StoreException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Decides which files to write, so that a source is covered by whole files and by few of them. */
+final class RenderPlan {
+    /** The size of a file. A correction or a hand-off costs a copy of the files that it touches. */
+    static final long MAX_POSITIONS = 131_072;
+
+    /** A caller that is waiting for a cover leaves merging to the renderer, up to this many files of a source. */
+    private static final int MAX_UNMERGED = 128;
+
+    /** Small files of a similar size are merged once a lane is in this many of them. */
+    private static final int FAN_IN = 8;
+
+    /** A file with this many positions of each of its lanes has few lanes, so a hand-off touches few such files. */
+    private static final long SETTLED_PER_LANE = 8_192;
+
+    /** One file to write. Its rows come from cached files and, for the {@code fresh} ranges, from the store. */
+    record Job(List<CacheDirectory.Selection> copied, List<LaneRange> fresh) {
+        List<LaneRange> ranges() {
+            Stream<LaneRange> cached = copied.stream().flatMap(selection -> selection.ranges().stream());
+            return new LaneRanges(Stream.concat(cached, fresh.stream()).toList()).toList();
+        }
+
+        /** The same file, with the rows of a damaged file taken from the store. */
+        Job withoutFile(String name) {
+            Map<Boolean, List<CacheDirectory.Selection>> byDamage = copied.stream()
+                    .collect(Collectors.partitioningBy(
+                            selection -> selection.file().name().equals(name)));
+            Stream<LaneRange> lost =
+                    byDamage.getOrDefault(true, List.of()).stream().flatMap(selection -> selection.ranges().stream());
+            return new Job(
+                    byDamage.getOrDefault(false, List.of()),
+                    Stream.concat(fresh.stream(), lost).toList());
+        }
+
+        Job withoutPositions(int lane, long from, long to) {
+            LaneRanges rest = new LaneRanges(fresh);
+            if (rest.take(List.of(LaneRange.of(lane, from, to))).isEmpty()) {
+                throw new StoreException("expected position %d of lane %d among %s".formatted(from, lane, fresh));
+            }
+            return new Job(copied, rest.toList());
+        }
+    }
+
+    private RenderPlan() {}
+
+    /** Replaces each file that is only partly valid, and fills the gaps. */
+    static List<Job> toComplete(SourceCover cover) {
+        LaneRanges gaps = new LaneRanges(cover.gaps());
+        List<Job> jobs = new ArrayList<>();
+        for (SourceCover.Use use : cover.uses()) {
+            if (!use.isWhole()) {
+                // Gaps within the file's own ranges are corrected rows, which go back among their neighbours.
+                jobs.add(new Job(
+                        List.of(new CacheDirectory.Selection(use.chunk().file(), use.ranges())),
+                        gaps.take(use.chunk().ranges())));
+            }
+        }
+        gaps.batches(MAX_POSITIONS).forEach(batch -> jobs.add(new Job(List.of(), batch)));
+        return jobs;
+    }
+
+    /** New rows arrive as files of many lanes. Merging turns them into files of few lanes, each with a long range. */
+    static List<Job> toMerge(SourceCover cover) {
+        Map<Integer, List<SourceCover.Use>> tiers = cover.uses().stream()
+                .filter(use -> use.isWhole() && !isSettled(use.chunk()))
+                .collect(Collectors.groupingBy(use -> tierOf(use.chunk())));
+        return tiers.values().stream()
+                .filter(RenderPlan::isCrowded)
+                .flatMap(RenderPlan::merge)
+                .toList();
+    }
+
+    static boolean isFarBehind(SourceCover cover) {
+        return cover.uses().stream().filter(use -> !isSettled(use.chunk())).count() > MAX_UNMERGED;
+    }
+
+    private static boolean isSettled(Chunk chunk) {
+        return chunk.positionsPerLane() >= SETTLED_PER_LANE && chunk.positions() >= MAX_POSITIONS / 2;
+    }
+
+    private static int tierOf(Chunk chunk) {
+        return (int) (Math.log((double) chunk.positionsPerLane()) / Math.log(FAN_IN));
+    }
+
+    private static boolean isCrowded(List<SourceCover.Use> tier) {
+        Map<Integer, Long> filesByLane = tier.stream()
+                .flatMap(use -> use.chunk().lanes().boxed())
+                .collect(Collectors.groupingBy(lane -> lane, Collectors.counting()));
+        return Collections.max(filesByLane.values()) >= FAN_IN;
+    }
+
+    private static Stream<Job> merge(List<SourceCover.Use> tier) {
+        LaneRanges all = new LaneRanges(
+                tier.stream().flatMap(use -> use.ranges().stream()).toList());
+        return all.batches(MAX_POSITIONS).stream().map(batch -> {
+            LaneRanges wanted = new LaneRanges(batch);
+            List<CacheDirectory.Selection> copied = new ArrayList<>();
+            for (SourceCover.Use use : tier) {
+                List<LaneRange> ranges = wanted.take(use.ranges());
+                if (!ranges.isEmpty()) {
+                    copied.add(new CacheDirectory.Selection(use.chunk().file(), ranges));
+                }
+            }
+            return new Job(copied, List.of());
+        });
+    }
+}

@@ -1,0 +1,167 @@
+package io.fedcat.stores.cache;
+
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.Stores;
+import io.fedcat.stores.error.MisfitException;
+import io.fedcat.stores.row.Projection;
+import io.fedcat.stores.row.Row;
+import io.fedcat.stores.row.RowReader;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ForkJoinPool;
+import java.util.function.Function;
+
+/** Writes the files that a {@link RenderPlan} asks for, for one cut, on several threads. */
+final class Rendering {
+    /** Each job holds a file's rows in memory. */
+    private static final ForkJoinPool WRITERS =
+            new ForkJoinPool(Math.min(8, Runtime.getRuntime().availableProcessors()));
+
+    /** Reading the newest rows of many lanes is mostly waiting. */
+    private static final ForkJoinPool READERS = new ForkJoinPool(16);
+
+    private static final long MAX_READ_AHEAD_POSITIONS = 1_024;
+
+    /** Each misfit makes a job start again. After this many, the rest of a lane's range is left for the next round. */
+    private static final int MAX_SKIPPED_MISFITS = 4;
+
+    private final Stores stores;
+    private final Table table;
+    private final Source home;
+    private final KnownChunks known;
+    private final boolean skipMisfits;
+    private final Queue<MisfitException> misfits = new ConcurrentLinkedQueue<>();
+    private int files;
+    private long decoded;
+    private long copied;
+    private boolean more;
+
+    Rendering(Stores stores, Table table, KnownChunks known, boolean skipMisfits) {
+        this.stores = stores;
+        this.table = table;
+        this.home = TableCache.requireHome(table);
+        this.known = known;
+        this.skipMisfits = skipMisfits;
+    }
+
+    /** Does the jobs of a plan for each source, and returns the covers with the new files in place of those that they replace. */
+    List<SourceCover> run(List<SourceCover> covers, Function<SourceCover, List<RenderPlan.Job>> plan, int maxJobs) {
+        return covers.stream().map(cover -> run(cover, plan, maxJobs)).toList();
+    }
+
+    TableCache.Progress progress() {
+        return new TableCache.Progress(files, decoded, copied, List.copyOf(misfits), more);
+    }
+
+    private SourceCover run(SourceCover cover, Function<SourceCover, List<RenderPlan.Job>> plan, int maxJobs) {
+        List<RenderPlan.Job> jobs = plan.apply(cover);
+        if (jobs.isEmpty()) {
+            return cover;
+        }
+        Source source = cover.source();
+        ChunkSchema schema = ChunkSchema.of(table, source, home);
+        Set<String> damaged = ConcurrentHashMap.newKeySet();
+        List<CompletableFuture<Optional<Written>>> started = jobs.stream()
+                .limit(maxJobs)
+                .map(job -> CompletableFuture.supplyAsync(() -> write(source, job, damaged), WRITERS))
+                .toList();
+        // Every job ends first, so that a failure of one neither leaves others running nor loses their files.
+        CompletableFuture.allOf(started.toArray(CompletableFuture<?>[]::new))
+                .exceptionally(failure -> null)
+                .join();
+        damaged.forEach(known::discard);
+
+        LaneRanges uncovered = LaneRanges.shownBy(source);
+        List<SourceCover.Use> uses = new ArrayList<>();
+        started.stream()
+                .filter(job -> !job.isCompletedExceptionally())
+                .flatMap(job -> job.join().stream())
+                .forEach(written -> {
+                    Chunk chunk =
+                            new Chunk(written.file(), schema, written.job().ranges());
+                    known.add(chunk);
+                    uses.add(new SourceCover.Use(chunk, uncovered.take(chunk.ranges())));
+                    long fresh = LaneRanges.positions(written.job().fresh());
+                    files++;
+                    decoded += fresh;
+                    copied += chunk.positions() - fresh;
+                });
+        started.forEach(Rendering::await);
+        more |= jobs.size() > maxJobs && !uses.isEmpty();
+        for (SourceCover.Use earlier : cover.uses()) {
+            List<LaneRange> left = uncovered.take(earlier.ranges());
+            if (!left.isEmpty()) {
+                uses.add(new SourceCover.Use(earlier.chunk(), left));
+            }
+        }
+        return new SourceCover(source, uses, uncovered.toList());
+    }
+
+    private record Written(RenderPlan.Job job, CachedFile file) {}
+
+    /** Takes the rows of a damaged file from the store instead. Empty if the job had nothing but misfits. */
+    private Optional<Written> write(Source source, RenderPlan.Job planned, Set<String> damaged) {
+        CacheDirectory directory = stores.files(table, home).cache();
+        RenderPlan.Job job = planned;
+        int skipped = 0;
+        while (!job.copied().isEmpty() || !job.fresh().isEmpty()) {
+            try {
+                return Optional.of(new Written(
+                        job,
+                        directory.write(
+                                table.changedAt(),
+                                Projection.all(table, home),
+                                job.copied(),
+                                job.fresh(),
+                                reader(source, job.fresh()))));
+            } catch (DamagedCacheException e) {
+                damaged.add(e.fileName());
+                job = job.withoutFile(e.fileName());
+            } catch (MisfitException e) {
+                if (!skipMisfits) {
+                    throw e;
+                }
+                misfits.add(e);
+                job = job.withoutPositions(
+                        e.lane(), e.position(), ++skipped > MAX_SKIPPED_MISFITS ? Long.MAX_VALUE : e.position() + 1);
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Starts to read the short ranges at once, and streams the long ones when their turn comes. */
+    private Function<LaneRange, RowReader> reader(Source source, List<LaneRange> ranges) {
+        Projection columns = Projection.all(table, source);
+        Function<LaneRange, RowReader> read =
+                range -> stores.lanes(table, source).read(range, columns);
+        Map<LaneRange, CompletableFuture<List<Row>>> ahead = new HashMap<>();
+        ranges.stream()
+                .filter(range -> range.length() <= MAX_READ_AHEAD_POSITIONS)
+                .forEach(range -> ahead.put(
+                        range,
+                        CompletableFuture.supplyAsync(() -> read.apply(range).toList(), READERS)));
+        return range -> {
+            CompletableFuture<List<Row>> rows = ahead.remove(range);
+            return rows == null ? read.apply(range) : RowReader.of(await(rows));
+        };
+    }
+
+    private static <T> T await(CompletableFuture<T> work) {
+        try {
+            return work.join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+    }
+}

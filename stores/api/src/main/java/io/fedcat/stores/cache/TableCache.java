@@ -1,0 +1,176 @@
+package io.fedcat.stores.cache;
+
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.DataFile;
+import io.fedcat.stores.Stores;
+import io.fedcat.stores.error.MisfitException;
+import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.row.Projection;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the rows of one table's logs and row stores as Parquet files, so that they are decoded once for all queries. The
+ * files can be deleted at any time. Any number of threads and processes may use a table's cache at once, with no claim.
+ *
+ * <p>Get it from {@link Stores#cache}, and pass it only cuts with the same table and {@linkplain #homeOf home}. The files of a
+ * cover stay for as long as the cut is pinned.
+ */
+public final class TableCache {
+    private static final System.Logger LOG = System.getLogger(TableCache.class.getName());
+
+    /** A renderer that is far behind publishes its progress after this many files. */
+    private static final int MAX_JOBS_PER_ROUND = 32;
+
+    private static final Duration SHARE_COVER_FOR = Duration.ofSeconds(1);
+
+    /**
+     * What one round of rendering did.
+     *
+     * @param decoded how many positions were read from logs and row stores
+     * @param copied how many positions were copied from one cached file to another
+     * @param misfits rows that do not fit the schema. They stay out of the cache, so queries meet them in their store.
+     * @param more whether work was left for the next round
+     */
+    public record Progress(int files, long decoded, long copied, List<MisfitException> misfits, boolean more) {}
+
+    private record Completed(Cover cover, long nanoTime) {}
+
+    private final Stores stores;
+    private final Map<Long, Completed> completed = new HashMap<>();
+    private @Nullable KnownChunks known;
+    private int nextToScrub;
+    private volatile Index lastRead = Index.NONE;
+
+    public TableCache(Stores stores) {
+        this.stores = stores;
+    }
+
+    /** The file store beside which the cache is kept, and whose field ids it uses: the first that fedcat may write to. */
+    public static Optional<Source> homeOf(Table table) {
+        return table.sources().stream()
+                .filter(source -> source.kind() == SourceKind.FILES && !source.showsAttachedTable())
+                .findFirst();
+    }
+
+    /** Covers as much of a cut as is cached now. It writes nothing, and a cache that cannot be read counts as empty. */
+    public Cover available(Table table) {
+        if (homeOf(table).isPresent() && hasLaneRows(table)) {
+            try {
+                Index index = Index.newest(directory(table), lastRead);
+                lastRead = index;
+                return SourceCover.join(choose(table, index.chunks()));
+            } catch (StoreException e) {
+                LOG.log(System.Logger.Level.DEBUG, () -> "Reading " + table.name() + " without its cache", e);
+            }
+        }
+        return SourceCover.join(laneSources(table).map(SourceCover::none).toList());
+    }
+
+    /**
+     * Covers all of a cut with {@linkplain Cover#files whole files}, and writes those that are missing. Callers take turns, and each
+     * builds on the files of those before it, so it is cheapest to pass cuts in the order of their versions.
+     *
+     * @throws StoreException if rows cannot be read or do not fit the schema, or the table has no file store of its own
+     */
+    public synchronized Cover complete(Table table) {
+        if (!hasLaneRows(table)) {
+            return new Cover(List.of(), List.of());
+        }
+        long now = System.nanoTime();
+        completed.values().removeIf(earlier -> now - earlier.nanoTime() > SHARE_COVER_FOR.toNanos());
+        Completed shared = completed.get(table.changedAt());
+        if (shared != null) {
+            return shared.cover();
+        }
+        KnownChunks chunks = known(table);
+        chunks.refresh(false);
+        Rendering rendering = new Rendering(stores, table, chunks, false);
+        List<SourceCover> covers =
+                rendering.run(choose(table, chunks.all()), RenderPlan::toComplete, Integer.MAX_VALUE);
+        // Without a renderer, nobody else would keep the number of files down.
+        covers = rendering.run(
+                covers,
+                cover -> RenderPlan.isFarBehind(cover) ? RenderPlan.toMerge(cover) : List.of(),
+                Integer.MAX_VALUE);
+        chunks.settle(
+                table.changedAt(), covers.stream().flatMap(SourceCover::chunks).toList(), false);
+        Cover cover = SourceCover.join(covers);
+        completed.put(table.changedAt(), new Completed(cover, System.nanoTime()));
+        return cover;
+    }
+
+    /** Brings the cache closer to a cut, merges small files, and publishes the result for all readers. */
+    public synchronized Progress render(Table table) {
+        KnownChunks chunks = known(table);
+        chunks.refresh(true);
+        scrub(table, chunks);
+        Rendering rendering = new Rendering(stores, table, chunks, true);
+        List<SourceCover> covers =
+                rendering.run(choose(table, chunks.all()), RenderPlan::toComplete, MAX_JOBS_PER_ROUND);
+        covers = rendering.run(covers, RenderPlan::toMerge, Integer.MAX_VALUE);
+        chunks.settle(
+                table.changedAt(), covers.stream().flatMap(SourceCover::chunks).toList(), true);
+        return rendering.progress();
+    }
+
+    /** Checks one file in each round. Queries read around a damaged file, but would do so until its rows had moved. */
+    private void scrub(Table table, KnownChunks chunks) {
+        List<Chunk> all = chunks.all();
+        if (!all.isEmpty()) {
+            nextToScrub = (nextToScrub + 1) % all.size();
+            CachedFile file = all.get(nextToScrub).file();
+            Source files = requireHome(table);
+            try {
+                stores.files(table, files)
+                        .check(
+                                new DataFile(file.path(), file.rows(), file.bytes(), Map.of()),
+                                Projection.all(table, files));
+            } catch (MissingDataException e) {
+                chunks.discard(file.name());
+            }
+        }
+    }
+
+    private List<SourceCover> choose(Table table, List<Chunk> chunks) {
+        return laneSources(table)
+                .map(source -> SourceCover.choose(stores, table, source, requireHome(table), chunks))
+                .toList();
+    }
+
+    private KnownChunks known(Table table) {
+        if (known == null) {
+            known = new KnownChunks(directory(table));
+        }
+        return known;
+    }
+
+    private CacheDirectory directory(Table table) {
+        return stores.files(table, requireHome(table)).cache();
+    }
+
+    static Source requireHome(Table table) {
+        return homeOf(table)
+                .orElseThrow(() -> new StoreException(
+                        "expected %s to have a file store of its own, beside which to keep its rows as Parquet; found none. Attach a source of kind files"
+                                .formatted(table.name())));
+    }
+
+    private static boolean hasLaneRows(Table table) {
+        return laneSources(table)
+                .anyMatch(
+                        source -> !source.lanes().start().equals(source.lanes().end()));
+    }
+
+    private static Stream<Source> laneSources(Table table) {
+        return table.sources().stream().filter(source -> source.kind() != SourceKind.FILES);
+    }
+}

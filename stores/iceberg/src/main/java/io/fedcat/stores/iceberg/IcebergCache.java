@@ -1,0 +1,256 @@
+package io.fedcat.stores.iceberg;
+
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.stores.DataFile;
+import io.fedcat.stores.Location;
+import io.fedcat.stores.cache.CacheDirectory;
+import io.fedcat.stores.cache.CachedFile;
+import io.fedcat.stores.cache.LaneRanges;
+import io.fedcat.stores.disk.Disk;
+import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.iceberg.parquet.FileField;
+import io.fedcat.stores.iceberg.parquet.IcebergTypes;
+import io.fedcat.stores.iceberg.parquet.ParquetReader;
+import io.fedcat.stores.iceberg.parquet.ParquetWriter;
+import io.fedcat.stores.row.Projection;
+import io.fedcat.stores.row.Row;
+import io.fedcat.stores.row.RowReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import org.apache.iceberg.exceptions.NotFoundException;
+import org.apache.iceberg.io.SupportsPrefixOperations;
+import org.apache.iceberg.types.Conversions;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The directory {@code cache} beside a file store's {@code data} and {@code metadata}. Its files are like the store's own, but
+ * also have each row's lane and position, by which parts of them are read and copied.
+ */
+final class IcebergCache implements CacheDirectory {
+    private static final SecureRandom RANDOM = new SecureRandom();
+    private static final Pattern VERSION = Pattern.compile("v(\\d{19})-.*");
+
+    private final SupportsPrefixOperations io;
+    private final boolean isLocal;
+    private final String files;
+    private final String indexes;
+
+    IcebergCache(SupportsPrefixOperations io, Layout layout) {
+        this.io = io;
+        this.isLocal = new Location(layout.home()).isLocal();
+        this.files = layout.home() + "/cache/files/";
+        this.indexes = layout.home() + "/cache/indexes/";
+    }
+
+    @Override
+    public CachedFile write(
+            long version,
+            Projection columns,
+            List<Selection> copied,
+            List<LaneRange> fresh,
+            Function<LaneRange, RowReader> read) {
+        ParquetWriter writer =
+                new ParquetWriter(io, FileField.ofCached(columns), () -> newPath(files, version, ".parquet"));
+        org.apache.iceberg.DataFile file;
+        try (RowReader rows = RowReader.concat(fresh, range -> withPlace(range.lane(), read.apply(range)))) {
+            file = writer.assemble(copied, rows);
+        }
+        Map<Integer, CachedFile.FieldMetrics> metrics = new HashMap<>();
+        for (FileField field : FileField.of(columns).subList(0, columns.size())) {
+            Long nulls = file.nullValueCounts().get(field.id());
+            if (nulls != null) {
+                metrics.put(
+                        field.id(),
+                        new CachedFile.FieldMetrics(
+                                nulls,
+                                file.lowerBounds().get(field.id()),
+                                file.upperBounds().get(field.id())));
+            }
+        }
+        return new CachedFile(file.location(), file.recordCount(), file.fileSizeInBytes(), metrics);
+    }
+
+    @Override
+    public RowReader read(DataFile file, List<LaneRange> ranges, Projection columns) {
+        int size = columns.size();
+        LaneRanges wanted = new LaneRanges(ranges);
+        RowReader all = new ParquetReader(io, file, FileField.ofCached(columns), size + 2);
+        return new RowReader() {
+            @Override
+            public @Nullable Row next() {
+                for (Row row = all.next(); row != null; row = all.next()) {
+                    int lane = (Integer) Objects.requireNonNull(row.get(size));
+                    long position = (Long) Objects.requireNonNull(row.get(size + 1));
+                    if (wanted.contains(lane, position)) {
+                        return new Row(row.origin(), position, row.values().subList(0, size));
+                    }
+                }
+                return null;
+            }
+
+            @Override
+            public void close() {
+                all.close();
+            }
+        };
+    }
+
+    @Override
+    public DataFile describe(CachedFile file, Projection columns) {
+        Map<Integer, DataFile.Range> ranges = new HashMap<>();
+        List<FileField> fields = FileField.of(columns);
+        for (int i = 0; i < columns.size(); i++) {
+            FileField field = fields.get(i);
+            CachedFile.FieldMetrics metrics = file.metrics().get(field.id());
+            if (metrics != null && metrics.lower() != null && metrics.upper() != null) {
+                ranges.put(
+                        columns.columns().get(i).id(),
+                        new DataFile.Range(value(field, metrics.lower()), value(field, metrics.upper())));
+            }
+        }
+        return new DataFile(file.path(), file.rows(), file.bytes(), ranges);
+    }
+
+    @Override
+    public String pathOf(String fileName) {
+        return files + fileName;
+    }
+
+    @Override
+    public Map<String, Long> listFiles() {
+        return list(files);
+    }
+
+    @Override
+    public void deleteFile(String name) {
+        delete(files + name);
+    }
+
+    @Override
+    public List<String> listIndexes() {
+        return list(indexes).keySet().stream().sorted(Comparator.reverseOrder()).toList();
+    }
+
+    @Override
+    public byte[] readIndex(String name) {
+        try (InputStream in = io.newInputFile(indexes + name).newStream()) {
+            return in.readAllBytes();
+        } catch (NotFoundException collected) {
+            return new byte[0];
+        } catch (IOException | RuntimeException e) {
+            throw new StoreException("could not read " + indexes + name, e);
+        }
+    }
+
+    @Override
+    public String writeIndex(long version, byte[] content) {
+        String path = newPath(indexes, version, ".index");
+        try (OutputStream out = io.newOutputFile(path).createOrOverwrite()) {
+            out.write(content);
+        } catch (IOException | RuntimeException e) {
+            throw new StoreException("could not write " + path, e);
+        }
+        return Layout.nameOf(path);
+    }
+
+    @Override
+    public void deleteIndex(String name) {
+        delete(indexes + name);
+    }
+
+    /** Deletes all that was written for versions below this one, and returns its size. */
+    long deleteBelow(long version) {
+        long freed = 0;
+        for (String directory : List.of(indexes, files)) {
+            for (Map.Entry<String, Long> file : list(directory).entrySet()) {
+                if (file.getKey().compareTo(prefix(version)) < 0) {
+                    delete(directory + file.getKey());
+                    freed += file.getValue();
+                }
+            }
+        }
+        return freed;
+    }
+
+    private Map<String, Long> list(String directory) {
+        try {
+            Map<String, Long> lengths = new HashMap<>();
+            io.listPrefix(directory).forEach(file -> lengths.put(Layout.nameOf(file.location()), file.size()));
+            lengths.keySet().removeIf(name -> !VERSION.matcher(name).matches());
+            return lengths;
+        } catch (RuntimeException e) {
+            // Each FileIO has exceptions of its own.
+            throw new StoreException("could not list " + directory, e);
+        }
+    }
+
+    private void delete(String path) {
+        try {
+            io.deleteFile(path);
+        } catch (RuntimeException e) {
+            throw new StoreException("could not delete " + path, e);
+        }
+    }
+
+    /** Names sort by version, and then by the writer's clock. The directory is made each time, since anyone may delete it. */
+    private String newPath(String directory, long version, String suffix) {
+        try {
+            if (isLocal) {
+                Disk.createDirectories(Path.of(directory));
+            }
+        } catch (IOException e) {
+            throw new StoreException("could not create " + directory, e);
+        }
+        HexFormat hex = HexFormat.of();
+        return directory
+                + prefix(version)
+                + hex.toHexDigits(System.currentTimeMillis())
+                + hex.toHexDigits(RANDOM.nextLong())
+                + suffix;
+    }
+
+    private static String prefix(long version) {
+        return String.format(Locale.ROOT, "v%019d-", version);
+    }
+
+    private static Object value(FileField field, ByteBuffer bound) {
+        return IcebergTypes.toValue(Conversions.fromByteBuffer(IcebergTypes.of(field.type()), bound), field.type());
+    }
+
+    /** Appends each row's lane and position to its values. */
+    private static RowReader withPlace(int lane, RowReader rows) {
+        return new RowReader() {
+            @Override
+            public @Nullable Row next() {
+                Row row = rows.next();
+                if (row == null) {
+                    return null;
+                }
+                List<@Nullable Object> values = new ArrayList<>(row.values().size() + 2);
+                values.addAll(row.values());
+                values.add(lane);
+                values.add(row.position());
+                return new Row(row.origin(), row.position(), values);
+            }
+
+            @Override
+            public void close() {
+                rows.close();
+            }
+        };
+    }
+}

@@ -1,0 +1,46 @@
+package io.fedcat.workers.render;
+
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.cache.TableCache;
+import io.fedcat.stores.error.MisfitException;
+import io.fedcat.workers.Worker;
+import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.event.Step;
+import io.fedcat.workers.turn.Catalog;
+import java.time.Duration;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Keeps the rows of a table's logs and row stores as Parquet files, which all queries share. It takes no claim and commits
+ * nothing: a reader checks each cached file against its own cut, so a stale renderer can only waste work.
+ */
+public final class Renderer extends Worker {
+    public static final Duration DEFAULT_EVERY = Duration.ofSeconds(1);
+
+    private final Catalog catalog;
+    private Set<String> reportedMisfits = Set.of();
+
+    public Renderer(WorkerContext context, Duration every) {
+        super(context, every);
+        this.catalog = new Catalog(context);
+    }
+
+    @Override
+    public boolean round() {
+        Table table = catalog.table();
+        TableCache.Progress progress = context.stores().cache(table).render(table);
+        if (progress.files() > 0) {
+            String detail = "%d files, with %d positions from the stores and %d from other cached files"
+                    .formatted(progress.files(), progress.decoded(), progress.copied());
+            context.report(Step.RENDERED, "", progress.decoded(), detail);
+        }
+        // Every round meets the same bad records again.
+        progress.misfits().stream()
+                .filter(misfit -> !reportedMisfits.contains(misfit.toString()))
+                .forEach(context::reportFailure);
+        reportedMisfits =
+                progress.misfits().stream().map(MisfitException::toString).collect(Collectors.toSet());
+        return progress.more();
+    }
+}
