@@ -37,11 +37,13 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Table"
         - $ref: "#/components/parameters/Pin"
+        - $ref: "#/components/parameters/IfNoneMatch"
         - $ref: "#/components/parameters/Nodes"
       responses:
         "200":
           description: The table, at a version that includes every commit saved before this request was sent.
           headers:
+            ETag: {$ref: "#/components/headers/ETag"}
             Fedcat-Nodes: {$ref: "#/components/headers/Nodes"}
           content:
             application/json:
@@ -70,6 +72,7 @@ paths:
                     bounds:
                       type: files
                       manifests: [{path: t2-a.avro, rows: 60, schema_id: 1}]
+        "304": {$ref: "#/components/responses/NotModified"}
         "400": {$ref: "#/components/responses/Malformed"}
         "404": {$ref: "#/components/responses/NotFound"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -96,16 +99,19 @@ paths:
             items: {type: string, pattern: '^[A-Za-z_]\w{0,127}\.[A-Za-z_]\w{0,127}(@\d+)?$'}
           example: [tidewater.shipment_events, tidewater.ports]
         - $ref: "#/components/parameters/Pin"
+        - $ref: "#/components/parameters/IfNoneMatch"
         - $ref: "#/components/parameters/Nodes"
       responses:
         "200":
           description: The tables, in the order asked for.
           headers:
+            ETag: {$ref: "#/components/headers/ETag"}
             Fedcat-Nodes: {$ref: "#/components/headers/Nodes"}
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Cut"}
             application/vnd.fedcat.cut.v1: {}
+        "304": {$ref: "#/components/responses/NotModified"}
         "400": {$ref: "#/components/responses/Malformed"}
         "404": {$ref: "#/components/responses/NotFound"}
         "410": {$ref: "#/components/responses/BelowHorizon"}
@@ -622,6 +628,11 @@ components:
     credential: {type: http, scheme: bearer, description: "An access key's secret, or a JWT of the OIDC provider."}
 
   parameters:
+    IfNoneMatch:
+      name: If-None-Match
+      in: header
+      description: The `ETag` of a fresh JSON cut that the client holds of the same tables.
+      schema: {type: string}
     Table: {name: table, in: path, required: true, schema: {$ref: "#/components/schemas/TableName"}}
     Pin:
       name: pin
@@ -639,6 +650,11 @@ components:
     Nodes: {name: Fedcat-Nodes, in: header, description: Any value asks for the nodes' URLs., schema: {type: string}}
 
   headers:
+    ETag:
+      description: |
+        On a fresh cut in JSON. It stays the same while none of the tables changes. With `Accept-Encoding: gzip`, such a
+        cut is compressed if its tables are small and are being asked for often.
+      schema: {type: string}
     RequestId:
       description: The id that the request was sent under, or was given.
       required: true
@@ -655,6 +671,14 @@ components:
       schema: {type: string}
 
   responses:
+    NotModified:
+      description: |
+        A fresh cut, whose tables are those that the client holds. It keeps every promise of a cut, and is pinned anew.
+        The client must take the version and the pin from the headers, and not from the body that it holds.
+      headers:
+        ETag: {$ref: "#/components/headers/ETag"}
+        Fedcat-Version: {description: The cut's version., schema: {type: integer}}
+        Fedcat-Pinned-For-Ms: {description: The cut's `pinned_for_ms`., schema: {type: integer}}
     Saved:
       description: A majority holds it. Every cut asked for from now on includes it.
       headers: &outcomeHeaders

@@ -16,5 +16,11 @@ public final class Headers {
     /** On any request, with any value: asks for the same header on the reply, with the nodes' URLs between commas. */
     public static final String NODES = "fedcat-nodes";
 
+    /** With 304 Not Modified: the version of the fresh cut, whose tables are those that the client holds. */
+    public static final String VERSION = "fedcat-version";
+
+    /** With 304 Not Modified: how long the fresh cut is pinned. */
+    public static final String PINNED_FOR_MS = "fedcat-pinned-for-ms";
+
     private Headers() {}
 }

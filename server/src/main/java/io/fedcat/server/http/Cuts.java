@@ -1,17 +1,13 @@
 package io.fedcat.server.http;
 
-import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.fedcat.catalog.Catalog;
 import io.fedcat.catalog.access.Rights;
 import io.fedcat.model.Limits;
 import io.fedcat.model.access.Privilege;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.delta.CutPart;
-import io.fedcat.model.delta.Lineage;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.stream.Wanted;
-import io.fedcat.model.table.Cut;
-import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
@@ -24,17 +20,16 @@ import java.util.Set;
 final class Cuts {
     private static final CharSequence BINARY = HttpHeaders.createOptimized(CutPart.MEDIA_TYPE);
 
-    /** Tables that take this much memory are turned into JSON in a millisecond or two. */
-    private static final long MAX_TABLE_BYTES_ON_LOOP = 128 << 10;
-
     private final Reads reads;
     private final Metrics metrics;
     private final EncodedTables encoded;
+    private final JsonCuts json;
 
     Cuts(Reads reads, Metrics metrics, EncodedTables encoded) {
         this.encoded = encoded;
         this.reads = reads;
         this.metrics = metrics;
+        this.json = new JsonCuts(reads, metrics, encoded);
     }
 
     void ofTable(Exchange exchange) {
@@ -42,9 +37,9 @@ final class Cuts {
         List<TableName> name = List.of(exchange.table());
         String pin = exchange.parameters().get("pin");
         if (pin != null) {
-            reads.answer(exchange, catalog -> new TableCut(catalog.cutAtPin(pin, name)));
+            reads.answer(exchange, catalog -> JsonCuts.Shape.FLAT.of(catalog.cutAtPin(pin, name)));
         } else {
-            reads.whenFresh(exchange, catalog -> sendJson(exchange, catalog.cut(name), true));
+            reads.whenFresh(exchange, catalog -> json.send(exchange, catalog.cut(name), JsonCuts.Shape.FLAT));
         }
     }
 
@@ -69,7 +64,7 @@ final class Cuts {
         reads.whenFresh(exchange, catalog -> {
             names.forEach(name -> exchange.rights().require(Privilege.READ, name));
             if (pin == null) {
-                sendJson(exchange, catalog.cut(names), false);
+                json.send(exchange, catalog.cut(names), JsonCuts.Shape.LIST);
             } else {
                 reads.answerOffLoop(exchange, () -> catalog.cutAtPin(pin, names));
             }
@@ -107,41 +102,6 @@ final class Cuts {
             if (!seen.add(each.table())) {
                 throw ErrorCode.MALFORMED.exception("expected each table once; found %s twice", each.table());
             }
-        }
-    }
-
-    /** A small cut is put together on the event loop from each table's cached JSON. A large cut is encoded elsewhere. */
-    private void sendJson(Exchange exchange, Cut cut, boolean flat) {
-        long tableBytes = 0;
-        for (Table table : cut.tables()) {
-            tableBytes += Lineage.bytesOf(table);
-        }
-        if (tableBytes > MAX_TABLE_BYTES_ON_LOOP) {
-            reads.answerOffLoop(exchange, () -> flat ? new TableCut(cut) : cut)
-                    .onSuccess(body -> metrics.cutServed(body.length()));
-            return;
-        }
-        List<byte[]> tables = cut.tables().stream().map(encoded::json).toList();
-        Buffer body = Buffer.buffer(
-                        96 + tables.stream().mapToInt(table -> table.length + 1).sum())
-                .appendString("{\"version\":" + cut.version() + ",\"pinned_for_ms\":" + cut.pinnedForMs() + ",");
-        if (flat) {
-            body.appendBytes(tables.get(0), 1, tables.get(0).length - 1);
-        } else {
-            for (int i = 0; i < tables.size(); i++) {
-                body.appendString(i == 0 ? "\"tables\":[" : ",").appendBytes(tables.get(i));
-            }
-            body.appendString("]}");
-        }
-        metrics.cutServed(body.length());
-        exchange.send(200, Exchange.JSON, body);
-    }
-
-    /** The cut of one table as its own route gives it: the table's JSON object, with the cut's two numbers in front. */
-    record TableCut(
-            long version, long pinnedForMs, @JsonUnwrapped Table table) {
-        TableCut(Cut cut) {
-            this(cut.version(), cut.pinnedForMs(), cut.table());
         }
     }
 }

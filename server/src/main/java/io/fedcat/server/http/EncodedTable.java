@@ -10,8 +10,10 @@ import java.util.function.Supplier;
 
 /** One version of a table, in each form that a client has asked for. A form is encoded once, when first needed. */
 final class EncodedTable {
-    /** No {@link Lineage.Choice} has this key. */
+    /** No {@link Lineage.Choice} has either of these keys. */
     private static final long JSON = Long.MIN_VALUE;
+
+    private static final long COMPRESSED_JSON = JSON + 1;
 
     private final Lineage lineage;
     private final LongConsumer onGrowth;
@@ -45,6 +47,16 @@ final class EncodedTable {
 
     byte[] json() {
         return once(JSON, () -> Json.write(lineage.table()));
+    }
+
+    /** Whether an earlier request has asked for this version's JSON, so that more are likely to. */
+    boolean isShared() {
+        return forms.containsKey(JSON);
+    }
+
+    /** The JSON after its opening brace, for a {@link GzipSplicer}. */
+    byte[] compressedJson() {
+        return once(COMPRESSED_JSON, () -> GzipSplicer.compress(json(), 1));
     }
 
     private byte[] once(long form, Supplier<byte[]> encode) {

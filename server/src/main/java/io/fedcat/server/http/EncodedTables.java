@@ -1,7 +1,6 @@
 package io.fedcat.server.http;
 
 import io.fedcat.model.codec.ByteWriter;
-import io.fedcat.model.codec.Json;
 import io.fedcat.model.delta.CutPart;
 import io.fedcat.model.delta.Lineage;
 import io.fedcat.model.delta.TableDelta;
@@ -65,9 +64,10 @@ final class EncodedTables {
         }
     }
 
-    byte[] json(Table table) {
+    /** The table's encodings: those that are kept, or else new ones for this request alone. */
+    EncodedTable forJson(Table table) {
         EncodedTable kept = kept(table, 0);
-        return kept == null ? Json.write(table) : kept.json();
+        return kept == null ? new EncodedTable(Lineage.of(table), unkept -> {}) : kept;
     }
 
     private @Nullable EncodedTable kept(Table table, long minBytes) {

@@ -79,11 +79,14 @@ final class Reads {
     }
 
     /** Runs the query and encodes its result on another thread, so that a long walk or a large reply delays no cut. */
-    Future<Buffer> answerOffLoop(Exchange exchange, Supplier<Object> query) {
+    void answerOffLoop(Exchange exchange, Supplier<Object> query) {
+        encodeOffLoop(exchange, query).onSuccess(body -> exchange.send(200, Exchange.JSON, body));
+    }
+
+    /** Likewise, but only a failure is answered here. The caller sends the body. */
+    Future<Buffer> encodeOffLoop(Exchange exchange, Supplier<Object> query) {
         ReplyMemory.Reservation memory = exchange.replyMemory();
-        return offLoop(exchange, () -> JsonReply.encode(query.get(), memory))
-                .onSuccess(body -> exchange.send(200, Exchange.JSON, body))
-                .onFailure(exchange::fail);
+        return offLoop(exchange, () -> JsonReply.encode(query.get(), memory)).onFailure(exchange::fail);
     }
 
     private <T> Future<T> offLoop(Exchange exchange, Supplier<T> work) {
