@@ -2,6 +2,7 @@ package io.fedcat.client;
 
 import io.fedcat.client.transport.Dialler;
 import io.fedcat.client.transport.Loop;
+import io.fedcat.client.transport.TrafficCounters;
 import io.vertx.core.ThreadingModel;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClientThreads implements AutoCloseable {
     private final VertxInternal vertx;
     private final HttpClientAgent http;
+    private final TrafficCounters traffic = new TrafficCounters();
     private @Nullable HttpClientAgent https;
 
     public ClientThreads(int eventLoops) {
@@ -37,8 +39,13 @@ public final class ClientThreads implements AutoCloseable {
 
     FedcatClient connect(ClientOptions options, Runnable onClose) {
         Credentials credentials = options.credentials();
-        Dialler dialler = new Dialler(http, this::https, credentials.credential(), credentials.authority());
+        Dialler dialler = new Dialler(http, this::https, credentials.credential(), credentials.authority(), traffic);
         return new FedcatClient(new Loop(vertx.createContext(ThreadingModel.EVENT_LOOP)), dialler, options, onClose);
+    }
+
+    /** What all the clients on these threads have sent so far, and how often they were told {@code overloaded}. */
+    public TrafficCounters.Totals traffic() {
+        return traffic.totals();
     }
 
     @Override

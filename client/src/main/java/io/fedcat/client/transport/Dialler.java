@@ -30,7 +30,8 @@ public record Dialler(
         HttpClientAgent plain,
         Supplier<HttpClientAgent> secure,
         Supplier<Optional<String>> credential,
-        @Nullable Path authority) {
+        @Nullable Path authority,
+        TrafficCounters traffic) {
     /** A node that has no time for a handshake sends this alert, which has no room for a hint. */
     private static final String NO_TIME_ALERT = "internal_error";
 

@@ -167,6 +167,9 @@ final class Exchange {
         Problem problem = failure == null ? reply.problem() : Problem.of(failure);
         lastFailure = node.url() + ": " + (failure == null ? problem.message() : failure.getMessage());
         failures++;
+        if (problem.code() == ErrorCode.OVERLOADED) {
+            node.overloaded(call);
+        }
         // Writers are few, and their claims would lapse during a pause.
         boolean refused = problem.code() == ErrorCode.OVERLOADED && !call.isWrite();
         mildestRefusal = refused ? mildestRefusal : null;

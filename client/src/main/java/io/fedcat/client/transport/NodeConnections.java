@@ -36,7 +36,13 @@ final class NodeConnections {
         return NANOSECONDS.toMillis(System.nanoTime() - decidedAtNanos);
     }
 
+    /** Notes that the node answered a call with {@code overloaded}. */
+    void overloaded(Call call) {
+        dialler.traffic().overloaded(call);
+    }
+
     Future<Reply> send(Call call, boolean askForNodes) {
+        dialler.traffic().sent(call);
         if (call.message() instanceof Call.Streamed message) {
             return stream().send(message, askForNodes);
         }

@@ -31,9 +31,9 @@ public final class Placement {
 
     private Placement() {}
 
-    /** Call it once the loops are running. */
+    /** Call it once the loops are running. It does nothing in a JVM that was given {@code -Dfedcat.placement=off}. */
     public static void start() {
-        if (LinuxThread.isSupported()) {
+        if (LinuxThread.isSupported() && !"off".equals(System.getProperty("fedcat.placement"))) {
             Busyness.OF_THIS_PROCESS.onSample(new Placement()::place);
         }
     }

@@ -43,6 +43,8 @@ import picocli.CommandLine.Spec;
         description = "Runs a workload, checks every answer, and reports the waits. See workloads/FORMAT.md.",
         sortOptions = false)
 public final class BenchCommand implements Callable<Integer> {
+    private static final double SHORT_TRY_S = 10;
+
     @Spec
     @Nullable
     CommandSpec spec;
@@ -60,7 +62,7 @@ public final class BenchCommand implements Callable<Integer> {
             names = "--mode",
             description = {
                 "load: the workload as written. The default.",
-                "capacity: the highest cut rate with p99 at most 10 ms, searched from the workload's; each rate is timed for its duration.",
+                "capacity: the highest cut rate that holds a p99 of at most 10 ms for 60 s and fails no try. Short tries bracket it first.",
                 "commits: the highest rate of hand-offs; its log movers commit without pause."
             })
     Mode mode = Mode.LOAD;
@@ -72,6 +74,12 @@ public final class BenchCommand implements Callable<Integer> {
     double mostP99Ms = Capacity.MOST_P99_MS;
 
     @Option(
+            names = "--hold",
+            paramLabel = "SECONDS",
+            description = "How long a search for capacity holds a rate before reporting it. Default: ${DEFAULT-VALUE}.")
+    int holdSeconds = Capacity.HOLD_S;
+
+    @Option(
             names = "--system",
             description = "fedcat, the default; ceiling, which has no consensus; etcd; or zookeeper.")
     String system = "fedcat";
@@ -80,7 +88,11 @@ public final class BenchCommand implements Callable<Integer> {
     @Nullable
     Double warmupS;
 
-    @Option(names = "--duration", paramLabel = "SECONDS", description = "In place of the workload's duration_s.")
+    @Option(
+            names = "--duration",
+            paramLabel = "SECONDS",
+            description =
+                    "In place of the workload's duration_s. In a search for capacity, the length of a short try; default 10 at most.")
     @Nullable
     Double durationS;
 
@@ -111,7 +123,11 @@ public final class BenchCommand implements Callable<Integer> {
         Workload workload = (uniqueFields ? written.withUniqueFields() : written)
                 .withWindow(
                         Objects.requireNonNullElse(warmupS, written.warmupS()),
-                        Objects.requireNonNullElse(durationS, written.durationS()));
+                        Objects.requireNonNullElse(
+                                durationS,
+                                mode == Mode.CAPACITY
+                                        ? Math.min(SHORT_TRY_S, written.durationS())
+                                        : written.durationS()));
         List<URI> running = runningNodes();
         require(
                 workload.faults().isEmpty() || running.isEmpty(),
@@ -131,6 +147,10 @@ public final class BenchCommand implements Callable<Integer> {
         require(
                 nodes.voters > 0 && (generators == null || generators > 0),
                 "expected at least one node and one generator");
+        require(
+                !nodes.noThreadPinning || running.isEmpty(),
+                "--no-thread-pinning is for nodes that the run starts. Start running ones with -Dfedcat.placement=off");
+        require(holdSeconds > 0, "expected a --hold of at least one second");
         Report report = running.isEmpty() ? onOwnNodes(workload) : run(workload, running, null, Cores.divide(0, 0));
         Path page = ReportFiles.write(report, reportFile);
         PrintWriter out = command().getOut();
@@ -142,7 +162,7 @@ public final class BenchCommand implements Callable<Integer> {
     private Report onOwnNodes(Workload workload) throws IOException, InterruptedException {
         Subject subject = Subject.named(system);
         Cores cores = nodes.cores(workload, system.equals("fedcat"));
-        ClusterPlan plan = nodes.plan(workload, cores);
+        ClusterPlan plan = nodes.plan(workload, cores, nodes.tuning(workload));
         progress("starting %d nodes of %s in %s, %s"
                 .formatted(
                         plan.nodes(),
@@ -161,14 +181,17 @@ public final class BenchCommand implements Callable<Integer> {
 
     private Report run(Workload workload, List<URI> urls, @Nullable Cluster cluster, Cores cores)
             throws IOException, InterruptedException {
+        Subject subject = Subject.named(system);
         Stage stage = new Stage(
-                Subject.named(system),
+                subject,
+                subject.version(urls.get(0), cluster != null),
+                nodes.tuning(workload),
                 urls,
                 cluster,
                 cores,
                 generators == null ? FileBudget.onThisMachine(workload).generators() : generators,
                 listen == null ? null : GeneratorCommand.addressOf(listen));
-        return new Coordinator(workload, mode, mostP99Ms, stage, this::progress).run();
+        return new Coordinator(workload, mode, new Capacity.Goal(mostP99Ms, holdSeconds), stage, this::progress).run();
     }
 
     /** Only the option counts. A variable that was left set must not aim this much load at a catalog in use. */

@@ -3,6 +3,7 @@ package io.fedcat.harness.bench;
 import io.fedcat.harness.bench.run.Cores;
 import io.fedcat.harness.bench.run.FileBudget;
 import io.fedcat.harness.bench.subject.ClusterPlan;
+import io.fedcat.harness.bench.subject.Tuning;
 import io.fedcat.harness.bench.workload.Fault;
 import io.fedcat.harness.bench.workload.Workload;
 import java.io.IOException;
@@ -60,6 +61,25 @@ final class NodeOptions {
     @Nullable
     Path dir;
 
+    @Option(
+            names = "--no-thread-pinning",
+            description = "Keep fedcat's nodes from pinning their threads to cores, which the other systems do not do.")
+    boolean noThreadPinning;
+
+    @Option(
+            names = "--quick-failover",
+            arity = "1",
+            paramLabel = "true|false",
+            description =
+                    "Whether etcd and ZooKeeper detect failures and hedge as early as fedcat. Default: if the workload has faults.")
+    @Nullable
+    Boolean quickFailover;
+
+    Tuning tuning(Workload workload) {
+        return new Tuning(
+                Objects.requireNonNullElse(quickFailover, !workload.faults().isEmpty()), !noThreadPinning);
+    }
+
     /** @param mayAddReplicas whether the system has any */
     Cores cores(Workload workload, boolean mayAddReplicas) {
         int needed = mayAddReplicas ? FileBudget.onThisMachine(workload).nodes() : 0;
@@ -67,7 +87,7 @@ final class NodeOptions {
     }
 
     /** It makes the nodes' directory. */
-    ClusterPlan plan(Workload workload, Cores cores) throws IOException {
+    ClusterPlan plan(Workload workload, Cores cores, Tuning tuning) throws IOException {
         Path home = dir == null ? Files.createTempDirectory("fedcat-bench-") : Files.createDirectories(dir);
         return new ClusterPlan(
                 home.toAbsolutePath(),
@@ -75,6 +95,7 @@ final class NodeOptions {
                 cores.nodes().size() - voters,
                 Stream.concat(Stream.of("-Xmx5g"), jvmOptions.stream()).toList(),
                 workload.faults().stream().anyMatch(fault -> fault.action() == Fault.Action.ISOLATE),
-                secured);
+                secured,
+                tuning);
     }
 }

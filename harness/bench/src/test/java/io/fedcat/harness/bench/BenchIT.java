@@ -51,6 +51,9 @@ class BenchIT {
                         "/faults/0/commit_gap_ms",
                         "/faults/0/longest_cut_wait_ms"))
                 .allMatch(key -> report.at(key).isNumber());
+        assertThat(report.at("/elections").asInt()).isPositive();
+        assertThat(report.at("/traffic/cut_requests_per_s").asDouble()).isPositive();
+        assertThat(report.at("/traffic/write_requests_per_s").asDouble()).isPositive();
         assertThat(dir.resolve("report.html")).content().contains("kill leader");
         assertThat(out.toString().strip()).endsWith("0 wrong answers");
     }
@@ -72,6 +75,24 @@ class BenchIT {
         assertThat(found)
                 .filteredOn(example -> example.contains("is not what the commits"))
                 .hasSize(2);
+    }
+
+    /** Twenty corrections fall due each second and at most five are done, so their queue grows all through the run. */
+    @Test
+    void aQueueOfCorrectionsIsTimedAndAStarvedWriteIsReported() throws IOException {
+        Path workload = Files.writeString(dir.resolve("workload.json"), """
+                {"warmup_s": 0, "duration_s": 4, "readers": {"clients": 1, "cuts_per_s": 10},
+                 "movers": {"per_table": 0}, "schema_changes": {"per_s": 5}}""");
+
+        int exit = bench(workload, "--system", "starver", "--nodes", "1");
+
+        assertThat(exit).as("%s", out).isOne();
+        JsonNode report = report();
+        assertThat(report.at("/commits/by_kind/0/kind").asText()).isEqualTo("correct");
+        assertThat(report.at("/commits/by_kind/0/p99_ms").asDouble()).isGreaterThan(2000);
+        assertThat(report.at("/sustained/longest_wait_ms").asDouble()).isInfinite();
+        assertThat(report.at("/troubles").toString()).contains("never got an outcome");
+        assertThat(out.toString().strip()).endsWith("commits stalled, 0 wrong answers");
     }
 
     private int bench(Path workload, String... options) {

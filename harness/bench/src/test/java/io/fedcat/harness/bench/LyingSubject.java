@@ -10,6 +10,7 @@ import io.fedcat.harness.bench.subject.ClusterPlan;
 import io.fedcat.harness.bench.subject.Session;
 import io.fedcat.harness.bench.subject.Subject;
 import io.fedcat.harness.bench.subject.Target;
+import io.fedcat.harness.bench.subject.Tuning;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.TableName;
@@ -42,8 +43,13 @@ public final class LyingSubject implements Subject {
     }
 
     @Override
-    public Target connect(List<URI> nodes, int threads) {
-        Target honest = fedcat.connect(nodes, threads);
+    public String version(URI node, boolean startedHere) {
+        return fedcat.version(node, startedHere);
+    }
+
+    @Override
+    public Target connect(List<URI> nodes, int threads, Tuning tuning) {
+        Target honest = fedcat.connect(nodes, threads, tuning);
         return new Target() {
             @Override
             public Order order() {

@@ -49,6 +49,7 @@ class PeersIT {
 
         assertThat(exit).as("%s", out).isZero();
         JsonNode report = new ObjectMapper().readTree(reportFile.toFile());
+        assertThat(report.at("/version").asText()).doesNotContain("unknown");
         assertThat(report.at("/cuts/obtained").asInt()).isPositive();
         assertThat(report.at("/commits/saved").asInt()).isPositive();
     }

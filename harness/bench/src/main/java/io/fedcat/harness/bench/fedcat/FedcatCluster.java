@@ -37,6 +37,9 @@ final class FedcatCluster implements Cluster {
                 .nodes(plan.nodes() - plan.replicas())
                 .replicas(plan.replicas())
                 .jvmFlags(plan.jvmOptions().toArray(String[]::new));
+        if (!plan.tuning().threadPinning()) {
+            builder.jvmFlags("-Dfedcat.placement=off");
+        }
         if (plan.secured()) {
             // One principal stands for all the clients of a fleet.
             builder.secured(settings -> settings.withLimits(1 << 20, 1 << 20, 1 << 20));

@@ -3,10 +3,12 @@ package io.fedcat.harness.bench.fedcat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fedcat.harness.bench.measure.Usage;
+import io.fedcat.harness.bench.subject.Build;
 import io.fedcat.harness.bench.subject.Cluster;
 import io.fedcat.harness.bench.subject.ClusterPlan;
 import io.fedcat.harness.bench.subject.Subject;
 import io.fedcat.harness.bench.subject.Target;
+import io.fedcat.harness.bench.subject.Tuning;
 import io.fedcat.local.Probe;
 import java.net.URI;
 import java.util.List;
@@ -27,8 +29,14 @@ public final class FedcatSubject implements Subject {
     }
 
     @Override
-    public Target connect(List<URI> nodes, int threads) {
+    public Target connect(List<URI> nodes, int threads, Tuning tuning) {
         return new FedcatTarget(nodes, threads);
+    }
+
+    /** A node does not report its version, so only that of the nodes which this build starts is known. */
+    @Override
+    public String version(URI node, boolean startedHere) {
+        return startedHere ? Build.version() : "(client " + Build.version() + ")";
     }
 
     @Override
@@ -40,7 +48,8 @@ public final class FedcatSubject implements Subject {
                         (long) sum(metrics, "fedcat_process_resident_bytes"),
                         (long) sum(metrics, "fedcat_disk_bytes"),
                         (long) sum(metrics, "fedcat_sent_bytes_total"),
-                        (long) sum(metrics, "fedcat_turned_away_total")));
+                        (long) sum(metrics, "fedcat_turned_away_total"),
+                        (long) sum(metrics, "fedcat_term")));
     }
 
     private static double sum(String metrics, String name) {

@@ -2,6 +2,7 @@ package io.fedcat.harness.bench.fedcat;
 
 import io.fedcat.client.ClientOptions;
 import io.fedcat.client.ClientThreads;
+import io.fedcat.client.transport.TrafficCounters;
 import io.fedcat.harness.bench.subject.Session;
 import io.fedcat.harness.bench.subject.SlowSession;
 import io.fedcat.harness.bench.subject.Target;
@@ -34,6 +35,11 @@ public final class FedcatTarget implements Target {
     @Override
     public Session open() {
         return new FedcatSession(threads.connect(options));
+    }
+
+    @Override
+    public TrafficCounters.Totals traffic() {
+        return threads.traffic();
     }
 
     @Override

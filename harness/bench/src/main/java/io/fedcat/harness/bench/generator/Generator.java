@@ -21,6 +21,7 @@ import io.fedcat.harness.bench.schedule.Timeline;
 import io.fedcat.harness.bench.subject.InTurn;
 import io.fedcat.harness.bench.subject.Session;
 import io.fedcat.harness.bench.subject.Subject;
+import io.fedcat.harness.bench.subject.Target;
 import io.fedcat.harness.bench.workload.Readers;
 import io.fedcat.harness.bench.workload.Workload;
 import io.fedcat.harness.bench.write.Workshop;
@@ -31,6 +32,8 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.locks.LockSupport;
@@ -41,6 +44,9 @@ import org.jspecify.annotations.Nullable;
 /** One generator's readers, writers and books, and what each of the coordinator's orders does with them. */
 final class Generator {
     private static final long BOOKKEEPING_MS = 20;
+
+    /** When one writer starves, thousands may. The report names the first few. */
+    private static final int MAX_TROUBLES = 5;
 
     /** How often other machines are told the highest version known here. A staler cut than that, plus the trip, is caught. */
     private static final long ANNOUNCE_EVERY_NANOS = 200_000;
@@ -53,6 +59,8 @@ final class Generator {
     private final Popularity popularity;
     private final Map<Integer, Watch> watches;
     private final Meter meter = new Meter();
+    private final TrafficMeter traffic = new TrafficMeter(meter);
+    private final Queue<String> troubles = new ArrayBlockingQueue<>(MAX_TROUBLES);
     private final Courier courier;
     private final HighestVersion highestKnown;
     private final Checker checker;
@@ -61,7 +69,7 @@ final class Generator {
     private final ScheduledExecutorService books = Threads.single("books");
     private final Seats seats;
     private final List<ReaderThread> readerThreads;
-    private @Nullable Timeline timeline;
+    private volatile @Nullable Timeline timeline;
 
     Generator(Message.Prepare plan, Seats seats, Link link, Consumer<Throwable> alarm) {
         Workload workload = plan.workload();
@@ -76,7 +84,7 @@ final class Generator {
 
         subject = Subject.named(plan.system());
         readerThreads = seats.readers().stream()
-                .map(unused -> ReaderThread.of(subject.connect(plan.nodes(), 1)))
+                .map(unused -> ReaderThread.of(connect(1)))
                 .toList();
 
         Readers readers = workload.readers();
@@ -93,7 +101,8 @@ final class Generator {
                 new Findings(),
                 courier::post);
         Draws draws = new Draws(workload.seed());
-        writers = new Writers(new Workshop(draws, meter, checker, watches, Threads.single("writers' timer"), alarm));
+        writers = new Writers(
+                new Workshop(draws, meter, checker, watches, Threads.single("writers' timer"), troubles::offer, alarm));
         crowd = new Crowd(
                 new ReadingRoom(
                         readers,
@@ -126,7 +135,7 @@ final class Generator {
             // Writers have threads of their own, so that a flood of cuts cannot delay them inside the generator.
             writers.createTables(
                     plan.share().of(tables.size()).mapToObj(tables::get).toList(),
-                    threads -> subject.connect(plan.nodes(), threads),
+                    this::connect,
                     Math.max(1, plan.tireless() ? 2 * seats.otherThreads() / 3 : seats.otherThreads() / 2));
         } else if (order instanceof Message.Connect) {
             books.scheduleWithFixedDelay(alarmed(this::keepBooks), 0, BOOKKEEPING_MS, MILLISECONDS);
@@ -152,6 +161,10 @@ final class Generator {
         } else {
             throw new IllegalArgumentException("Expected an order; found " + order);
         }
+    }
+
+    private Target connect(int threads) {
+        return traffic.watch(subject.connect(plan.nodes(), threads, plan.tuning()));
     }
 
     private void seatReaders(IntFunction<List<Integer>> cores) {
@@ -187,6 +200,8 @@ final class Generator {
     }
 
     private void keepBooks() {
+        Timeline run = timeline;
+        traffic.record(run == null ? -Timeline.NEVER : run.now());
         meter.sort();
         courier.deliver(writers);
     }
@@ -207,7 +222,7 @@ final class Generator {
             cuts.put(table, watch.cuts().toBytes());
             commits.put(table, watch.commits().toBytes());
         });
-        link.send(new Message.Closing(checker.checked(), writers.unsettled(), cuts, commits));
+        link.send(new Message.Closing(checker.checked(), writers.unsettled(), List.copyOf(troubles), cuts, commits));
     }
 
     /** A timer would swallow the exception, and stop the books in silence. */

@@ -8,6 +8,7 @@ import io.fedcat.harness.bench.measure.Pulse;
 import io.fedcat.harness.bench.measure.Usage;
 import io.fedcat.harness.bench.read.Offer;
 import io.fedcat.harness.bench.schedule.Share;
+import io.fedcat.harness.bench.subject.Tuning;
 import io.fedcat.harness.bench.workload.Workload;
 import io.fedcat.model.codec.Omittable;
 import java.net.URI;
@@ -46,6 +47,7 @@ public sealed interface Message {
             Workload workload,
             String runId,
             boolean tireless,
+            Tuning tuning,
             @Omittable @Nullable String sharedFile)
             implements Message {}
 
@@ -78,6 +80,11 @@ public sealed interface Message {
     record Tally(List<Cell> cells, Findings.Tally findings, int second, Usage usage) implements Message {}
 
     /** A generator's last words, with the {@link Pulse}s of each watched table. */
-    record Closing(long checked, long unsettled, Map<Integer, byte[]> cuts, Map<Integer, byte[]> commits)
+    record Closing(
+            long checked,
+            long unsettled,
+            List<String> troubles,
+            Map<Integer, byte[]> cuts,
+            Map<Integer, byte[]> commits)
             implements Message {}
 }

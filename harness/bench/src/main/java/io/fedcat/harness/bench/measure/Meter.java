@@ -11,7 +11,7 @@ import org.HdrHistogram.Histogram;
 
 /** Takes times from any thread at the cost of joining a queue. One other thread sorts them into histograms. */
 public final class Meter {
-    private record Sample(Series series, long at, long nanos) {}
+    private record Sample(Series series, long at, long nanos, long count) {}
 
     private record Slot(Series series, int second) {}
 
@@ -20,18 +20,25 @@ public final class Meter {
 
     /** Notes a time under the second in which its subject was meant to start. A failure takes {@link Timeline#NEVER}. */
     public void record(Series series, long at, long nanos) {
-        samples.add(new Sample(series, at, nanos));
+        samples.add(new Sample(series, at, nanos, 1));
     }
 
     public void count(Series series, long at) {
         record(series, at, 0);
     }
 
+    public void count(Series series, long at, long count) {
+        if (count > 0) {
+            samples.add(new Sample(series, at, 0, count));
+        }
+    }
+
     /** Empties the queue. Done often, it keeps the samples short-lived. */
     public synchronized void sort() {
         for (Sample sample = samples.poll(); sample != null; sample = samples.poll()) {
             Slot slot = new Slot(sample.series, (int) Math.floorDiv(sample.at, Timeline.SECOND));
-            sorted.computeIfAbsent(slot, unused -> new Histogram(Times.DIGITS)).recordValue(Times.micros(sample.nanos));
+            sorted.computeIfAbsent(slot, unused -> new Histogram(Times.DIGITS))
+                    .recordValueWithCount(Times.micros(sample.nanos), sample.count);
         }
     }
 

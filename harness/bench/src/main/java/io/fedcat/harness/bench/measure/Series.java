@@ -12,6 +12,12 @@ public record Series(Measure measure, String kind, String part) {
     public static final Series READERS_CPU = of(Measure.READERS_CPU);
     public static final Series HANDOFF_LAG = of(Measure.HANDOFF_LAG);
 
+    public static final Series ACKNOWLEDGED = of(Measure.ACKNOWLEDGED);
+    public static final Series FROM_WARM_UP = of(Measure.FROM_WARM_UP);
+    public static final Series CUT_REQUESTS = new Series(Measure.TRAFFIC, "cut", "sent");
+    public static final Series WRITE_REQUESTS = new Series(Measure.TRAFFIC, "write", "sent");
+    public static final Series OVERLOADED_CUTS = new Series(Measure.TRAFFIC, "cut", "overloaded");
+    public static final Series OVERLOADED_WRITES = new Series(Measure.TRAFFIC, "write", "overloaded");
     public static final String SAVED = "saved";
 
     public enum Measure {
@@ -25,10 +31,18 @@ public record Series(Measure measure, String kind, String part) {
         LATE,
         /** The CPU time that one thread of readers took in a second. */
         READERS_CPU,
-        /** From a workload commit's first attempt to its outcome. */
+        /** For a workload's commit that was saved, from its first attempt. For a refusal, that attempt alone. */
         COMMIT,
         /** The same for folds, seals, top-ups and claims. */
         BACKGROUND,
+        /** The whole wait of a commit that was never saved. The kind is COMMIT or BACKGROUND. */
+        UNSAVED,
+        /** The whole wait of a commit that began in the warm-up and lasted into the timed window. */
+        FROM_WARM_UP,
+        /** A workload's commit, counted in the second in which its receipt came. */
+        ACKNOWLEDGED,
+        /** Requests on the wire and their {@code overloaded} answers, which are only counted. */
+        TRAFFIC,
         PUBLISH_LAG,
         HANDOFF_LAG,
         /** Something that is only counted. */
@@ -37,6 +51,10 @@ public record Series(Measure measure, String kind, String part) {
 
     public static Series event(String kind) {
         return new Series(Measure.EVENT, kind, "");
+    }
+
+    public static Series unsaved(Measure commits) {
+        return new Series(Measure.UNSAVED, commits.name(), "");
     }
 
     public static Series publishLag(int group) {

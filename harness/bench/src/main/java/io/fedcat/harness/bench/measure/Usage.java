@@ -12,11 +12,17 @@ import java.util.regex.Pattern;
  *
  * @param sentBytes 0 if the system does not say
  * @param turnedAway the connections and calls that it had no room for; likewise
+ * @param term the newest election term that it knows of; likewise
  */
-public record Usage(double cpuSeconds, long residentBytes, long diskBytes, long sentBytes, long turnedAway) {
-    public static final Usage NONE = new Usage(0, 0, 0, 0, 0);
+public record Usage(double cpuSeconds, long residentBytes, long diskBytes, long sentBytes, long turnedAway, long term) {
+    public static final Usage NONE = new Usage(0, 0, 0, 0, 0, 0);
 
     private static final Pattern RESIDENT = Pattern.compile("VmRSS:\\s*(\\d+) kB");
+
+    /** For a system that reports nothing but its term. */
+    public static Usage ofTerm(long term) {
+        return new Usage(0, 0, 0, 0, 0, term);
+    }
 
     /** What the operating system says of a process on this machine, if it is alive, with the counts that only it knows. */
     public static Optional<Usage> of(long pid, long diskBytes, Usage ownAccount) {
@@ -27,7 +33,8 @@ public record Usage(double cpuSeconds, long residentBytes, long diskBytes, long 
                         residentBytes(pid),
                         diskBytes,
                         ownAccount.sentBytes,
-                        ownAccount.turnedAway));
+                        ownAccount.turnedAway,
+                        ownAccount.term));
     }
 
     private static long residentBytes(long pid) {

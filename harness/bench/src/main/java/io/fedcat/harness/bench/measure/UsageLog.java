@@ -12,7 +12,18 @@ public final class UsageLog {
         readings.put(second, usage);
     }
 
-    /** What was used and counted within a window, and the most memory and disk. */
+    /** The last term that the node had reported by the start of a second, or 0. */
+    public synchronized long termAt(int second) {
+        // A node that is starting reports no term yet.
+        for (Usage reading : readings.headMap(second, true).descendingMap().values()) {
+            if (reading.term() > 0) {
+                return reading.term();
+            }
+        }
+        return 0;
+    }
+
+    /** What was used and counted within a window, and the highest memory, disk and term. */
     public synchronized Usage within(Window window) {
         Usage sum = Usage.NONE;
         Map.Entry<Integer, Usage> before = readings.floorEntry(window.first());
@@ -26,7 +37,8 @@ public final class UsageLog {
                     Math.max(sum.residentBytes(), now.residentBytes()),
                     Math.max(sum.diskBytes(), now.diskBytes()),
                     sum.sentBytes() + Math.max(0, now.sentBytes() - base.sentBytes()),
-                    sum.turnedAway() + Math.max(0, now.turnedAway() - base.turnedAway()));
+                    sum.turnedAway() + Math.max(0, now.turnedAway() - base.turnedAway()),
+                    Math.max(sum.term(), now.term()));
             last = now;
         }
         return sum;

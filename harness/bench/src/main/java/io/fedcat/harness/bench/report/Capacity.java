@@ -4,19 +4,21 @@ import io.fedcat.harness.bench.measure.Window;
 import io.fedcat.harness.bench.run.Results;
 import io.fedcat.harness.bench.workload.Group;
 import io.fedcat.harness.bench.workload.Workload;
-import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 
 /**
  * The result of a search for the highest rate of cuts.
  *
  * @param mostP99Ms the wait that a rate had to stay within
- * @param cutsPerS the highest rate that passed, or 0
+ * @param holdS how long it had to do so
+ * @param cutsPerS the highest rate that held for that long and is below every rate that failed a try, or 0
  * @param limitedByGenerator whether the next rate up was sent late or filled the readers' threads, so that the system may be able to do more
  */
-public record Capacity(double mostP99Ms, double cutsPerS, boolean limitedByGenerator, List<Verdict> steps) {
+public record Capacity(double mostP99Ms, int holdS, double cutsPerS, boolean limitedByGenerator, List<Verdict> steps) {
     public static final double MOST_P99_MS = 10;
+    public static final int HOLD_S = 60;
 
     /** A step is void if it was sent late by more than this part of the wait that is allowed. */
     private static final double MOST_LATE = 0.1;
@@ -24,56 +26,76 @@ public record Capacity(double mostP99Ms, double cutsPerS, boolean limitedByGener
     /** Writers with a shorter period than this merge their work, and still count as keeping up. */
     private static final double LEAST_LAG_LIMIT_MS = 100;
 
-    /** A rate that was offered, and the seconds in which it was timed. */
-    public record Step(double cutsPerS, double mostP99Ms, Window window) {}
+    /** What a rate must do to count as the capacity: keep its p99 within a limit, for so many seconds. */
+    public record Goal(double maxP99Ms, int holdS) {}
 
+    /** A rate that was offered, and the seconds in which it was timed. */
+    public record Step(double cutsPerS, Window window) {}
+
+    /** @param hold whether the try was long enough for its rate to be reported */
     public record Verdict(
             double cutsPerS,
             Window window,
+            boolean hold,
             double p99Ms,
             boolean writersKeptUp,
             double generatorLateP99Ms,
             boolean sentLate,
             boolean readersWereFull,
             boolean passed) {
-        public static Verdict of(Step step, Results results) {
+        static Verdict of(Goal goal, Step step, Results results) {
             Figures figures = Figures.of(results, step.window);
             double p99Ms = figures.cuts().p99Ms();
             boolean keptUp = keptUp(figures, results.workload());
-            boolean sentLate = figures.generatorLateP99Ms() > MOST_LATE * step.mostP99Ms;
+            boolean sentLate = figures.generatorLateP99Ms() > MOST_LATE * goal.maxP99Ms;
             return new Verdict(
                     step.cutsPerS,
                     step.window,
+                    step.window.end() - step.window.first() >= goal.holdS,
                     p99Ms,
                     keptUp,
                     figures.generatorLateP99Ms(),
                     sentLate,
                     figures.readersWereFull(),
-                    p99Ms <= step.mostP99Ms && keptUp && !sentLate);
+                    p99Ms <= goal.maxP99Ms && keptUp && !sentLate);
         }
     }
 
-    /** Judges every step again, now that the lags of the writers that were slowest to finish are in. */
-    static Capacity of(List<Step> steps, Results results) {
+    /** Judges the steps by all that is known now. A verdict can change once the slowest writers have finished. */
+    public static Capacity of(Goal goal, List<Step> steps, Results results) {
         List<Verdict> verdicts =
-                steps.stream().map(step -> Verdict.of(step, results)).toList();
-        double highest = verdicts.stream()
-                .filter(Verdict::passed)
-                .mapToDouble(Verdict::cutsPerS)
-                .max()
-                .orElse(0);
+                steps.stream().map(step -> Verdict.of(goal, step, results)).toList();
+        double failed = lowestFailed(verdicts);
         boolean limited = verdicts.stream()
-                .filter(verdict -> verdict.cutsPerS > highest)
-                .min(Comparator.comparingDouble(Verdict::cutsPerS))
-                .map(verdict -> verdict.sentLate || verdict.readersWereFull)
-                .orElse(false);
-        return new Capacity(steps.get(0).mostP99Ms, highest, limited, verdicts);
+                .anyMatch(verdict ->
+                        verdict.cutsPerS == failed && !verdict.passed && (verdict.sentLate || verdict.readersWereFull));
+        return new Capacity(goal.maxP99Ms, goal.holdS, highestPassed(verdicts, Verdict::hold), limited, verdicts);
     }
 
-    /** The seconds of the highest rate that passed, or of the last that was tried. */
+    /** The lowest rate that failed any try, or infinity. */
+    public static double lowestFailed(List<Verdict> verdicts) {
+        return verdicts.stream()
+                .filter(verdict -> !verdict.passed)
+                .mapToDouble(Verdict::cutsPerS)
+                .min()
+                .orElse(Double.POSITIVE_INFINITY);
+    }
+
+    /** The highest rate of the chosen tries that is below every failure, or 0. */
+    public static double highestPassed(List<Verdict> verdicts, Predicate<Verdict> chosen) {
+        double failed = lowestFailed(verdicts);
+        return verdicts.stream()
+                .filter(chosen)
+                .mapToDouble(Verdict::cutsPerS)
+                .filter(rate -> rate < failed)
+                .max()
+                .orElse(0);
+    }
+
+    /** The seconds in which the capacity was held, or else those of the last try. */
     Window window() {
         return steps.stream()
-                .filter(step -> step.passed() && step.cutsPerS == cutsPerS)
+                .filter(step -> step.hold && step.cutsPerS == cutsPerS)
                 .findFirst()
                 .orElse(steps.get(steps.size() - 1))
                 .window;

@@ -8,14 +8,17 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Some commits, by when each was first sent.
  *
  * @param perS of those that were saved
- * @param p99Ms from the first attempt to the outcome, be it saved or refused
+ * @param refused attempts, of which one commit may have several
+ * @param p99Ms from the first attempt, across refusals and resends, until the commit was saved or given up
+ * @param maxMs the longest of those waits; infinite if a commit never got an outcome
  */
-public record Commits(long saved, long refused, double perS, double p99Ms, List<Kind> byKind) {
+public record Commits(long saved, long refused, double perS, double p99Ms, double maxMs, List<Kind> byKind) {
     /** @param outcome {@code saved}, or the code of a refusal */
     public record Kind(String kind, String outcome, long count, double perS, double p99Ms) {}
 
@@ -34,12 +37,23 @@ public record Commits(long saved, long refused, double perS, double p99Ms, List<
             }
         }
         kinds.sort(Comparator.comparing(Kind::kind).thenComparing(Kind::outcome));
-        Times times = measurements.sum(all, window);
+        Times waits = measurements.sum(
+                Stream.concat(
+                                all.stream().filter(series -> series.part().equals(Series.SAVED)),
+                                Stream.of(Series.unsaved(measure)))
+                        .toList(),
+                window);
         long saved = kinds.stream()
                 .filter(kind -> kind.outcome.equals(Series.SAVED))
                 .mapToLong(Kind::count)
                 .sum();
-        return new Commits(saved, times.count() - saved, window.perSecond(saved), times.percentile(99), kinds);
+        return new Commits(
+                saved,
+                kinds.stream().mapToLong(Kind::count).sum() - saved,
+                window.perSecond(saved),
+                waits.percentile(99),
+                waits.percentile(100),
+                kinds);
     }
 
     /** The hand-offs that were saved, if any were. */

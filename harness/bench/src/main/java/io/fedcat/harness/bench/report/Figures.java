@@ -1,5 +1,6 @@
 package io.fedcat.harness.bench.report;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.fedcat.harness.bench.measure.Measurements;
 import io.fedcat.harness.bench.measure.Series;
 import io.fedcat.harness.bench.measure.Times;
@@ -12,14 +13,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that is measured, for one stretch of a run.
  *
  * @param background the folder's commits, seals, top-ups of row stores, and requests for claims
  * @param readersBusy how much of its time a thread of readers was busy, from 0 to 1: the median over threads and seconds
+ * @param elections by how much the highest term of any node rose; absent if no node reported a term
  * @param events counts of such things as movers' crashes and corrections that came too late
  */
 public record Figures(
@@ -36,6 +40,8 @@ public record Figures(
         double handoffLagP99Ms,
         double generatorLateP99Ms,
         double readersBusy,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Traffic traffic,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long elections,
         Map<String, Long> events,
         List<Load> nodes,
         List<Load> generators) {
@@ -90,9 +96,26 @@ public record Figures(
                 all.sum(Series.HANDOFF_LAG, window).percentile(99),
                 all.sum(Series.LATE, window).percentile(99),
                 Math.min(100, Math.round(all.sum(Series.READERS_CPU, window).percentile(50) / 10)) / 100.0,
+                Traffic.of(all, window),
+                electionsIn(results.nodes(), window),
                 events,
                 results.nodes().stream().map(log -> Load.of(log, window)).toList(),
                 results.generators().stream().map(log -> Load.of(log, window)).toList());
+    }
+
+    private static @Nullable Long electionsIn(List<UsageLog> nodes, Window window) {
+        IntToLongFunction termAt = second ->
+                nodes.stream().mapToLong(node -> node.termAt(second)).max().orElse(0);
+        long last = termAt.applyAsLong(window.secondAfter());
+        if (last == 0) {
+            return null;
+        }
+        long first = IntStream.rangeClosed(window.first(), window.secondAfter())
+                .mapToLong(termAt)
+                .filter(term -> term > 0)
+                .findFirst()
+                .orElse(last);
+        return Math.max(0, last - first);
     }
 
     /** Whether the generator was too late for the figures to be those of the intended load. */

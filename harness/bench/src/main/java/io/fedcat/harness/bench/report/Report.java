@@ -9,6 +9,7 @@ import io.fedcat.harness.bench.run.Cores;
 import io.fedcat.harness.bench.run.Mode;
 import io.fedcat.harness.bench.run.Results;
 import io.fedcat.harness.bench.run.Stage;
+import io.fedcat.harness.bench.subject.Tuning;
 import io.fedcat.harness.bench.workload.Workload;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,11 +22,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param voided whether the generator sent more than 1 ms late at p99, so that the figures must not be quoted
  * @param troubles what fails the run without being a wrong answer
- * @param overall the timed window. In a search for capacity, it is that of the highest rate that passed.
+ * @param overall the timed window. In a search for capacity, it is that in which the capacity was held.
  */
 public record Report(
         String name,
         String system,
+        String version,
+        Tuning tuning,
         String mode,
         long wrongAnswers,
         List<String> wrongAnswerExamples,
@@ -33,25 +36,31 @@ public record Report(
         @JsonProperty("void") boolean voided,
         List<String> troubles,
         @JsonUnwrapped Figures overall,
+        Sustained sustained,
         List<FaultEffect> faults,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Capacity capacity,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Cores cores,
         Workload workload,
         List<Figures> seconds) {
 
-    public static Report of(Results results, Mode mode, Stage stage, List<Capacity.Step> steps) {
+    public static Report of(Results results, Mode mode, Stage stage, @Nullable Capacity capacity) {
         Workload workload = results.workload();
-        Capacity capacity = steps.isEmpty() ? null : Capacity.of(steps, results);
         Window whole = new Window(
                 0,
-                steps.isEmpty()
+                capacity == null
                         ? workload.durationS()
-                        : steps.get(steps.size() - 1).window().end());
-        Figures overall = Figures.of(results, capacity == null ? whole : capacity.window());
+                        : capacity.steps()
+                                .get(capacity.steps().size() - 1)
+                                .window()
+                                .end());
+        Window timed = capacity == null ? whole : capacity.window();
+        Figures overall = Figures.of(results, timed);
         Findings.Tally wrong = results.findings().tally();
         return new Report(
                 workload.name(),
                 stage.subject().name(),
+                stage.version(),
+                stage.tuning(),
                 mode.name().toLowerCase(Locale.ROOT),
                 wrong.count(),
                 wrong.examples(),
@@ -59,6 +68,7 @@ public record Report(
                 overall.sentLate(),
                 troublesOf(results),
                 overall,
+                Sustained.of(results.measurements(), timed),
                 FaultEffect.allOf(results),
                 capacity,
                 stage.cluster() == null ? null : stage.cores(),

@@ -24,8 +24,9 @@ public final class Summary {
 
     public static String step(Capacity.Verdict step) {
         return format(
-                "%,10.0f cuts/s: %s; p99 %s, sent %s late%s",
+                "%,10.0f cuts/s for %.0f s: %s; p99 %s, sent %s late%s",
                 step.cutsPerS(),
+                step.window().end() - step.window().first(),
                 step.passed() ? "passed" : step.sentLate() ? "void" : "failed",
                 ms(step.p99Ms()),
                 ms(step.generatorLateP99Ms()),
@@ -62,6 +63,28 @@ public final class Summary {
                 ms(all.commits().p99Ms()),
                 ms(all.publishLagP99Ms()),
                 ms(all.handoffLagP99Ms())));
+        Sustained sustained = report.sustained();
+        lines.add(format(
+                "%-10s the longest write waited %s%s",
+                sustained.stalled() ? "STALLED" : "sustained",
+                ms(sustained.longestWaitMs()),
+                sustained.slowestMinuteShare() == null
+                        ? ""
+                        : format(
+                                "; the slowest minute saved %.1f%% of the mean",
+                                100 * sustained.slowestMinuteShare())));
+        Traffic traffic = all.traffic();
+        if (traffic != null) {
+            lines.add(format(
+                    "wire       %,.0f requests/s for cuts and %,.0f for writes; answered overloaded: %,d cuts and %,d writes",
+                    traffic.cutRequestsPerS(),
+                    traffic.writeRequestsPerS(),
+                    traffic.overloadedCuts(),
+                    traffic.overloadedWrites()));
+        }
+        if (all.elections() != null) {
+            lines.add(format("elections  %,d", all.elections()));
+        }
         lines.add(format(
                 "nodes      %.1f cores in all; at most %,d MiB resident; turned away %,d connections and calls",
                 Figures.cores(all.nodes()),
@@ -89,12 +112,15 @@ public final class Summary {
         report.wrongAnswerExamples().stream().limit(5).forEach(example -> lines.add("WRONG      " + example));
         report.troubles().forEach(trouble -> lines.add("TROUBLE    " + trouble));
         lines.add(format(
-                "%s%s%s%s: %s, %,d wrong answers",
+                "%s%s%s %s%s%s: %s%s, %,d wrong answers",
                 report.failed() ? "FAILED " : "",
                 report.voided() ? "VOID (the generator sent over 1 ms late) " : "",
                 report.system(),
+                report.version(),
+                report.tuning().threadPinning() ? "" : " unpinned",
                 report.name().isEmpty() ? "" : " on " + report.name(),
                 headline(report),
+                sustained.stalled() ? ", commits stalled" : "",
                 report.wrongAnswers()));
         return lines;
     }
@@ -104,9 +130,10 @@ public final class Summary {
         Capacity capacity = report.capacity();
         if (capacity != null) {
             return format(
-                    "%,.0f cuts/s with p99 at most %.0f ms%s",
+                    "%,.0f cuts/s with p99 at most %.0f ms for %d s%s",
                     capacity.cutsPerS(),
                     capacity.mostP99Ms(),
+                    capacity.holdS(),
                     capacity.limitedByGenerator() ? " (the generator could not offer more)" : "");
         }
         if (report.mode().equalsIgnoreCase(Mode.COMMITS.name())) {

@@ -18,6 +18,7 @@ import io.fedcat.local.Probe;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -37,15 +38,16 @@ public final class Coordinator {
 
     private final Workload workload;
     private final Mode mode;
-    private final double mostP99Ms;
+    private final Capacity.Goal goal;
     private final Stage stage;
     private final Consumer<String> progress;
     private final Results results;
+    private final List<Capacity.Step> steps = new ArrayList<>();
 
-    public Coordinator(Workload workload, Mode mode, double mostP99Ms, Stage stage, Consumer<String> progress) {
+    public Coordinator(Workload workload, Mode mode, Capacity.Goal goal, Stage stage, Consumer<String> progress) {
         this.workload = workload;
         this.mode = mode;
-        this.mostP99Ms = mostP99Ms;
+        this.goal = goal;
         this.stage = stage;
         this.progress = progress;
         this.results = new Results(workload);
@@ -63,11 +65,18 @@ public final class Coordinator {
             for (Offer step : ramp) {
                 generators.order(new Message.Send(step));
             }
-            List<Capacity.Step> steps = play(generators, timeline);
-            progress.accept("checking the last answers");
-            generators.order(new Message.Stop());
-            generators.order(new Message.Finish());
-            return Report.of(results, mode, stage, steps);
+            try {
+                play(generators, timeline);
+                progress.accept("checking the last answers");
+                generators.order(new Message.Stop());
+                generators.order(new Message.Finish());
+            } catch (IOException e) {
+                // What was measured until then often shows the cause.
+                results.troubles()
+                        .add("the run broke off at %d s: %s"
+                                .formatted(timeline.now() / Timeline.SECOND, e.getMessage()));
+            }
+            return Report.of(results, mode, stage, steps.isEmpty() ? null : Capacity.of(goal, steps, results));
         }
     }
 
@@ -92,7 +101,14 @@ public final class Coordinator {
         List<URI> urls =
                 stage.cluster() == null ? stage.urls() : stage.cluster().bootstrapUrls();
         generators.orderEach(share -> new Message.Prepare(
-                share, stage.subject().name(), urls, workload, runId, mode == Mode.COMMITS, generators.sharedFile()));
+                share,
+                stage.subject().name(),
+                urls,
+                workload,
+                runId,
+                mode == Mode.COMMITS,
+                stage.tuning(),
+                generators.sharedFile()));
         progress.accept("connecting " + workload.readers().clients() + " clients");
         generators.order(new Message.Connect());
     }
@@ -101,8 +117,7 @@ public final class Coordinator {
         return -Timeline.seconds(workload.warmupS());
     }
 
-    private List<Capacity.Step> play(Generators generators, Timeline timeline)
-            throws IOException, InterruptedException {
+    private void play(Generators generators, Timeline timeline) throws IOException, InterruptedException {
         Cluster cluster = stage.cluster();
         Optional<FaultDealer> faults =
                 Optional.ofNullable(cluster).map(nodes -> new FaultDealer(nodes, timeline, results, progress));
@@ -117,14 +132,14 @@ public final class Coordinator {
                                 cluster == null ? ownAccount : () -> Monitor.usageOf(cluster, node, ownAccount.get())));
             }
             if (mode == Mode.CAPACITY) {
-                return new CapacitySearch(mostP99Ms, generators, timeline, results, progress).run();
+                new CapacitySearch(goal, generators, timeline, results, progress).run(steps);
+                return;
             }
             monitor.showProgress(results, progress);
             faults.ifPresent(FaultDealer::start);
             generators.order(new Message.Send(new Offer(workload.readers().cutsPerS(), warmupStart(), timeline.end())));
             // The last second's usage is read at its end.
             timeline.sleepUntil(Timeline.seconds(Math.ceil(workload.durationS()) + 0.3));
-            return List.of();
         } finally {
             faults.ifPresent(FaultDealer::stop);
         }

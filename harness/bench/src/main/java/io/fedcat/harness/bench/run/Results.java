@@ -90,6 +90,7 @@ public final class Results {
     void add(Message.Closing closing) {
         checked.add(closing.checked());
         unsettled.add(closing.unsettled());
+        troubles.addAll(closing.troubles());
         watches.forEach((table, watch) -> {
             watch.cuts().add(requireNonNull(closing.cuts().get(table)));
             watch.commits().add(requireNonNull(closing.commits().get(table)));

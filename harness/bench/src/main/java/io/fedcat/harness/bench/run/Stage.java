@@ -2,6 +2,7 @@ package io.fedcat.harness.bench.run;
 
 import io.fedcat.harness.bench.subject.Cluster;
 import io.fedcat.harness.bench.subject.Subject;
+import io.fedcat.harness.bench.subject.Tuning;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.List;
@@ -11,11 +12,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where a run takes place.
  *
+ * @param version of the subject
  * @param cluster the nodes, if the run started them itself
  * @param listen where to wait for generators on other machines, if they are not to be launched here
  */
 public record Stage(
         Subject subject,
+        String version,
+        Tuning tuning,
         List<URI> urls,
         @Nullable Cluster cluster,
         Cores cores,

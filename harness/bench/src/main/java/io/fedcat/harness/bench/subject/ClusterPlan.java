@@ -18,7 +18,8 @@ public record ClusterPlan(
         int replicas,
         List<String> jvmOptions,
         boolean cuttableLinks,
-        boolean secured) {
+        boolean secured,
+        Tuning tuning) {
     public int nodes() {
         return prefixes.size();
     }

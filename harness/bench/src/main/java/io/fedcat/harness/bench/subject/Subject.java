@@ -17,7 +17,14 @@ public interface Subject {
     Cluster start(ClusterPlan plan) throws IOException, InterruptedException;
 
     /** The means to make clients of these nodes, on this many threads. */
-    Target connect(List<URI> nodes, int threads);
+    Target connect(List<URI> nodes, int threads, Tuning tuning);
+
+    /**
+     * The version of the system, for the report.
+     *
+     * @param startedHere whether this run started the node
+     */
+    String version(URI node, boolean startedHere);
 
     /** What a node says that it has used, if it says. */
     default Optional<Usage> usage(URI node, Probe probe) {

@@ -1,6 +1,5 @@
 package io.fedcat.harness.bench.write;
 
-import io.fedcat.harness.bench.measure.Series;
 import io.fedcat.harness.bench.schedule.TablePlan;
 import io.fedcat.harness.bench.schedule.Timeline;
 import io.fedcat.model.change.Destination;
@@ -26,6 +25,7 @@ final class Archive {
     private final Desk desk;
     private final KeptClaim claim;
     private final SplittableRandom random;
+    private final CommitTimer timer;
     private int unfolded;
     private boolean folding;
 
@@ -33,6 +33,7 @@ final class Archive {
         this.desk = desk;
         this.claim = KeptClaim.toWrite(desk, TablePlan.FILES);
         this.random = desk.random("archive");
+        this.timer = desk.backgroundTimer("fold");
     }
 
     void startCollecting() {
@@ -79,7 +80,7 @@ final class Archive {
         }
         desk.after(
                 FOLDING_TAKES,
-                () -> desk.commit(Series.Measure.BACKGROUND, "fold", fold, refusal -> {
+                () -> desk.commit(timer, fold, refusal -> {
                     refusal.ifPresentOrElse(
                             claim::dropIfEnded,
                             () -> unfolded -= fold.manifests().size());

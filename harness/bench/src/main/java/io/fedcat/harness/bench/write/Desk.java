@@ -21,11 +21,14 @@ import io.fedcat.model.request.Receipt;
 import io.fedcat.model.request.Request;
 import io.fedcat.model.table.Table;
 import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /** One table's writers' way to the catalog. All that passes is timed and recorded, and answers come on their thread. */
@@ -48,7 +51,9 @@ final class Desk {
     final Session session;
     final TableRecord record;
     final SimulatedStores stores;
+    final Set<CommitTimer> runningTimers = new HashSet<>(2);
 
+    private final AtomicInteger requestsUnderWay = new AtomicInteger();
     private final CheckedClient client;
     private final ScheduledExecutorService loop = Session.currentLoop();
     private Timeline timeline = new Timeline(0, -Timeline.NEVER, Timeline.NEVER);
@@ -121,22 +126,44 @@ final class Desk {
         });
     }
 
+    /** A timer for commits that the workload asks for. */
+    CommitTimer timer(String kind) {
+        return new CommitTimer(this, Series.Measure.COMMIT, kind);
+    }
+
+    /** A timer for the other writes that the design needs. */
+    CommitTimer backgroundTimer(String kind) {
+        return new CommitTimer(this, Series.Measure.BACKGROUND, kind);
+    }
+
+    /** How many commits and requests for claims may still get an outcome. Any thread may ask. */
+    int requestsUnderWay() {
+        return requestsUnderWay.get();
+    }
+
+    /** Counts the waits of the commits that the run ended without. */
+    void abandonCommits() {
+        List.copyOf(runningTimers).forEach(CommitTimer::abandon);
+    }
+
     void claim(AcquireClaim request, Consumer<Claim> then) {
         send(
-                Series.Measure.BACKGROUND,
-                "claim",
+                backgroundTimer("claim"),
                 request,
                 outcome -> then.accept(outcome.orThrow().claim()));
     }
 
-    /** Sends one change as a commit. {@code then} gets why it was refused, or nothing if it was saved. */
-    void commit(Series.Measure measure, String kind, Change change, Consumer<Optional<ErrorCode>> then) {
+    /**
+     * Sends one change as a commit. {@code then} gets why it was refused, or nothing if it was saved. It is not called if
+     * the outcome can never be known, so that writer stops, and the report says so.
+     */
+    void commit(CommitTimer timer, Change change, Consumer<Optional<ErrorCode>> then) {
         long ticket = record.sending();
-        send(measure, kind, Commit.of("bench", change), outcome -> {
+        send(timer, Commit.of("bench", change), outcome -> {
             if (outcome instanceof Outcome.Refused<?> refused) {
                 record.refused(ticket);
                 if (!FAIR_REFUSALS.contains(refused.code())) {
-                    wrong("a sound %s was refused: %s".formatted(kind, refused.message()));
+                    wrong("a sound %s was refused: %s".formatted(timer.kind(), refused.message()));
                 }
                 then.accept(Optional.of(refused.code()));
             } else {
@@ -176,21 +203,34 @@ final class Desk {
         record.saved(ticket, change, version);
     }
 
-    private <R extends Receipt> void send(
-            Series.Measure measure, String kind, Request<R> request, Consumer<Outcome<R>> then) {
-        Timeline clock = timeline;
-        long sentAt = clock.now();
+    private <R extends Receipt> void send(CommitTimer timer, Request<R> request, Consumer<Outcome<R>> then) {
+        timer.sent();
+        requestsUnderWay.incrementAndGet();
         session.submit(request)
                 .whenComplete((outcome, failure) -> execute(() -> {
                     if (failure != null) {
-                        throw new IllegalStateException(
-                                "A " + kind + " of " + plan.name() + " got no outcome", failure);
+                        starved(timer, failure.toString());
+                    } else if (outcome instanceof Outcome.Unknown<R> unknown) {
+                        starved(timer, unknown.toString());
+                    } else {
+                        if (outcome instanceof Outcome.Refused<R> refused) {
+                            timer.refused(refused.code());
+                        } else {
+                            timer.saved();
+                        }
+                        then.accept(outcome);
                     }
-                    String label = outcome instanceof Outcome.Refused<?> refused
-                            ? refused.code().label()
-                            : Series.SAVED;
-                    workshop.meter().record(new Series(measure, kind, label), sentAt, clock.now() - sentAt);
-                    then.accept(outcome);
+                    requestsUnderWay.decrementAndGet();
                 }));
+    }
+
+    private void starved(CommitTimer timer, String why) {
+        String trouble = "a %s of %s never got an outcome: %s".formatted(timer.kind(), plan.name(), why);
+        if (timeline.start() == -Timeline.NEVER) {
+            // The run has not started, and its preparation would wait for this write for ever.
+            throw new IllegalStateException(trouble);
+        }
+        timer.abandon();
+        workshop.troubles().accept(trouble);
     }
 }

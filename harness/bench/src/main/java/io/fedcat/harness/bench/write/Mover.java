@@ -43,6 +43,7 @@ final class Mover {
     /** The turn that was begun and is not finished. It outlives the mover that began it. */
     private @Nullable Turn current;
 
+    private CommitTimer timer;
     private boolean copiedThisTurn;
     private boolean replacementDue;
 
@@ -50,6 +51,7 @@ final class Mover {
         this.desk = desk;
         this.archive = archive;
         this.rows = rows;
+        this.timer = desk.timer("hand_off");
         this.source = source;
         this.settings = desk.plan.group().movers();
         String name = source + "-mover-" + lanes.runs().get(0).first();
@@ -80,6 +82,7 @@ final class Mover {
         claim.withToken(token -> desk.read(table -> {
             LaneRange range = rangeOf(table.source(source).lanes(), lane);
             if (range.from() == range.to()) {
+                timer.abandon();
                 finishTurn();
                 awaitDue();
                 return;
@@ -105,16 +108,20 @@ final class Mover {
     private void copied(HandOff handOff) {
         if (random.nextDouble() < settings.crashFraction()) {
             desk.count("mover_crashes");
+            CommitTimer last = passOnTimer();
             if (random.nextBoolean()) {
-                send(handOff, unread -> {});
+                send(last, handOff, unread -> last.abandon());
+            } else {
+                last.abandon();
             }
             beReplaced();
         } else if (random.nextDouble() < settings.stallFraction()) {
             desk.count("mover_stalls");
+            timer.abandon();
             desk.after(Timeline.seconds(settings.stallS()), () -> wake(handOff));
             beReplaced();
         } else {
-            send(handOff, refusal -> {
+            send(timer, handOff, refusal -> {
                 if (refusal.isEmpty()) {
                     finishTurn();
                     awaitDue();
@@ -125,8 +132,17 @@ final class Mover {
         }
     }
 
+    /** A replacement's commit is timed afresh, since the workload, and not the catalog, made it wait for the takeover. */
+    private CommitTimer passOnTimer() {
+        CommitTimer last = timer;
+        timer = desk.timer("hand_off");
+        return last;
+    }
+
     private void wake(HandOff handOff) {
-        send(handOff, refusal -> {
+        CommitTimer stale = desk.timer("hand_off");
+        send(stale, handOff, refusal -> {
+            stale.abandon();
             if (refusal.isPresent()) {
                 desk.count("stale_commits_refused");
             } else if (replacementDue && !claim.hasSuperseded(handOff.token())) {
@@ -156,15 +172,19 @@ final class Mover {
         claim.dropIfEnded(refusal);
         if (refusal == ErrorCode.RANGE_CORRECTED) {
             Seal seal = new Seal(handOff.table(), source, handOff.token(), range.lane(), range.to());
-            desk.commit(Series.Measure.BACKGROUND, "seal", seal, unused -> attempt(range.lane()));
+            CommitTimer sealing = desk.backgroundTimer("seal");
+            desk.commit(sealing, seal, unused -> {
+                sealing.abandon();
+                attempt(range.lane());
+            });
         } else {
             desk.after(Desk.RETRY_PAUSE, () -> attempt(range.lane()));
         }
     }
 
-    private void send(HandOff handOff, Consumer<Optional<ErrorCode>> then) {
+    private void send(CommitTimer timing, HandOff handOff, Consumer<Optional<ErrorCode>> then) {
         boolean superseded = claim.hasSuperseded(handOff.token());
-        desk.commit(Series.Measure.COMMIT, "hand_off", handOff, refusal -> {
+        desk.commit(timing, handOff, refusal -> {
             if (refusal.isEmpty()) {
                 if (superseded) {
                     desk.wrong("a hand-off was saved under token %d, which had been superseded"

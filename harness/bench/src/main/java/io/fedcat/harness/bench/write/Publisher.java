@@ -20,6 +20,7 @@ final class Publisher {
     private final SplittableRandom random;
     private final Dues dues;
     private final Series lag;
+    private final CommitTimer timer;
     private final long[] ends;
 
     Publisher(Desk desk) {
@@ -30,6 +31,7 @@ final class Publisher {
                 Timeline.millis(desk.plan.group().publishers().everyMs()),
                 random,
                 desk.timeline().start());
+        this.timer = desk.timer("publish");
         this.lag = Series.publishLag(desk.plan.groupNumber());
         this.ends = desk.record.table().source(TablePlan.LOG).lanes().end().toArray();
     }
@@ -53,11 +55,8 @@ final class Publisher {
     }
 
     private void send(List<LaneRange> ranges) {
-        claim.withToken(token -> desk.commit(
-                Series.Measure.COMMIT,
-                "publish",
-                new Publish(desk.plan.name(), TablePlan.LOG, token, 0, ranges),
-                refusal -> {
+        claim.withToken(token ->
+                desk.commit(timer, new Publish(desk.plan.name(), TablePlan.LOG, token, 0, ranges), refusal -> {
                     if (refusal.isEmpty()) {
                         desk.finish(dues, lag);
                         awaitDue();

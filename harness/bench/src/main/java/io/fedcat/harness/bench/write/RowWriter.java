@@ -1,6 +1,5 @@
 package io.fedcat.harness.bench.write;
 
-import io.fedcat.harness.bench.measure.Series;
 import io.fedcat.harness.bench.schedule.TablePlan;
 import io.fedcat.harness.bench.schedule.Timeline;
 import io.fedcat.model.change.Correct;
@@ -22,9 +21,13 @@ final class RowWriter {
     /** A sealed row leaves once it is copied, so asking again at once would be in vain. */
     private static final long SEALED_PAUSE = Timeline.millis(50);
 
+    /** A correction is timed from when it fell due, so its wait includes the queue for the row store. */
+    private record Correction(long row, CommitTimer timer) {}
+
     private final Desk desk;
+    private final CommitTimer topUps;
     private final KeptClaim claim;
-    private final Deque<Long> toCorrect = new ArrayDeque<>(1);
+    private final Deque<Correction> toCorrect = new ArrayDeque<>(1);
     private final CompletableFuture<Void> filled = new CompletableFuture<>();
     private @Nullable LaneRange beingCopied;
     private boolean busy;
@@ -34,6 +37,7 @@ final class RowWriter {
 
     RowWriter(Desk desk) {
         this.desk = desk;
+        this.topUps = desk.backgroundTimer("top_up");
         this.claim = KeptClaim.toWrite(desk, TablePlan.ROWS);
     }
 
@@ -44,7 +48,7 @@ final class RowWriter {
     }
 
     /** @param place where in its range the row lies, from 0 up to 1 */
-    void correct(boolean overlapMove, double place) {
+    void correct(long dueAt, boolean overlapMove, double place) {
         long from = overlapMove ? start : end - (end - start) / 4;
         long to = overlapMove ? start + (end - start) / 2 : end;
         if (overlapMove && beingCopied != null) {
@@ -52,7 +56,9 @@ final class RowWriter {
             to = beingCopied.to();
         }
         desk.count("corrections_offered");
-        enqueue(Math.min(end - 1, from + (long) (place * (to - from))));
+        CommitTimer timer = desk.timer("correct");
+        timer.startAt(dueAt);
+        enqueue(new Correction(Math.min(end - 1, from + (long) (place * (to - from))), timer));
     }
 
     void copying(LaneRange range) {
@@ -65,8 +71,8 @@ final class RowWriter {
         advance();
     }
 
-    private void enqueue(long row) {
-        toCorrect.add(row);
+    private void enqueue(Correction correction) {
+        toCorrect.add(correction);
         advance();
     }
 
@@ -87,7 +93,7 @@ final class RowWriter {
     private void topUp(long token, long schemaId) {
         LaneRange range = new LaneRange(0, end, start + ROWS, revision);
         Publish publish = new Publish(desk.plan.name(), TablePlan.ROWS, token, schemaId, List.of(range));
-        desk.commit(Series.Measure.BACKGROUND, "top_up", publish, refusal -> {
+        desk.commit(topUps, publish, refusal -> {
             if (refusal.isEmpty()) {
                 end = range.to();
                 filled.complete(null);
@@ -96,15 +102,18 @@ final class RowWriter {
         });
     }
 
-    private void correct(long row, long token, long schemaId) {
-        Correct correct =
-                new Correct(desk.plan.name(), TablePlan.ROWS, token, schemaId, 0, end, revision, List.of(row));
-        desk.commit(Series.Measure.COMMIT, "correct", correct, refusal -> {
+    private void correct(Correction correction, long token, long schemaId) {
+        Correct correct = new Correct(
+                desk.plan.name(), TablePlan.ROWS, token, schemaId, 0, end, revision, List.of(correction.row));
+        desk.commit(correction.timer, correct, refusal -> {
             refusal.ifPresent(code -> {
                 switch (code) {
-                    case ROW_LEFT -> desk.count("corrections_too_late");
-                    case ROW_SEALED -> desk.after(SEALED_PAUSE, () -> enqueue(row));
-                    default -> toCorrect.addFirst(row);
+                    case ROW_LEFT -> {
+                        desk.count("corrections_too_late");
+                        correction.timer.abandon();
+                    }
+                    case ROW_SEALED -> desk.after(SEALED_PAUSE, () -> enqueue(correction));
+                    default -> toCorrect.addFirst(correction);
                 }
             });
             ended(token, refusal);

@@ -1,6 +1,5 @@
 package io.fedcat.harness.bench.write;
 
-import io.fedcat.harness.bench.measure.Series;
 import io.fedcat.harness.bench.schedule.TablePlan;
 import io.fedcat.harness.bench.workload.Workload;
 import io.fedcat.model.change.Alter;
@@ -16,9 +15,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Changes one table's schema, one change at a time, each against the newest schema. */
 final class SchemaEditor {
+    /** A change is timed from when it fell due, so its wait includes the changes ahead of it. */
+    private record Pending(Workload.SchemaChanges.Op op, CommitTimer timer) {}
+
     private final Desk desk;
     private final SplittableRandom random;
-    private final Queue<Workload.SchemaChanges.Op> waiting = new ArrayDeque<>(1);
+    private final Queue<Pending> waiting = new ArrayDeque<>(1);
     private final boolean uniqueField;
     private @Nullable String lastFreed;
 
@@ -28,8 +30,10 @@ final class SchemaEditor {
         this.random = desk.random("schema");
     }
 
-    void change(Workload.SchemaChanges.Op op) {
-        waiting.add(op);
+    void change(long dueAt, Workload.SchemaChanges.Op op) {
+        CommitTimer timer = desk.timer("alter");
+        timer.startAt(dueAt);
+        waiting.add(new Pending(op, timer));
         if (waiting.size() == 1) {
             attempt();
         }
@@ -37,10 +41,9 @@ final class SchemaEditor {
 
     private void attempt() {
         desk.read(table -> {
-            SchemaEdit edit = editOf(waiting.element(), table.schema());
+            SchemaEdit edit = editOf(waiting.element().op, table.schema());
             desk.commit(
-                    Series.Measure.COMMIT,
-                    "alter",
+                    waiting.element().timer,
                     new Alter(table.name(), table.schema().id(), List.of(edit)),
                     refusal -> {
                         if (refusal.isEmpty() && !(edit instanceof SchemaEdit.Add)) {
@@ -48,7 +51,7 @@ final class SchemaEditor {
                         }
                         // A table with as many columns as the catalog allows would refuse another for ever.
                         if (refusal.isEmpty() || refusal.get() == ErrorCode.TOO_LARGE) {
-                            waiting.remove();
+                            waiting.remove().timer.abandon();
                         }
                         if (!waiting.isEmpty()) {
                             desk.after(0, this::attempt);

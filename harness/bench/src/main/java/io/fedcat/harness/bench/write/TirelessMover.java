@@ -1,6 +1,5 @@
 package io.fedcat.harness.bench.write;
 
-import io.fedcat.harness.bench.measure.Series;
 import io.fedcat.harness.bench.schedule.TablePlan;
 import io.fedcat.model.change.HandOff;
 import io.fedcat.model.change.LaneRange;
@@ -25,12 +24,14 @@ final class TirelessMover {
     private final Desk desk;
     private final Archive archive;
     private final KeptClaim claim;
+    private final CommitTimer timer;
     private final int lane;
     private long start;
 
     private TirelessMover(Desk desk, Archive archive, int lane, long start) {
         this.desk = desk;
         this.archive = archive;
+        this.timer = desk.timer("hand_off");
         this.lane = lane;
         this.start = start;
         long ttlMs = Math.max(1, Math.round(desk.plan.group().movers().claimTtlS() * 1000));
@@ -54,8 +55,7 @@ final class TirelessMover {
                 .toList();
         KeptClaim.toWrite(desk, TablePlan.LOG)
                 .withToken(token -> desk.commit(
-                        Series.Measure.BACKGROUND,
-                        "backlog",
+                        desk.backgroundTimer("backlog"),
                         new Publish(desk.plan.name(), TablePlan.LOG, token, 0, backlog),
                         unused -> backlog.forEach(
                                 range -> new TirelessMover(desk, archive, range.lane(), range.from()).move())));
@@ -65,7 +65,7 @@ final class TirelessMover {
         claim.withToken(token -> {
             long schemaId = desk.record.table().schema().id();
             HandOff handOff = archive.copy(TablePlan.LOG, LaneRange.of(lane, start, start + 1), token, schemaId);
-            desk.commit(Series.Measure.COMMIT, "hand_off", handOff, this::ended);
+            desk.commit(timer, handOff, this::ended);
         });
     }
 

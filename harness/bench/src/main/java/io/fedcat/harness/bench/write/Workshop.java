@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 /**
  * What all of one generator's writers share.
  *
+ * @param troubles told of what fails the run but lets it reach its report
  * @param alarm told of a bug in the generator, which ends the run
  */
 public record Workshop(
@@ -19,4 +20,5 @@ public record Workshop(
         Checker checker,
         Map<Integer, Watch> watches,
         ScheduledExecutorService timer,
+        Consumer<String> troubles,
         Consumer<Throwable> alarm) {}

@@ -18,10 +18,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.ObjLongConsumer;
 
 /** The writers of all the tables that one generator owns, with their records and stores. */
 public final class Writers {
@@ -56,14 +58,15 @@ public final class Writers {
         new Errands(timeline, popularity, "corrections", correctors.perS(), random -> {
                     boolean overlap = random.nextDouble() < correctors.overlapMovesFraction();
                     double place = random.nextDouble();
-                    return table -> table.rows.correct(overlap, place);
+                    return (table, dueAt) -> table.rows.correct(dueAt, overlap, place);
                 })
                 .next();
         Workload.SchemaChanges changes = workload.schemaChanges();
         new Errands(timeline, popularity, "schema changes", changes.perS(), random -> {
                     Workload.SchemaChanges.Op op =
                             changes.ops().get(random.nextInt(changes.ops().size()));
-                    return table -> table.editor(changes.uniqueFields()).change(op);
+                    return (table, dueAt) ->
+                            table.editor(changes.uniqueFields()).change(dueAt, op);
                 })
                 .next();
     }
@@ -88,13 +91,21 @@ public final class Writers {
         List<TableWriters> all = List.copyOf(tables.values());
         all.forEach(table -> table.desk.execute(table::stop));
         long began = System.nanoTime();
-        while (unsettled() > 0 && System.nanoTime() - began < SETTLING.toNanos()) {
+        while (isAwaitingOutcomes(all) && System.nanoTime() - began < SETTLING.toNanos()) {
             Thread.sleep(50);
         }
         InTurn.all(all.size(), SET_UP_AT_ONCE, i -> {
             Desk desk = all.get(i).desk;
-            return InTurn.retrying(() -> InTurn.on(desk.session.thread(), desk::tryRead));
+            return CompletableFuture.runAsync(desk::abandonCommits, desk.session.thread());
         });
+        try {
+            InTurn.all(all.size(), SET_UP_AT_ONCE, i -> {
+                Desk desk = all.get(i).desk;
+                return InTurn.retrying(() -> InTurn.on(desk.session.thread(), desk::tryRead));
+            });
+        } catch (CompletionException e) {
+            workshop.troubles().accept("the tables could not be read at the end of the run: " + e.getCause());
+        }
     }
 
     /** How many commits have no known outcome, and how many sightings could not be checked for that reason. */
@@ -102,6 +113,10 @@ public final class Writers {
         return tables.values().stream()
                 .mapToLong(table -> table.desk.record.unsettled())
                 .sum();
+    }
+
+    private static boolean isAwaitingOutcomes(List<TableWriters> all) {
+        return all.stream().anyMatch(table -> table.desk.requestsUnderWay() > 0);
     }
 
     private Desk deskOf(int table) {
@@ -114,14 +129,14 @@ public final class Writers {
         private final Popularity popularity;
         private final SplittableRandom random;
         private final Arrivals arrivals;
-        private final Function<SplittableRandom, Consumer<TableWriters>> draw;
+        private final Function<SplittableRandom, ObjLongConsumer<TableWriters>> draw;
 
         Errands(
                 Timeline timeline,
                 Popularity popularity,
                 String name,
                 double perSecond,
-                Function<SplittableRandom, Consumer<TableWriters>> draw) {
+                Function<SplittableRandom, ObjLongConsumer<TableWriters>> draw) {
             this.timeline = timeline;
             this.popularity = popularity;
             this.random = workshop.draws().of(name, 0);
@@ -138,9 +153,9 @@ public final class Writers {
 
         private void arrive(long time) {
             TableWriters table = tables.get(popularity.pick(random, time));
-            Consumer<TableWriters> action = draw.apply(random);
+            ObjLongConsumer<TableWriters> action = draw.apply(random);
             if (table != null) {
-                table.desk.execute(() -> action.accept(table));
+                table.desk.execute(() -> action.accept(table, time));
             }
             next();
         }

@@ -3,10 +3,12 @@ package io.fedcat.harness.peers.ceiling;
 import io.fedcat.client.ClientOptions;
 import io.fedcat.client.ClientThreads;
 import io.fedcat.harness.bench.fedcat.FedcatTarget;
+import io.fedcat.harness.bench.subject.Build;
 import io.fedcat.harness.bench.subject.Cluster;
 import io.fedcat.harness.bench.subject.ClusterPlan;
 import io.fedcat.harness.bench.subject.Subject;
 import io.fedcat.harness.bench.subject.Target;
+import io.fedcat.harness.bench.subject.Tuning;
 import io.fedcat.harness.peers.keyed.KeyedSession;
 import io.fedcat.harness.peers.keyed.KeyedTarget;
 import io.fedcat.harness.peers.keyed.Loop;
@@ -34,7 +36,7 @@ public final class CeilingSubject implements Subject, Recipe {
     }
 
     @Override
-    public Target connect(List<URI> nodes, int threads) {
+    public Target connect(List<URI> nodes, int threads, Tuning tuning) {
         ClientThreads loops = new ClientThreads(threads);
         ClientOptions options = FedcatTarget.optionsFor(nodes);
         HttpClient pushes = Loop.threads(1)
@@ -46,6 +48,11 @@ public final class CeilingSubject implements Subject, Recipe {
             CeilingClient client = new CeilingClient(loops.connect(options), pushes, nodes);
             return new KeyedSession(client, client);
         });
+    }
+
+    @Override
+    public String version(URI node, boolean startedHere) {
+        return Build.version();
     }
 
     @Override

@@ -9,10 +9,8 @@ import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.internal.ContextInternal;
 import io.vertx.core.internal.VertxInternal;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledFuture;
-import java.util.function.Supplier;
 
 /** The event loop of one client. */
 public record Loop(ContextInternal context) implements Executor {
@@ -36,14 +34,5 @@ public record Loop(ContextInternal context) implements Executor {
 
     public ScheduledFuture<?> after(long delayMs, Runnable task) {
         return context.nettyEventLoop().schedule(() -> execute(task), delayMs, MILLISECONDS);
-    }
-
-    /** Makes a call again, after a pause, for as long as it fails. */
-    public <T> CompletableFuture<T> persist(Supplier<CompletableFuture<T>> call) {
-        return call.get().exceptionallyCompose(failure -> {
-            CompletableFuture<Void> pause = new CompletableFuture<>();
-            after(20, () -> pause.complete(null));
-            return pause.thenCompose(unused -> persist(call));
-        });
     }
 }

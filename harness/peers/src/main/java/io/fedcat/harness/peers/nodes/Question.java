@@ -6,12 +6,23 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
+import java.util.Optional;
+import java.util.regex.Pattern;
 
 /** Asks a node one question, on a connection of its own. */
 public final class Question {
     private static final int TIMEOUT_MS = 1000;
 
     private Question() {}
+
+    /** The first group of a pattern in the node's answer, if the node gives one that matches. */
+    public static Optional<String> find(URI node, String question, Pattern pattern) {
+        try {
+            return pattern.matcher(ask(node, question)).results().findFirst().map(match -> match.group(1));
+        } catch (IOException noAnswer) {
+            return Optional.empty();
+        }
+    }
 
     /** Sends a text, and reads until the node hangs up. */
     public static String ask(URI node, String question) throws IOException {

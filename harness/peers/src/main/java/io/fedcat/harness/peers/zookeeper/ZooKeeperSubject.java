@@ -2,10 +2,12 @@ package io.fedcat.harness.peers.zookeeper;
 
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
+import io.fedcat.harness.bench.measure.Usage;
 import io.fedcat.harness.bench.subject.Cluster;
 import io.fedcat.harness.bench.subject.ClusterPlan;
 import io.fedcat.harness.bench.subject.Subject;
 import io.fedcat.harness.bench.subject.Target;
+import io.fedcat.harness.bench.subject.Tuning;
 import io.fedcat.harness.peers.keyed.KeyedSession;
 import io.fedcat.harness.peers.keyed.KeyedTarget;
 import io.fedcat.harness.peers.keyed.Loop;
@@ -14,6 +16,7 @@ import io.fedcat.harness.peers.nodes.Layout;
 import io.fedcat.harness.peers.nodes.ProcessCluster;
 import io.fedcat.harness.peers.nodes.Question;
 import io.fedcat.harness.peers.nodes.Recipe;
+import io.fedcat.local.Probe;
 import io.fedcat.local.net.Port;
 import io.vertx.core.Vertx;
 import java.io.IOException;
@@ -21,7 +24,8 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Collectors;
+import java.util.Optional;
+import java.util.regex.Pattern;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
 import org.slf4j.LoggerFactory;
 
@@ -29,14 +33,30 @@ import org.slf4j.LoggerFactory;
 public final class ZooKeeperSubject implements Subject, Recipe {
     private static final String LARGEST_VALUE = Integer.toString(32 << 20);
 
+    private static final Pattern VERSION = Pattern.compile("Zookeeper version: ([0-9.]+)");
+
+    /** The high half of a transaction id is the epoch, which each election raises. */
+    private static final Pattern EPOCH = Pattern.compile("Zxid: 0x(\\p{XDigit}+)\\p{XDigit}{8}");
+
     /**
-     * A follower leaves a silent leader after a second, where the usual settings take ten. Netty, with no hand-over to
-     * worker threads, gave the shortest waits with thousands of connections.
+     * A follower leaves a silent leader after 200 ms. ZooKeeper cannot afford fedcat's 50 ms: the same limit applies to
+     * every sync of a follower's disk, and each false alarm drops all the clients and resynchronizes the ensemble.
      */
-    private static final String SETTINGS = """
+    private static final String QUICK_FAILOVER = """
+            tickTime=40
+            syncLimit=5
+            initLimit=500
+            """;
+
+    /** Without faults, a follower leaves a silent leader after a second, where the usual settings take ten. */
+    private static final String STEADY = """
             tickTime=200
             syncLimit=5
             initLimit=100
+            """;
+
+    /** Netty, with no hand-over to worker threads, gave the shortest waits with thousands of connections. */
+    private static final String SETTINGS = """
             minSessionTimeout=1000
             maxSessionTimeout=60000
             maxClientCnxns=0
@@ -62,18 +82,27 @@ public final class ZooKeeperSubject implements Subject, Recipe {
     }
 
     @Override
-    public Target connect(List<URI> nodes, int threads) {
+    public Target connect(List<URI> nodes, int threads, Tuning tuning) {
         // Each of thousands of clients would log every connection that it loses.
         ((Logger) LoggerFactory.getLogger("org.apache.zookeeper")).setLevel(Level.OFF);
         System.setProperty("jute.maxbuffer", LARGEST_VALUE);
         System.setProperty("zookeeper.sasl.client", "false");
         Vertx loops = Loop.threads(threads);
-        String ensemble = nodes.stream().map(URI::getAuthority).collect(Collectors.joining(","));
         return new KeyedTarget(Target.Order.TABLE, () -> {
             Loop loop = Loop.next(loops);
-            ZooKeeperClient client = new ZooKeeperClient(loop, ensemble);
+            ZooKeeperClient client = new ZooKeeperClient(loop, nodes, tuning.quickFailover());
             return new KeyedSession(new MergingCuts(loop, client), client);
         });
+    }
+
+    @Override
+    public String version(URI node, boolean startedHere) {
+        return Question.find(node, "srvr", VERSION).orElse("(version unknown)");
+    }
+
+    @Override
+    public Optional<Usage> usage(URI node, Probe probe) {
+        return Question.find(node, "srvr", EPOCH).map(epoch -> Usage.ofTerm(Long.parseLong(epoch, 16)));
     }
 
     @Override
@@ -85,6 +114,7 @@ public final class ZooKeeperSubject implements Subject, Recipe {
     @Override
     public List<String> prepare(Layout layout, int node) throws IOException {
         StringBuilder config = new StringBuilder(SETTINGS)
+                .append(layout.plan().tuning().quickFailover() ? QUICK_FAILOVER : STEADY)
                 .append("dataDir=%s\nclientPortAddress=%s\nclientPort=%d\n"
                         .formatted(layout.data(node), Port.HOST, layout.port(node, 0)));
         StringBuilder hosts = new StringBuilder(Port.HOST + " localhost\n");
