@@ -61,7 +61,7 @@ class ContinuityTest {
         f.refuse(BOUND_BEHIND, new Correct(EVENTS, "rows", token, f.schemaId(), 0, 10, 0, List.of(3L)), "revision");
         f.save(publish.apply(new LaneRange(0, 10, 12, revision)));
 
-        assertThat(f.lanes("rows").revision().get(0)).isGreaterThan(revision);
+        assertThat(f.lanes("rows").revision().get(0)).isEqualTo(Math.max(revision + 1, token));
     }
 
     @Test

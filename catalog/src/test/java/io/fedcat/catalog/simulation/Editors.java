@@ -22,6 +22,7 @@ import io.fedcat.model.table.TableName;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -73,9 +74,14 @@ final class Editors {
                 now -> Work.Verdict.of(
                         hasSameSchema(now, cut)
                                 && now.find(spec.name()).isEmpty()
-                                && !world.truth(cut.name()).detachedRowStores.contains(spec.name()),
-                        // A log that takes the name of a former log may not start below what that one handed off.
-                        !world.truth(cut.name()).detachedLogs.contains(spec.name())),
+                                && !world.truth(cut.name()).detachedRowStores.contains(spec.name())
+                                && IntStream.range(0, spec.lanes())
+                                        .noneMatch(lane -> world.truth(cut.name())
+                                                .repeatsAnOrigin(
+                                                        spec.name(),
+                                                        lane,
+                                                        spec.start().get(lane))),
+                        true),
                 after -> {
                     if (snapshot != null) {
                         Row row = writers.newRow(dice, cut.schema());
@@ -93,15 +99,16 @@ final class Editors {
                 name, kind, "store" + world.stores.unique(), lanes, start, snapshot, StoredRow.FIELD_OFFSET, Map.of());
     }
 
-    Work detach(Table cut, Source source) {
+    Work detach(Dice dice, Table cut, Source source) {
+        boolean discard = source.showsAttachedTable() && dice.oneIn(2);
         return new Work(
                 "detach",
-                new DetachSource(cut.name(), cut.schema().id(), source.name(), source.showsAttachedTable()),
+                new DetachSource(cut.name(), cut.schema().id(), source.name(), discard),
                 now -> Work.Verdict.of(hasSameSchema(now, cut), false),
                 after -> {
                     world.claims.end(claim ->
                             claim.table().equals(cut.name()) && claim.source().equals(source.name()));
-                    if (source.showsAttachedTable()) {
+                    if (discard) {
                         world.stores
                                 .visible(source)
                                 .forEach(row -> world.truth(cut.name())
@@ -109,21 +116,21 @@ final class Editors {
                     }
                     if (source.kind() == SourceKind.ROWS) {
                         world.truth(cut.name()).detachedRowStores.add(source.name());
-                    } else if (source.kind() == SourceKind.LOG) {
-                        world.truth(cut.name()).detachedLogs.add(source.name());
                     }
                 });
     }
 
     Work addLane(Dice dice, Table cut, Source source) {
         int count = source.lanes().count();
+        long start = dice.below(3);
         return new Work(
                 "add lanes",
-                new AddLanes(cut.name(), cut.schema().id(), source.name(), count, LaneVector.of(dice.below(3))),
+                new AddLanes(cut.name(), cut.schema().id(), source.name(), count, LaneVector.of(start)),
                 now -> Work.Verdict.of(
                         hasSameSchema(now, cut)
-                                && now.source(source.name()).lanes().count() == count,
-                        !world.truth(cut.name()).detachedLogs.contains(source.name())),
+                                && now.source(source.name()).lanes().count() == count
+                                && !world.truth(cut.name()).repeatsAnOrigin(source.name(), count, start),
+                        true),
                 after -> {});
     }
 

@@ -47,7 +47,7 @@ final class Movers {
                     "hand off nothing",
                     departure.into(new Destination.Nowhere()),
                     now -> verdict(now, departure, true, fresh),
-                    after -> {}));
+                    after -> noteHandOff(departure)));
         }
         return source.kind() == SourceKind.LOG && dice.oneIn(2)
                 ? dice.source(cut, SourceKind.ROWS).map(target -> toRows(dice, departure, target))
@@ -85,7 +85,7 @@ final class Movers {
                                 && fileToken == departure.token
                                 && world.isUndisturbed(
                                         now, target, departure.cut.schema().id())),
-                after -> {});
+                after -> noteHandOff(departure));
     }
 
     private Work toRows(Dice dice, Departure departure, Source target) {
@@ -106,6 +106,7 @@ final class Movers {
                                 && world.isUndisturbed(now, target, cut.schema().id())
                                 && Writers.extendsLane(now, target, range)),
                 after -> {
+                    noteHandOff(departure);
                     for (int i = 0; i < departure.rows.size(); i++) {
                         world.stores.revise(
                                 target,
@@ -115,6 +116,11 @@ final class Movers {
                                 departure.rows.get(i));
                     }
                 });
+    }
+
+    private void noteHandOff(Departure departure) {
+        Truth truth = world.truth(departure.cut.name());
+        departure.ranges.forEach(range -> truth.noteHandOff(departure.source.name(), range));
     }
 
     /** Only a lost claim calls for a refusal here. Any other that the catalog fails to make shows in the rows. */

@@ -85,7 +85,7 @@ final class Simulation {
             case FOLD -> dice.source(cut, SourceKind.FILES).map(source -> movers.fold(dice, cut, source));
             case ADD_LANE -> laned.map(source -> editors.addLane(dice, cut, source));
             case ATTACH -> Optional.of(editors.attach(dice, cut));
-            case DETACH -> dice.anyOf(cut.sources()).map(source -> editors.detach(cut, source));
+            case DETACH -> dice.anyOf(cut.sources()).map(source -> editors.detach(dice, cut, source));
             case DROP -> Optional.of(editors.drop(cut));
             default -> Optional.of(editors.alter(dice, cut));
         };

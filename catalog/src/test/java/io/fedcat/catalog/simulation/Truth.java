@@ -3,6 +3,7 @@ package io.fedcat.catalog.simulation;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Table;
@@ -18,11 +19,13 @@ import org.jspecify.annotations.Nullable;
 /** What one table should read as. Moving rows never touches it, which is the point. */
 final class Truth {
     final Set<String> detachedRowStores = new HashSet<>();
-    final Set<String> detachedLogs = new HashSet<>();
 
     private final List<Column> columns = new ArrayList<>();
     private final Map<String, Row> rows = new TreeMap<>();
     private int lastColumnId;
+
+    /** By the name of a source and then by lane, the position after the last one that was ever handed off. */
+    private final Map<String, Map<Integer, Long>> handedOffBelow = new TreeMap<>();
 
     /** A table's contents, in the order of their origins. */
     record Contents(List<Column> columns, List<Row> rows) {
@@ -56,6 +59,19 @@ final class Truth {
 
     void delete(String origin) {
         rows.remove(row(origin).origin());
+    }
+
+    void noteHandOff(String source, LaneRange range) {
+        if (range.from() < range.to()) {
+            handedOffBelow
+                    .computeIfAbsent(source, unused -> new TreeMap<>())
+                    .merge(range.lane(), range.to(), Math::max);
+        }
+    }
+
+    /** Whether a new lane that starts here would repeat the origin of a row that a former source of that name gave. */
+    boolean repeatsAnOrigin(String source, int lane, long start) {
+        return start < handedOffBelow.getOrDefault(source, Map.of()).getOrDefault(lane, 0L);
     }
 
     Row row(String origin) {
