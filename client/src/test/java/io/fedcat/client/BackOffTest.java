@@ -43,6 +43,26 @@ class BackOffTest {
     }
 
     @Test
+    void aLastingOverloadEndsACutWithFiveSecondsLeftAtTheFirstRefusal() throws IOException {
+        Problem end = endOfCut(
+                Duration.ofSeconds(5), tries -> new Problem(ErrorCode.OVERLOADED, "no room", Problem.LASTING_MS));
+
+        assertThat(end.code()).isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(triesAtMs).hasSize(1);
+    }
+
+    @Test
+    void aCallerWithMoreTimeOutwaitsALastingOverload() throws IOException {
+        Problem end = endOfCut(
+                Duration.ofSeconds(25),
+                tries -> tries == 1
+                        ? new Problem(ErrorCode.OVERLOADED, "no room", Problem.LASTING_MS)
+                        : new Problem(ErrorCode.FORBIDDEN, "the last word"));
+
+        assertThat(end.message()).contains("the last word");
+    }
+
+    @Test
     void anEarlyRefusalDoesNotHideThatTheCatalogIsDown() throws IOException {
         Problem end = endOfCut(
                 Duration.ofSeconds(6),

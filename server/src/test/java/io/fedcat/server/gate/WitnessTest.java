@@ -3,6 +3,8 @@ package io.fedcat.server.gate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.condition.OS.LINUX;
 
+import io.fedcat.server.disk.GenerationStore;
+import io.fedcat.server.disk.Generations;
 import io.fedcat.server.disk.Position;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -32,6 +34,29 @@ class WitnessTest {
         Witness.at(file).write(new Witness.Promises(2, 9, HIGH, LOW));
 
         assertThat(Witness.at(file).read()).contains(new Witness.Promises(2, 9, HIGH, LOW));
+    }
+
+    @Test
+    void anOldDiskAndOlderAnswersLowerNothingInTheWitness() throws IOException {
+        gateOn(3, LOW).open(5, 3, LOW);
+
+        assertThat(Witness.at(file).read()).contains(new Witness.Promises(5, 8, HIGH, HIGH));
+    }
+
+    @Test
+    void aTruncationLowersThePositionsButNotTheTerm() throws IOException {
+        Gate gate = gateOn(8, HIGH);
+        gate.resume();
+
+        gate.stored(8, LOW);
+
+        assertThat(Witness.at(file).read()).contains(new Witness.Promises(2, 8, LOW, LOW));
+    }
+
+    private Gate gateOn(long diskTerm, Position diskPosition) throws IOException {
+        Gate gate = new Gate(Witness.at(file), new GenerationStore(Generations.NONE, unused -> {}, Runnable::run));
+        gate.start(diskTerm, diskPosition, false);
+        return gate;
     }
 
     @Test
