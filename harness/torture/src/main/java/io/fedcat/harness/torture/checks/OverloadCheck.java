@@ -16,6 +16,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,11 @@ import org.jspecify.annotations.Nullable;
 record OverloadCheck(Recording recording, Findings findings) {
     private static final Set<String> OFFER_TOO_MUCH = Set.of("rush", "schema-storm");
     private static final Set<String> OF_ONE_DISK = Set.of("hung-disk", "slow-disk");
+
+    /** Matches the kinds of fault that hit only clients, workers, stores or read replicas. */
+    private static final Predicate<String> SPARES_THE_VOTERS = Pattern.compile(
+                    "lost-replies|(kill|freeze)-(worker|mover).*|recreate-.+|restart-.+|(kill|freeze|isolate)-replicas|one-way-replica")
+            .asMatchPredicate();
 
     /** A crowd's connections may wait for up to ten seconds, and a node remembers an overload for a while after that. */
     private static final long AFTER_CROWD_MICROS = 15_000_000;
@@ -43,18 +49,18 @@ record OverloadCheck(Recording recording, Findings findings) {
                 .anyMatch(setup -> !setup.ownCluster() || OFFER_TOO_MUCH.contains(setup.scenario()))) {
             return;
         }
-        NavigableSet<Long> crowds = recording
+        Map<String, NavigableSet<Long>> crowds = recording
                 .all(Exchange.class)
                 .map(Exchange::call)
                 .filter(call -> call.client().equals(Call.CROWD))
-                .map(Call::sent)
-                .collect(Collectors.toCollection(TreeSet::new));
+                .collect(Collectors.groupingBy(
+                        Call::node, Collectors.mapping(Call::sent, Collectors.toCollection(TreeSet::new))));
         List<FaultDealt> slowMajorities = recording
                 .all(FaultDealt.class)
                 .filter(this::maySlowEveryMajority)
                 .toList();
         Map<String, List<Stall>> stalls = recording.all(Stall.class).collect(Collectors.groupingBy(Stall::node));
-        Predicate<Call> anyCall = call -> follows(crowds, call) || wasStarved(stalls, call);
+        Predicate<Call> anyCall = call -> wasCrowded(crowds, call) || wasStarved(stalls, call);
         recording.all(FailedRead.class).forEach(read -> check(read.call(), read.problem(), anyCall));
         recording
                 .all(Write.class)
@@ -74,9 +80,17 @@ record OverloadCheck(Recording recording, Findings findings) {
                 || (OF_ONE_DISK.contains(fault.kind())
                         && recording
                                         .all(FaultDealt.class)
-                                        .filter(other -> other.to() == fault.to())
+                                        .filter(other ->
+                                                other.to() == fault.to() && !SPARES_THE_VOTERS.test(other.kind()))
                                         .count()
                                 > 1);
+    }
+
+    /** A crowd excuses only the node that it floods. A call of the Java client names no node, and may have met any. */
+    private static boolean wasCrowded(Map<String, NavigableSet<Long>> crowds, Call call) {
+        return crowds.entrySet().stream()
+                .filter(crowd -> call.node().isEmpty() || call.node().equals(crowd.getKey()))
+                .anyMatch(crowd -> follows(crowd.getValue(), call));
     }
 
     private static boolean follows(NavigableSet<Long> crowds, Call call) {

@@ -71,12 +71,12 @@ record PartialFailures(Operator operator, Victims victims, Progress progress, Re
             episode.onHealing(voter::healDisk);
         }
         String when = "while every disk takes " + perSync.toMillis() + " ms to sync";
-        episode.beforeHealing(() -> progress.demandServiceOfEach(operator.voters(), when));
+        episode.beforeHealing(() -> progress.onSlowDisks().demandServiceOfEach(operator.voters(), when));
         boolean kill = victims.minority() > 0 && episode.random().nextBoolean();
         if (kill) {
             episode.beforeHealing(() -> {
                 episode.kill(List.of(leader));
-                progress.demandService(Promise.MAJORITY_SERVES, when + ", and without " + leader);
+                progress.onSlowDisks().demandService(Promise.MAJORITY_SERVES, when + ", and without " + leader);
             });
         }
         return Episode.Blow.of(

@@ -28,15 +28,26 @@ public final class Progress {
     private static final String NAME = "inspector";
     private static final int CUTS_TO_SETTLE = 20;
 
-    /** On slow disks a commit takes longer than a node waits for it, so only a retry under its id learns the outcome. */
-    private static final int ATTEMPTS_PER_PROBE = 6;
+    private static final int ATTEMPTS_ON_SLOW_DISKS = 6;
 
     private final Wire wire;
     private final Tables tables;
+    private final int attemptsPerProbe;
 
+    /** A node counts as serving only if it answers {@code saved} to the first attempt at a commit. */
     public Progress(Wire wire, Tables tables) {
+        this(wire, tables, 1);
+    }
+
+    private Progress(Wire wire, Tables tables, int attemptsPerProbe) {
         this.wire = wire;
         this.tables = tables;
+        this.attemptsPerProbe = attemptsPerProbe;
+    }
+
+    /** On slow disks a commit takes longer than a node waits for it, so only a retry under its id learns the outcome. */
+    Progress onSlowDisks() {
+        return new Progress(wire, tables, ATTEMPTS_ON_SLOW_DISKS);
     }
 
     /** Demands that some node gives a cut and saves a commit. */
@@ -126,7 +137,7 @@ public final class Progress {
                     tables.namespace() + "_probes",
                     "t" + UUID.randomUUID().toString().replace("-", ""));
             Commit probe = Commit.of(NAME, tables.creation(table));
-            return saves(node, Writes.Letter.of(wire.writes().newId(), probe), ATTEMPTS_PER_PROBE);
+            return saves(node, Writes.Letter.of(wire.writes().newId(), probe), attemptsPerProbe);
         });
     }
 

@@ -43,6 +43,15 @@ class OverloadTest {
     }
 
     @Test
+    void aCrowdExcusesOnlyTheNodeThatItFloods() {
+        turnAway(new Call(Call.CROWD, "n1", story.now(), story.now() + 1, 503));
+        story.waitMs(1000);
+        turnAway(story.call("n2", 503));
+
+        assertThat(story.broken()).containsExactly(Promise.NO_NEEDLESS_OVERLOAD);
+    }
+
+    @Test
     void aStallExcusesOnlyTheNodeThatStalled() {
         story.add(new Stall("n1", 0, story.now() + 1));
         turnAway(story.call("n1", 503));
@@ -58,6 +67,8 @@ class OverloadTest {
         "hung-leader, true",
         "slow-disks, false",
         "hung-disk kill, false",
+        "hung-disk kill-worker, true",
+        "slow-disk lost-replies kill-replicas, true",
         "kill freeze, true"
     })
     void onlySlowDisksThatEveryMajorityNeedsExcuseTurningAWriteAway(String kinds, boolean reported) {
