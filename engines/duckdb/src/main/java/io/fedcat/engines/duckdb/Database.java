@@ -45,7 +45,8 @@ final class Database implements AutoCloseable {
                         .toString());
         settings.setProperty("autoinstall_known_extensions", "false");
         settings.setProperty("autoload_known_extensions", "false");
-        // These two keep memory from growing with the table. Leave preserve_insertion_order on: without it, a stream
+        // These two keep memory from growing with the table. Keep preserve_insertion_order on by default: without it, a
+        // stream
         // ignores even ORDER BY.
         settings.setProperty(DuckDBDriver.JDBC_STREAM_RESULTS, "true");
         settings.setProperty("enable_external_file_cache", "false");

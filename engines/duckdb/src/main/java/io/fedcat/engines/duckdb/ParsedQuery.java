@@ -13,8 +13,9 @@ import java.util.regex.Pattern;
  * @param select its text, without any EXPLAIN
  * @param tables the catalog's tables that it names, each once
  * @param readsRows false for an EXPLAIN without ANALYZE
+ * @param keepsOrder whether its author may expect an order of rows. The rows of a table have none.
  */
-record ParsedQuery(String select, List<TableName> tables, boolean readsRows) {
+record ParsedQuery(String select, List<TableName> tables, boolean readsRows, boolean keepsOrder) {
     private static final Pattern EXPLAIN = Pattern.compile("(?i)^\\s*EXPLAIN(\\s+ANALYZE)?\\b");
     private static final Set<String> DUCKDB_SCHEMAS = Set.of("", "information_schema", "pg_catalog");
 
@@ -41,7 +42,10 @@ record ParsedQuery(String select, List<TableName> tables, boolean readsRows) {
                 .map(ParsedQuery::nameOf)
                 .distinct()
                 .toList();
-        return new ParsedQuery(select, tables, readsRows);
+        boolean keepsOrder = tables.isEmpty()
+                || !Trees.nodesOfType(parsed, "ORDER_MODIFIER").isEmpty()
+                || !Trees.nodesOfType(parsed, "SET_OPERATION_NODE").isEmpty();
+        return new ParsedQuery(select, tables, readsRows, keepsOrder);
     }
 
     private static TableName nameOf(JsonNode table) {

@@ -39,6 +39,10 @@ public final class SqlEngine {
         HeldCut held = null;
         try {
             ParsedQuery query = ParsedQuery.parse(database, sql);
+            if (!query.keepsOrder()) {
+                // To keep the order in which they were read, DuckDB would pull all the splits through one thread.
+                database.execute("SET preserve_insertion_order = false");
+            }
             held = query.tables().isEmpty() ? null : cuts.take(query.tables());
             List<Table> tables = held == null
                     ? List.of()

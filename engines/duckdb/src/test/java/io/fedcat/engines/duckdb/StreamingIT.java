@@ -10,6 +10,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.fedcat.stores.error.MisfitException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +57,9 @@ class StreamingIT {
                     .isNotNull();
             assertThatThrownBy(result::toList).isInstanceOf(MisfitException.class);
         }
+        assertThatThrownBy(() -> CATALOG.query("FROM t.spoilt"))
+                .as("on several threads")
+                .isInstanceOf(MisfitException.class);
     }
 
     @Test
@@ -70,6 +74,29 @@ class StreamingIT {
                     .count();
             assertThat(inPlace).isEqualTo(count);
         }
+    }
+
+    @Test
+    void aFilterWithoutAnOrderReadsLanesOnSeveralThreads() {
+        TestTable table = CATALOG.create("t.parallel", "note string");
+        table.put(LOG, 0, 2L * BATCH, id -> Map.of("note", "log"));
+        table.put(TestTable.ROWS, 2L * BATCH, 4L * BATCH, id -> Map.of("note", "rows"));
+
+        await().pollInSameThread().atMost(Duration.ofSeconds(40)).until(() -> {
+            CompletableFuture<?> query = CompletableFuture.runAsync(
+                    () -> assertThat(CATALOG.query("SELECT * FROM t.parallel WHERE id = 7"))
+                            .hasSize(1),
+                    task -> new Thread(task).start());
+            long threads = 0;
+            while (!query.isDone() && threads < 2) {
+                threads = Thread.getAllStackTraces().values().stream()
+                        .filter(stack -> Arrays.stream(stack)
+                                .anyMatch(frame -> frame.getClassName().equals(SplitFunction.class.getName())))
+                        .count();
+            }
+            query.join();
+            return threads >= 2;
+        });
     }
 
     @Test

@@ -7,7 +7,7 @@ import java.util.stream.IntStream;
 /**
  * A cached file, with all that is needed to tell whether a cut may read it.
  *
- * @param ranges the positions whose rows it has, each with a revision or epoch at which the lane showed exactly those rows
+ * @param ranges the positions whose rows it has, each with a revision at which the lane showed exactly those rows
  */
 record Chunk(CachedFile file, ChunkSchema schema, List<LaneRange> ranges) {
     Chunk {

@@ -102,7 +102,7 @@ final class RenderPlan {
     private static Stream<Job> merge(List<SourceCover.Use> tier) {
         LaneRanges all = new LaneRanges(
                 tier.stream().flatMap(use -> use.ranges().stream()).toList());
-        return all.batches(MAX_POSITIONS).stream().map(batch -> {
+        return alignedBatches(all.toList()).map(batch -> {
             LaneRanges wanted = new LaneRanges(batch);
             List<CacheDirectory.Selection> copied = new ArrayList<>();
             for (SourceCover.Use use : tier) {
@@ -113,5 +113,13 @@ final class RenderPlan {
             }
             return new Job(copied, List.of());
         });
+    }
+
+    /** Movers take blocks of neighbouring lanes. Files that begin and end with such blocks mostly leave the log whole. */
+    private static Stream<List<LaneRange>> alignedBatches(List<LaneRange> ranges) {
+        long lanes = ranges.stream().mapToInt(LaneRange::lane).distinct().count();
+        long lanesPerFile = Math.max(1, Long.highestOneBit(MAX_POSITIONS * lanes / LaneRanges.positions(ranges)));
+        return ranges.stream().collect(Collectors.groupingBy(range -> range.lane() / lanesPerFile)).values().stream()
+                .flatMap(block -> new LaneRanges(block).batches(MAX_POSITIONS).stream());
     }
 }

@@ -40,9 +40,11 @@ record SourceCover(Source source, List<Use> uses, List<LaneRange> gaps) {
     /** Prefers whole files to parts of files, and large files to small ones. */
     static SourceCover choose(Stores stores, Table table, Source source, Source home, Collection<Chunk> chunks) {
         List<Use> candidates = sameSchema(table, source, home, chunks);
-        candidates = source.kind() == SourceKind.LOG
-                ? sameEpoch(source, candidates)
-                : uncorrected(stores, table, source, candidates);
+        // A published record never changes. Only a restore could publish its position again, and that empties the
+        // cache.
+        if (source.kind() == SourceKind.ROWS) {
+            candidates = uncorrected(stores, table, source, candidates);
+        }
 
         LaneRanges uncovered = LaneRanges.shownBy(source);
         List<Use> chosen = new ArrayList<>();
@@ -124,13 +126,6 @@ record SourceCover(Source source, List<Use> uses, List<LaneRange> gaps) {
         uses.sort(Comparator.comparingLong((Use use) -> -use.chunk().positions())
                 .thenComparing(use -> use.chunk().file().path()));
         return uses;
-    }
-
-    /** A log that has had another leader may have been truncated, which only a read of the log can tell. */
-    private static List<Use> sameEpoch(Source source, List<Use> uses) {
-        return narrow(
-                uses,
-                range -> range.revision() == source.lanes().revisionOf(range.lane()) ? List.of(range) : List.of());
     }
 
     private static List<Use> uncorrected(Stores stores, Table table, Source source, List<Use> uses) {

@@ -30,6 +30,7 @@ public final class TableCache {
     /** A renderer that is far behind publishes its progress after this many files. */
     private static final int MAX_JOBS_PER_ROUND = 32;
 
+    private static final Duration SCRUB_EVERY = Duration.ofSeconds(10);
     private static final Duration SHARE_COVER_FOR = Duration.ofSeconds(1);
 
     /**
@@ -48,6 +49,7 @@ public final class TableCache {
     private final Map<Long, Completed> completed = new HashMap<>();
     private @Nullable KnownChunks known;
     private int nextToScrub;
+    private long scrubbedAt = System.nanoTime() - SCRUB_EVERY.toNanos();
     private volatile Index lastRead = Index.NONE;
 
     public TableCache(Stores stores) {
@@ -122,10 +124,11 @@ public final class TableCache {
         return rendering.progress();
     }
 
-    /** Checks one file in each round. Queries read around a damaged file, but would do so until its rows had moved. */
+    /** Checks one file now and then. Queries read around a damaged file, but would do so until its rows had moved. */
     private void scrub(Table table, KnownChunks chunks) {
         List<Chunk> all = chunks.all();
-        if (!all.isEmpty()) {
+        if (!all.isEmpty() && System.nanoTime() - scrubbedAt >= SCRUB_EVERY.toNanos()) {
+            scrubbedAt = System.nanoTime();
             nextToScrub = (nextToScrub + 1) % all.size();
             CachedFile file = all.get(nextToScrub).file();
             Source files = requireHome(table);

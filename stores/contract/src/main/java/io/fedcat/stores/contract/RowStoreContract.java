@@ -47,6 +47,21 @@ public abstract class RowStoreContract extends StoreContract {
     }
 
     @Test
+    void tellsWhichRowsDifferBetweenTwoRevisions() {
+        stage(1, 0, 0, rows(0, 4, "first"));
+        stage(1, 4, 1, List.of(row(1, "corrected"), row(4, "added")), 2L);
+        stage(1, 5, 2, List.of(row(3, "corrected")));
+
+        assertThat(store.differences(range(0, 5, 2), 1)).containsExactly(1L, 2L);
+        assertThat(store.differences(range(0, 5, 2), 3)).containsExactly(3L);
+        assertThat(store.differences(range(2, 4, 1), 3)).containsExactly(2L, 3L);
+        assertMissing(() -> store.differences(range(0, 5, 3), 9));
+
+        store.collect(retaining(0, 2));
+        assertMissing(() -> store.differences(range(0, 5, 3), 1));
+    }
+
+    @Test
     void keepsEveryValueOfEveryType() {
         events = EveryType.addTo(events);
         stage(1, 0, 0, EveryType.rows());

@@ -181,6 +181,9 @@ final class IcebergStore implements FileStore {
     public void fenceBelow(long token) {
         attempt("fence", () -> {
             fence.raise(token);
+            // The cache may have positions beyond the backup, which a log that was restored too will give to other
+            // records.
+            cache.deleteBelow(token);
             return token;
         });
     }

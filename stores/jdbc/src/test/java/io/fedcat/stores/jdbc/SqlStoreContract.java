@@ -63,6 +63,16 @@ abstract class SqlStoreContract extends RowStoreContract {
     }
 
     @Test
+    void doesNotSayThatASalvageChangedNothing() throws SQLException, IOException {
+        fill();
+        tamper("DELETE FROM versions WHERE fedcat_position = 0");
+        open().salvage(3, SHOWN, false, events().all());
+
+        assertThatExceptionOfType(MissingDataException.class)
+                .isThrownBy(() -> open().differences(new LaneRange(0, 0, 5, 3), 2));
+    }
+
+    @Test
     void aSalvageThatWasNotCommittedHidesNoDamage() throws SQLException, IOException {
         fill();
         tamper("DELETE FROM versions WHERE fedcat_position = 0");

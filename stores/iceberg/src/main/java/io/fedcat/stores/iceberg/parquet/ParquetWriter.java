@@ -88,7 +88,7 @@ public final class ParquetWriter {
      */
     public DataFile assemble(List<CacheDirectory.Selection> copied, RowReader fresh) {
         try (LocalCopies local = new LocalCopies(io);
-                DuckDBConnection database = Sql.connect();
+                DuckDBConnection database = Sql.connectShared();
                 Statement sql = database.createStatement()) {
             List<String> copies = new ArrayList<>();
             for (CacheDirectory.Selection selection : copied) {
@@ -121,12 +121,12 @@ public final class ParquetWriter {
     private long buffer(DuckDBConnection database, @Nullable Row first, RowReader rest, long maxBytes)
             throws SQLException {
         try (Statement sql = database.createStatement()) {
-            sql.execute("CREATE TABLE buffer (%s)"
+            sql.execute("CREATE TEMP TABLE buffer (%s)"
                     .formatted(Sql.each(fields, field -> Sql.name(field) + " " + Sql.type(field))));
         }
         long count = 0;
         long bytes = 0;
-        try (DuckDBAppender buffer = database.createAppender("buffer")) {
+        try (DuckDBAppender buffer = database.createAppender("temp", "main", "buffer")) {
             for (Row row = first; row != null; row = bytes < maxBytes ? rest.next() : null) {
                 bytes += append(buffer, row);
                 count++;

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class Sql {
     private static @Nullable DuckDBConnection readers;
 
+    private static @Nullable DuckDBConnection writers;
+
     private Sql() {}
 
     /** A database for one job, which gives back all its memory when it is closed. Callers bring their own threads. */
@@ -32,6 +34,14 @@ final class Sql {
             readers = connect(true);
         }
         return readers.duplicate();
+    }
+
+    /** For small files that a caller is waiting for, which take less time to write than a database takes to start. */
+    static synchronized DuckDBConnection connectShared() throws SQLException {
+        if (writers == null) {
+            writers = connect(false);
+        }
+        return writers.duplicate();
     }
 
     private static DuckDBConnection connect(boolean streaming) throws SQLException {

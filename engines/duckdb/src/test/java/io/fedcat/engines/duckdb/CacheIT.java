@@ -1,0 +1,229 @@
+package io.fedcat.engines.duckdb;
+
+import static io.fedcat.engines.duckdb.TestCatalog.row;
+import static io.fedcat.engines.duckdb.TestTable.FILES;
+import static io.fedcat.engines.duckdb.TestTable.LOG;
+import static io.fedcat.engines.duckdb.TestTable.ROWS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.fedcat.engines.splits.Filter;
+import io.fedcat.engines.splits.Split;
+import io.fedcat.engines.splits.TableScan;
+import io.fedcat.model.change.SchemaEdit;
+import io.fedcat.model.retention.Retention;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.table.CatalogId;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.Location;
+import io.fedcat.stores.Stores;
+import io.fedcat.stores.cache.CacheCollector;
+import io.fedcat.stores.cache.CacheDirectory;
+import io.fedcat.stores.cache.Cover;
+import io.fedcat.stores.cache.TableCache;
+import io.fedcat.stores.disk.Disk;
+import io.fedcat.stores.error.MisfitException;
+import io.fedcat.workers.correct.Correction;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** What the cache saves, by counted work, and how long its files stay. {@link CacheModelIT} checks its answers. */
+class CacheIT {
+    @RegisterExtension
+    static final TestCatalog CATALOG = new TestCatalog();
+
+    @Test
+    void eachRecordIsDecodedOnceAndSmallFilesAreMerged() {
+        TestTable table = CATALOG.create("t.once");
+        long decoded = 0;
+        for (long round = 0; round < 20; round++) {
+            table.put(LOG, round * 40, round * 40 + 40, id -> Map.of());
+            decoded += render(table).decoded();
+        }
+
+        assertThat(decoded).isEqualTo(800);
+        assertThat(available(table).gaps()).isEmpty();
+        assertThat(available(table).files()).hasSizeLessThan(8);
+    }
+
+    @Test
+    void aQueryReadsOnlyTheCachedFilesThatMayMatch() throws IOException {
+        TestTable table = CATALOG.create("t.pruned");
+        for (long round = 0; round < 3; round++) {
+            table.put(LOG, round * 100, round * 100 + 100, id -> Map.of());
+            table.put(ROWS, 1000 + round * 100, 1100 + round * 100, id -> Map.of());
+            render(table);
+        }
+        Table cut = table.cut().table();
+        Filter key = Filter.compare(cut.schema().column("id"), Filter.Operator.EQUAL, 150L);
+        Disk.deleteTree(new Location(cut.source(LOG).location()).path());
+
+        assertThat(TableScan.of(cut).where(key).laneSplitsThroughCache(CATALOG.stores()))
+                .singleElement()
+                .matches(split -> split instanceof Split.OfCache && split.mostRows() == 100);
+        assertThat(CATALOG.query("SELECT count(*) FROM t.pruned")).containsExactly(row(600L));
+        assertThat(CATALOG.query("FROM t.pruned WHERE id = 150 LIMIT 1")).containsExactly(row(150L));
+    }
+
+    @Test
+    void correctionsHandOffsAndNewColumnsDecodeOnlyWhatChanged() {
+        TestTable table = CATALOG.create("t.changed", "note string");
+        table.put(ROWS, 0, 500, id -> Map.of());
+        Instant between = Instant.now().plusMillis(1);
+        await().until(() -> Instant.now().isAfter(between));
+        table.put(ROWS, 500, 1000, id -> Map.of());
+        table.put(LOG, 1000, 1100, id -> Map.of());
+        render(table);
+
+        table.correct(Correction.update(Map.of("id", 700), Map.of("note", "corrected")));
+        assertThat(available(table).gaps().get(0).range().length()).isOne();
+        assertThat(render(table).decoded()).isOne();
+
+        table.moveOlder(ROWS, FILES, between);
+        assertThat(render(table)).extracting("decoded", "copied").containsExactly(0L, 500L);
+
+        table.alter(new SchemaEdit.Add("later", ColumnType.parse("int")), new SchemaEdit.Rename("note", "remark"));
+        assertThat(render(table).files()).isZero();
+        assertThat(CATALOG.query("SELECT count(*), count(remark), count(later) FROM t.changed"))
+                .containsExactly(row(1100L, 1L, 0L));
+    }
+
+    @Test
+    void aBadRecordIsLeftForQueriesToMeet() {
+        TestTable table = CATALOG.create("t.bad", "n int");
+        table.produce("{\"id\": 1}");
+        table.produce("{\"id\": 2, \"n\": \"two\"}");
+        table.produce("{\"id\": 3}");
+
+        assertThat(render(table).misfits()).hasSize(1);
+        assertThat(available(table).gaps())
+                .singleElement()
+                .extracting("range.from", "range.to")
+                .containsExactly(1L, 2L);
+        assertThat(CATALOG.query("SELECT sum(id)::int FROM t.bad")).containsExactly(row(6));
+        assertThatThrownBy(() -> CATALOG.query("FROM t.bad")).isInstanceOf(MisfitException.class);
+        Table cut = table.cut().table();
+        assertThatThrownBy(() -> CATALOG.stores().cache(cut).complete(cut)).isInstanceOf(MisfitException.class);
+    }
+
+    @Test
+    void aFileWhoseRowsWereAllDeletedHasNone() {
+        TestTable table = CATALOG.create("t.emptied");
+        table.put(ROWS, 0, 1, id -> Map.of());
+        render(table);
+        table.correct(Correction.deletion(Map.of("id", 0)));
+        render(table);
+
+        assertThat(available(table).files()).isEmpty();
+        assertThat(CATALOG.query("FROM t.emptied")).isEmpty();
+    }
+
+    @Test
+    void aRendererReplacesADamagedFileAndADeletedCache() throws IOException {
+        TestTable table = CATALOG.create("t.mended");
+        table.put(LOG, 0, 100, id -> Map.of());
+        render(table);
+        Path file = table.cacheFiles("files").get(0);
+        Files.write(file, new byte[(int) Files.size(file)]);
+        Table cut = table.cut().table();
+        try (Stores restarted = new Stores()) {
+            assertThat(restarted.cache(cut).render(cut).decoded()).isEqualTo(100);
+        }
+
+        Disk.deleteTree(file.resolve("../..").normalize());
+        try (Stores restarted = new Stores()) {
+            assertThat(restarted.cache(cut).complete(cut).files())
+                    .singleElement()
+                    .matches(again -> again.rows() == 100);
+        }
+    }
+
+    @Test
+    void aRestoreEmptiesTheCache() {
+        TestTable table = CATALOG.create("t.restored");
+        table.put(LOG, 0, 100, id -> Map.of());
+        render(table);
+        Table cut = table.cut().table();
+
+        CATALOG.stores().files(cut, cut.source(FILES)).fenceBelow(cut.changedAt() + 1000);
+
+        assertThat(available(table).pieces()).isEmpty();
+    }
+
+    @Test
+    void callersWithOneCutShareTheWork() throws IOException {
+        TestTable table = CATALOG.create("t.shared");
+        table.put(LOG, 0, 100, id -> Map.of());
+        Table cut = table.cut().table();
+
+        IntStream.range(0, 32)
+                .parallel()
+                .forEach(caller -> CATALOG.stores().cache(cut).complete(cut));
+
+        assertThat(table.cacheFiles("files")).hasSize(1);
+    }
+
+    @Test
+    void aReplacedFileStaysUntilTheHorizonHasPassedEveryCutThatMayHaveIt() throws IOException {
+        TestTable table = CATALOG.create("t.collected", "note string");
+        table.put(ROWS, 0, 100, id -> Map.of());
+        render(table);
+        Path replaced = table.cacheFiles("files").get(0);
+        table.correct(Correction.update(Map.of("id", 7), Map.of("note", "corrected")));
+        render(table);
+        Table cut = table.cut().table();
+        CacheDirectory directory =
+                CATALOG.stores().files(cut, cut.source(FILES)).cache();
+
+        CacheCollector patient = new CacheCollector(directory, Duration.ofHours(1));
+        patient.collect(() -> retention(1000, 1000));
+        patient.collect(() -> retention(2000, 2000));
+        assertThat(replaced).as("within the grace").exists();
+
+        CacheCollector collector = new CacheCollector(directory, Duration.ZERO);
+        collector.collect(() -> retention(1000, 900));
+        collector.collect(() -> retention(1000, 900));
+        collector.collect(() -> retention(1100, 1000));
+        assertThat(replaced).as("while version 1000 is pinned").exists();
+        assertThat(collector.collect(() -> retention(1100, 1001))).isPositive();
+        assertThat(replaced).doesNotExist();
+
+        collector.collect(() -> retention(2000, 2000));
+        collector.collect(() -> retention(3000, 3000));
+        assertThat(table.cacheFiles("indexes")).hasSize(1);
+        assertThat(available(table).files()).singleElement().matches(file -> Files.exists(Path.of(file.path())));
+
+        Source files = cut.source(FILES);
+        CATALOG.stores()
+                .vacate(
+                        cut.catalogId(),
+                        cut.name(),
+                        new Retention.Departed(
+                                cut.changedAt() + 1, 0, cut.id(), FILES, files.kind(), files.location()));
+        assertThat(table.cacheFiles("files")).isEmpty();
+    }
+
+    private static Retention retention(long version, long horizon) {
+        return new Retention(version, horizon, 0, List.of(), List.of(), List.of(), CatalogId.NONE);
+    }
+
+    private static TableCache.Progress render(TestTable table) {
+        Table cut = table.cut().table();
+        return CATALOG.stores().cache(cut).render(cut);
+    }
+
+    private static Cover available(TestTable table) {
+        Table cut = table.cut().table();
+        return CATALOG.stores().cache(cut).available(cut);
+    }
+}

@@ -1,0 +1,100 @@
+package io.fedcat.stores.cache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.Schema;
+import io.fedcat.model.table.Field;
+import io.fedcat.model.table.FileBounds;
+import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
+import io.fedcat.stores.Stores;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+/** Follows the plans for a busy log, without writing their files, and counts the work. */
+class RenderPlanTest {
+    private static final int LANES = 256;
+    private static final long PER_LANE_AND_SECOND = 400_000 / LANES;
+    private static final int SECONDS = Integer.getInteger("seconds", 180);
+    private static final int HAND_OFF_EVERY = 30;
+    private static final int LEAVE_SECONDS = 120;
+    private static final int LANES_PER_HAND_OFF = 16;
+
+    private static final Column KEY = new Column(1, "id", ColumnType.parse("long"), true);
+    private static final Source HOME =
+            new Source("files", SourceKind.FILES, "/files", 0, List.of(new Field(1, "1", 1, false)), FileBounds.NONE);
+
+    private final Stores stores = new Stores();
+    private final List<Chunk> chunks = new ArrayList<>();
+    private long files;
+    private long decoded;
+    private long copied;
+
+    @Test
+    void aBusyLogIsDecodedOnceAndCopiedAFewTimes() {
+        long[] start = new long[LANES];
+        long[] end = new long[LANES];
+        long maxFiles = 0;
+        long maxCopiedToComplete = 0;
+        for (int second = 1; second <= SECONDS; second++) {
+            Arrays.fill(end, second * PER_LANE_AND_SECOND);
+            for (int lane = 0; lane < LANES; lane++) {
+                if ((second + 2 * (lane / LANES_PER_HAND_OFF)) % HAND_OFF_EVERY == 0) {
+                    start[lane] = Math.max(0, second - LEAVE_SECONDS) * PER_LANE_AND_SECOND;
+                }
+            }
+            Table table = table(start, end);
+            long before = copied;
+            follow(table, RenderPlan::toComplete);
+            maxCopiedToComplete = Math.max(maxCopiedToComplete, copied - before);
+            follow(table, RenderPlan::toMerge);
+            maxFiles = Math.max(
+                    maxFiles, SourceCover.join(List.of(cover(table))).files().size());
+        }
+        System.out.printf(
+                "decoded %s, copied %s, wrote %s files; at most %s files in a cover, and %s rows copied after a hand-off%n",
+                decoded, copied, files, maxFiles, maxCopiedToComplete);
+
+        assertThat(decoded).isEqualTo(PER_LANE_AND_SECOND * SECONDS * LANES);
+        assertThat(copied).isLessThan(2 * decoded);
+        assertThat(maxFiles).isLessThan(600);
+        assertThat(maxCopiedToComplete).isLessThan(5 * RenderPlan.MAX_POSITIONS);
+    }
+
+    private void follow(Table table, Function<SourceCover, List<RenderPlan.Job>> plan) {
+        SourceCover cover = cover(table);
+        ChunkSchema schema = ChunkSchema.of(table, cover.source(), HOME);
+        chunks.clear();
+        cover.chunks().forEach(chunks::add);
+        for (RenderPlan.Job job : plan.apply(cover)) {
+            long rows = LaneRanges.positions(job.ranges());
+            long fresh = LaneRanges.positions(job.fresh());
+            job.copied()
+                    .forEach(input -> chunks.removeIf(
+                            chunk -> chunk.file().path().equals(input.file().path())));
+            chunks.add(new Chunk(new CachedFile("/" + files++, rows, 0, Map.of()), schema, job.ranges()));
+            decoded += fresh;
+            copied += rows - fresh;
+        }
+    }
+
+    private SourceCover cover(Table table) {
+        return SourceCover.choose(stores, table, table.source("log"), HOME, chunks);
+    }
+
+    private static Table table(long[] start, long[] end) {
+        LaneBounds bounds = new LaneBounds(LaneVector.of(start), LaneVector.of(end), LaneVector.EMPTY);
+        Source log = new Source("log", SourceKind.LOG, "/log", 0, List.of(new Field(1, "id", 1, false)), bounds);
+        return new Table(TableName.parse("t.busy"), 1, 1, new Schema(1, List.of(KEY)), List.of(log, HOME));
+    }
+}
