@@ -30,6 +30,7 @@
     <module>engines/splits</module>
     <module>engines/duckdb</module>
     <module>engines/spark</module>
+    <module>engines/iceberg-rest</module>
     <module>server</module>
     <module>local</module>
     <module>workers</module>

@@ -7,6 +7,7 @@ import io.fedcat.cli.cluster.ClusterCommand;
 import io.fedcat.cli.cluster.NodeCommand;
 import io.fedcat.cli.cluster.ServerCommand;
 import io.fedcat.cli.cluster.VoterCommand;
+import io.fedcat.cli.query.IcebergRestCommand;
 import io.fedcat.cli.query.SqlCommand;
 import io.fedcat.cli.query.VerifyCommand;
 import io.fedcat.cli.security.GrantCommand;
@@ -66,6 +67,7 @@ public final class Fedcat {
     private static final List<Class<?>> COMMANDS = List.of(
             DemoCommand.class,
             SqlCommand.class,
+            IcebergRestCommand.class,
             VerifyCommand.class,
             TableCommand.class,
             SchemaCommand.class,

@@ -38,7 +38,7 @@ final class Ranges {
     }
 
     /** A column can be mapped to a field that once had another type, whose bounds would mislead. */
-    private static boolean agrees(Schema schema, FileField field) {
+    static boolean agrees(Schema schema, FileField field) {
         Type stored = schema.findType(field.id());
         return stored == null
                 || IcebergTypes.toColumnType(stored)

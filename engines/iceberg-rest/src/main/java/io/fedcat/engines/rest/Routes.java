@@ -1,0 +1,185 @@
+package io.fedcat.engines.rest;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.fedcat.model.Limits;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.table.TableName;
+import io.netty.util.NetUtil;
+import io.vertx.core.Future;
+import io.vertx.core.Handler;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpServerResponse;
+import io.vertx.core.net.HostAndPort;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.rest.Endpoint;
+import org.apache.iceberg.rest.responses.ConfigResponse;
+import org.apache.iceberg.rest.responses.GetNamespaceResponse;
+import org.apache.iceberg.rest.responses.ListNamespacesResponse;
+import org.apache.iceberg.rest.responses.ListTablesResponse;
+
+/** The routes of Iceberg's REST protocol that only read. A namespace exists for a caller who may read a table in it. */
+final class Routes implements Handler<HttpServerRequest> {
+    /** A request that has waited this long gets 503. Its export goes on, and the retry builds on it. */
+    private static final long TIMEOUT_SECONDS = 60;
+
+    /** fedcat's names need no escapes, so a segment that has any names nothing. */
+    private static final Pattern NAMESPACES = Pattern.compile(
+            "/v1/namespaces(?:/(?<namespace>[^/]+)(?<tables>/tables(?:/(?<table>[^/]+))?)?)?");
+
+    private static final Reply CONFIG = Reply.ok(ConfigResponse.builder()
+            .withEndpoints(List.of(
+                    Endpoint.V1_LIST_NAMESPACES,
+                    Endpoint.V1_LOAD_NAMESPACE,
+                    Endpoint.V1_NAMESPACE_EXISTS,
+                    Endpoint.V1_LIST_TABLES,
+                    Endpoint.V1_LOAD_TABLE,
+                    Endpoint.V1_TABLE_EXISTS))
+            .build());
+
+    private final Callers callers;
+    private final Snapshots snapshots;
+    private final boolean guardsAgainstBrowsers;
+
+    /** @param guardsAgainstBrowsers whether only loopback protects this front, which a web page can reach through a browser */
+    Routes(Callers callers, Snapshots snapshots, boolean guardsAgainstBrowsers) {
+        this.callers = callers;
+        this.snapshots = snapshots;
+        this.guardsAgainstBrowsers = guardsAgainstBrowsers;
+    }
+
+    @Override
+    public void handle(HttpServerRequest request) {
+        CompletableFuture<Reply> reply;
+        try {
+            reply = route(request);
+        } catch (RuntimeException e) {
+            reply = CompletableFuture.failedFuture(e);
+        }
+        Future.fromCompletionStage(
+                        reply.orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS).exceptionally(Reply::of), Vertx.currentContext())
+                .onSuccess(ready -> send(ready, request.response()));
+    }
+
+    private CompletableFuture<Reply> route(HttpServerRequest request) {
+        if (guardsAgainstBrowsers) {
+            requireNotFromAWebPage(request);
+        }
+        boolean head = request.method().equals(HttpMethod.HEAD);
+        if (!head && !request.method().equals(HttpMethod.GET)) {
+            throw ErrorCode.FORBIDDEN.exception(
+                    "this Iceberg catalog is read-only. Write rows to a table's log, and change tables with the fedcat command");
+        }
+        String path = String.valueOf(request.path());
+        if (path.equals("/v1/config")) {
+            return completedFuture(CONFIG);
+        }
+        Matcher names = NAMESPACES.matcher(path);
+        if (!names.matches()) {
+            return completedFuture(Reply.error(404, "NotFoundException", "expected a route that /v1/config lists; found another"));
+        }
+        String namespace = names.group("namespace");
+        String table = names.group("table");
+        return callers.as(request.getHeader(HttpHeaders.AUTHORIZATION), caller -> {
+            if (namespace == null) {
+                return listNamespaces(caller, request.getParam("parent", ""));
+            }
+            if (table != null) {
+                TableReference reference = TableReference.parse(namespace, table);
+                return head ? caller.cut(reference).thenApply(found -> Reply.NO_CONTENT) : loadTable(caller, reference);
+            }
+            if (names.group("tables") != null) {
+                return listTables(caller, namespace);
+            }
+            return ifExists(caller, namespace, head ? Reply.NO_CONTENT : describe(namespace));
+        });
+    }
+
+    /** Every request takes a cut of its own, even if the reply is at hand. The cut checks the grant and the quorum, and is the pin. */
+    private CompletableFuture<Reply> loadTable(Caller caller, TableReference reference) {
+        return caller.cut(reference)
+                .thenCompose(table -> snapshots.load(table, reference.version() != null))
+                .thenApply(body -> new Reply(200, body));
+    }
+
+    private static CompletableFuture<Reply> listNamespaces(Caller caller, String parent) {
+        if (!parent.isEmpty()) {
+            return ifExists(caller, parent, Reply.ok(ListNamespacesResponse.builder().build()));
+        }
+        return caller.tables(null)
+                .thenApply(tables -> Reply.ok(ListNamespacesResponse.builder()
+                        .addAll(tables.stream().map(TableName::namespace).distinct().map(Namespace::of).toList())
+                        .build()));
+    }
+
+    private static CompletableFuture<Reply> listTables(Caller caller, String namespace) {
+        if (!isIdentifier(namespace)) {
+            return completedFuture(noSuchNamespace(namespace));
+        }
+        return caller.tables(namespace)
+                .thenApply(tables -> tables.isEmpty()
+                        ? noSuchNamespace(namespace)
+                        : Reply.ok(ListTablesResponse.builder()
+                                .addAll(tables.stream().map(table -> TableIdentifier.of(namespace, table.name())).toList())
+                                .build()));
+    }
+
+    private static CompletableFuture<Reply> ifExists(Caller caller, String namespace, Reply reply) {
+        return (isIdentifier(namespace) ? caller.hasTablesIn(namespace) : completedFuture(false))
+                .thenApply(exists -> exists ? reply : noSuchNamespace(namespace));
+    }
+
+    private static Reply describe(String namespace) {
+        return Reply.ok(GetNamespaceResponse.builder().withNamespace(Namespace.of(namespace)).build());
+    }
+
+    private static Reply noSuchNamespace(String namespace) {
+        return Reply.error(404, "NoSuchNamespaceException", "expected a namespace with tables; found '%.200s'".formatted(namespace));
+    }
+
+    private static boolean isIdentifier(String namespace) {
+        try {
+            Limits.identifier("a namespace", namespace);
+            return true;
+        } catch (CatalogException malformed) {
+            return false;
+        }
+    }
+
+    /** With DNS rebinding, a site's own name leads to loopback. No site can own an IP address or a name without a dot. */
+    private static void requireNotFromAWebPage(HttpServerRequest request) {
+        HostAndPort authority = request.authority();
+        String host = authority == null ? "" : authority.host();
+        if (request.getHeader(HttpHeaders.ORIGIN) != null
+                || (host.contains(".") && !NetUtil.isValidIpV4Address(host) && !NetUtil.isValidIpV6Address(host))) {
+            throw ErrorCode.FORBIDDEN.exception(
+                    "expected no Origin, and localhost or an IP address as the Host, since the catalog has no security."
+                            + " To serve other names, start the front with --unsecured");
+        }
+    }
+
+    private static void send(Reply reply, HttpServerResponse response) {
+        if (response.closed()) {
+            return;
+        }
+        if (reply.status() == ErrorCode.UNAVAILABLE.httpStatus()) {
+            response.putHeader(HttpHeaders.RETRY_AFTER, "1");
+        }
+        response.setStatusCode(reply.status())
+                .putHeader(HttpHeaders.CONTENT_TYPE, "application/json")
+                // A proxy that kept a reply would serve a stale cut.
+                .putHeader(HttpHeaders.CACHE_CONTROL, "no-store")
+                .end(Buffer.buffer(reply.body()));
+    }
+}

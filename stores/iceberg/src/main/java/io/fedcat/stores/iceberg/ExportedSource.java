@@ -1,0 +1,154 @@
+package io.fedcat.stores.iceberg;
+
+import io.fedcat.model.table.FileBounds;
+import io.fedcat.model.table.Snapshot;
+import io.fedcat.stores.error.NotExportableException;
+import io.fedcat.stores.iceberg.parquet.FileField;
+import io.fedcat.stores.iceberg.parquet.Footer;
+import io.fedcat.stores.iceberg.parquet.LocalCopies;
+import io.fedcat.stores.row.Projection;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.io.SupportsPrefixOperations;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Supplies one file store's manifests to successive exported snapshots, which list them unchanged. Each manifest is read
+ * once, to check it, and is remembered for as long as the source's bounds have it. One thread at a time may call it.
+ */
+final class ExportedSource {
+    /** @param written the schema in the manifest's header */
+    private record Checked(Listing listing, ExportedManifest entry, Schema written) {}
+
+    private final SupportsPrefixOperations io;
+    private final Layout layout;
+    private final Map<String, Checked> checked = new ConcurrentHashMap<>();
+    private final Map<String, Set<Integer>> fieldsByManifest = new ConcurrentHashMap<>();
+
+    private @Nullable Snapshot snapshot;
+    private List<Listing> snapshotListings = List.of();
+    private List<Schema> snapshotSchemas = List.of();
+
+    ExportedSource(IcebergStore store) {
+        this.io = store.io();
+        this.layout = store.layout();
+    }
+
+    /**
+     * @param columns all of the table's columns, in this source
+     * @param exported the fields that the exported schema has for those columns
+     * @throws NotExportableException if a reader that goes by the exported schema would see other values than fedcat does
+     */
+    List<ExportedManifest> manifests(FileBounds bounds, Projection columns, List<FileField> exported) {
+        loadSnapshot(bounds.snapshot());
+        List<Checked> manifests = new ArrayList<>(snapshotListings.parallelStream()
+                .map(listing -> check(listing.manifest().path(), () -> listing))
+                .toList());
+        manifests.addAll(bounds.manifests().parallelStream()
+                .map(manifest -> {
+                    String path = layout.resolveManifest(manifest.path());
+                    return check(path, () -> Listing.loose(io, path, manifest.rows()));
+                })
+                .toList());
+        Set<String> paths = manifests.stream().map(ExportedSource::pathOf).collect(Collectors.toSet());
+        checked.keySet().retainAll(paths);
+        fieldsByManifest.keySet().retainAll(paths);
+
+        manifests.removeIf(manifest -> manifest.entry().files() == 0);
+        List<Schema> written = Stream.concat(
+                        snapshotSchemas.stream(), manifests.stream().map(Checked::written))
+                .toList();
+        List<FileField> own = FileField.of(columns);
+        for (int i = 0; i < columns.size(); i++) {
+            requireSameType(columns.source(), own.get(i), written);
+            if (own.get(i).id() != exported.get(i).id()) {
+                requireNullEitherWay(columns.source(), own.get(i), exported.get(i), manifests);
+            }
+        }
+        return manifests.stream().map(Checked::entry).toList();
+    }
+
+    private void loadSnapshot(@Nullable Snapshot wanted) {
+        if (Objects.equals(wanted, snapshot)) {
+            return;
+        }
+        if (wanted == null || wanted.wasAttached()) {
+            snapshotListings = wanted == null ? List.of() : AttachedSnapshot.listings(io, layout.root(), wanted);
+            snapshotSchemas = List.of();
+        } else {
+            StoredSnapshot stored = StoredSnapshot.load(io, layout.resolve(wanted.metadata()), wanted.id());
+            snapshotListings = stored.listings();
+            snapshotSchemas = stored.table().schemas();
+        }
+        snapshot = wanted;
+    }
+
+    /** Reading a manifest compares it with its count of rows. An engine would take a truncated manifest for a short one. */
+    private Checked check(String path, Supplier<Listing> find) {
+        Checked known = checked.get(path);
+        if (known == null) {
+            Listing listing = find.get();
+            List<Long> counts = listing.bareFiles(DataFile::recordCount);
+            long rows = counts.stream().mapToLong(Long::longValue).sum();
+            known = new Checked(listing, new ExportedManifest(listing.manifest(), counts.size(), rows), listing.schema());
+            checked.put(path, known);
+        }
+        return known;
+    }
+
+    /** A remap can give a column a field of another type, whose bounds would make an engine skip the wrong files. */
+    private static void requireSameType(String source, FileField field, List<Schema> written) {
+        for (Schema schema : written) {
+            if (!Ranges.agrees(schema, field)) {
+                throw new NotExportableException(
+                        "expected the field %s of '%s' to have the type of the column '%s', %s, or a narrower one; found %s"
+                                .formatted(field.id(), source, field.name(), field.type(), schema.findType(field.id())));
+            }
+        }
+    }
+
+    /**
+     * A snapshot has one field id for a column, whichever source a file is from. Another id is harmless only if no file has
+     * either field, as when the column was added after a table was attached.
+     */
+    private void requireNullEitherWay(String source, FileField own, FileField exported, List<Checked> manifests) {
+        for (Checked manifest : manifests) {
+            // The header settles most refusals. It cannot clear a manifest, since files keep the fields that were dropped.
+            if (manifest.written().findField(own.id()) != null
+                    || fieldsOf(manifest).contains(own.id())
+                    || fieldsOf(manifest).contains(exported.id())) {
+                throw new NotExportableException(
+                        ("expected the column '%s' to have one field id in all file stores, as an Iceberg snapshot needs; found %s in"
+                                        + " '%s', and %s in the table's own file store. Read this table with fedcat's plugins, or"
+                                        + " see \"Attached tables\" in docs/iceberg-rest.md")
+                                .formatted(own.name(), own.id(), source, exported.id()));
+            }
+        }
+    }
+
+    /** The ids of the fields that any of the manifest's files has, from their footers. */
+    private Set<Integer> fieldsOf(Checked manifest) {
+        return fieldsByManifest.computeIfAbsent(pathOf(manifest), path -> {
+            Set<Integer> fields = new HashSet<>();
+            try (LocalCopies local = new LocalCopies(io)) {
+                Footer.of(manifest.listing().bareFiles(file -> local.withFooter(layout.resolve(file.location()))))
+                        .forEach(footer -> fields.addAll(footer.fieldIds()));
+            }
+            return fields;
+        });
+    }
+
+    private static String pathOf(Checked manifest) {
+        return manifest.listing().manifest().path();
+    }
+}

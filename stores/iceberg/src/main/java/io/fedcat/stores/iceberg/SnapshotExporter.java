@@ -1,0 +1,196 @@
+package io.fedcat.stores.iceberg;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fedcat.model.codec.Json;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.Stores;
+import io.fedcat.stores.cache.CachedFile;
+import io.fedcat.stores.cache.TableCache;
+import io.fedcat.stores.error.NotExportableException;
+import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.iceberg.parquet.FileField;
+import io.fedcat.stores.row.Projection;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.DataOperations;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.ManifestFiles;
+import org.apache.iceberg.ManifestWriter;
+import org.apache.iceberg.Metrics;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotParser;
+import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.SnapshotSummary;
+import org.apache.iceberg.SortOrder;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.io.OutputFile;
+
+/**
+ * Presents a whole table of a cut as an ordinary Iceberg table with one snapshot. The snapshot lists the manifests of every
+ * file store unchanged, and one new manifest with the cached files that hold the rows of the logs and row stores.
+ *
+ * <p>The new manifest, the manifest list and the metadata file are written among the {@linkplain TableCache cache's} files. So
+ * the table's collector deletes them by the cache's rule, even if this process has died: once the horizon has passed every cut
+ * that may have been given them.
+ *
+ * <p>An exporter serves one table, and one thread at a time.
+ */
+public final class SnapshotExporter {
+    /**
+     * How long after an export began it may still be given to a new cut of the unchanged table. The collector's grace covers
+     * this time and the cache's own lease.
+     */
+    public static final Duration REUSABLE_FOR = Duration.ofSeconds(10);
+
+    private final Stores stores;
+    private final Map<IcebergStore, ExportedSource> sources = new HashMap<>();
+
+    public SnapshotExporter(Stores stores) {
+        this.stores = stores;
+    }
+
+    /**
+     * Writes the snapshot, whose id is the version at which the table last changed. Rows that are not cached yet are rendered.
+     *
+     * @throws NotExportableException if no Iceberg snapshot can show the table's rows correctly
+     * @throws StoreException if a store cannot be read or written
+     */
+    public TableMetadata export(Table table) {
+        Source home = TableCache.homeOf(table)
+                .orElseThrow(() -> new NotExportableException(
+                        "expected %s to have a file store of its own, beside which to write its snapshots; found none. Attach a source of kind files"
+                                .formatted(table.name())));
+        IcebergStore store = open(table, home);
+        Projection columns = Projection.all(table, home);
+        // The fields that keep each row's origin follow the columns, and are no part of the table.
+        Schema schema = new Schema(Schemas.of(columns).columns().subList(0, columns.size()));
+
+        List<ExportedManifest> manifests = storedManifests(table, FileField.of(columns));
+        List<CachedFile> cached = stores.cache(table).complete(table).files();
+        try {
+            if (!cached.isEmpty()) {
+                manifests.add(writeManifest(newFile(store, table, ".avro"), table, schema, cached));
+            }
+            OutputFile list = newFile(store, table, ".list.avro");
+            ExportedManifest.writeList(list, table.changedAt(), manifests);
+            OutputFile file = newFile(store, table, ".metadata.json");
+            TableMetadata metadata = metadata(store, table, schema, snapshot(table, list, manifests), file);
+            try (OutputStream out = file.createOrOverwrite()) {
+                out.write(TableMetadataParser.toJson(metadata).getBytes(UTF_8));
+            }
+            return metadata;
+        } catch (IOException | RuntimeException e) {
+            // Each FileIO has exceptions of its own.
+            throw new StoreException("could not write a snapshot of %s in %s".formatted(table.name(), store.layout().home()), e);
+        }
+    }
+
+    private List<ExportedManifest> storedManifests(Table table, List<FileField> exported) {
+        List<Source> fileStores = table.sources().stream().filter(source -> source.kind() == SourceKind.FILES).toList();
+        sources.keySet().retainAll(fileStores.stream().map(source -> open(table, source)).toList());
+        List<ExportedManifest> manifests = new ArrayList<>();
+        for (Source source : fileStores) {
+            manifests.addAll(sources.computeIfAbsent(open(table, source), ExportedSource::new)
+                    .manifests(source.files(), Projection.all(table, source), exported));
+        }
+        return manifests;
+    }
+
+    private IcebergStore open(Table table, Source source) {
+        if (stores.files(table, source) instanceof IcebergStore store) {
+            return store;
+        }
+        throw new NotExportableException("expected '%s' to be an Iceberg store; found another kind".formatted(source.name()));
+    }
+
+    private static OutputFile newFile(IcebergStore store, Table table, String suffix) {
+        return store.io().newOutputFile(store.newCachedFile(table.changedAt(), suffix));
+    }
+
+    private static ExportedManifest writeManifest(OutputFile file, Table table, Schema schema, List<CachedFile> cached)
+            throws IOException {
+        ManifestWriter<DataFile> manifest = ManifestFiles.write(
+                NextSnapshot.FORMAT_VERSION,
+                PartitionSpec.builderFor(schema).build(),
+                file,
+                table.changedAt(),
+                Map.of(TableProperties.AVRO_COMPRESSION, NextSnapshot.MANIFEST_CODEC));
+        try (manifest) {
+            cached.forEach(each -> manifest.add(describe(each)));
+        }
+        long rows = cached.stream().mapToLong(CachedFile::rows).sum();
+        return new ExportedManifest(manifest.toManifestFile(), cached.size(), rows);
+    }
+
+    /** The size must be exact. An engine that is told too small a size skips the rest of the file without an error. */
+    private static DataFile describe(CachedFile file) {
+        Map<Integer, Long> values = new HashMap<>();
+        Map<Integer, Long> nulls = new HashMap<>();
+        Map<Integer, ByteBuffer> lower = new HashMap<>();
+        Map<Integer, ByteBuffer> upper = new HashMap<>();
+        file.metrics().forEach((field, metrics) -> {
+            values.put(field, file.rows());
+            nulls.put(field, metrics.nulls());
+            if (metrics.lower() != null) {
+                lower.put(field, metrics.lower());
+            }
+            if (metrics.upper() != null) {
+                upper.put(field, metrics.upper());
+            }
+        });
+        return DataFiles.builder(PartitionSpec.unpartitioned())
+                .withPath(file.path())
+                .withFormat(FileFormat.PARQUET)
+                .withFileSizeInBytes(file.bytes())
+                .withMetrics(new Metrics(file.rows(), null, values, nulls, null, lower, upper))
+                .build();
+    }
+
+    /** It is an overwrite with no parent, so that no streaming reader takes it for the rows added since another snapshot. */
+    private static Snapshot snapshot(Table table, OutputFile list, List<ExportedManifest> manifests) {
+        Map<String, String> summary = Map.of(
+                "operation", DataOperations.OVERWRITE,
+                SnapshotSummary.TOTAL_RECORDS_PROP, Long.toString(manifests.stream().mapToLong(ExportedManifest::rows).sum()),
+                SnapshotSummary.TOTAL_DATA_FILES_PROP, Long.toString(manifests.stream().mapToLong(ExportedManifest::files).sum()),
+                SnapshotSummary.TOTAL_DELETE_FILES_PROP, "0",
+                SnapshotSummary.TOTAL_POS_DELETES_PROP, "0",
+                SnapshotSummary.TOTAL_EQ_DELETES_PROP, "0");
+        byte[] json = Json.write(Map.of(
+                "snapshot-id", table.changedAt(),
+                "timestamp-ms", System.currentTimeMillis(),
+                "schema-id", 0,
+                "manifest-list", list.location(),
+                "summary", summary));
+        return SnapshotParser.fromJson(new String(json, UTF_8));
+    }
+
+    private static TableMetadata metadata(IcebergStore store, Table table, Schema schema, Snapshot snapshot, OutputFile file) {
+        TableMetadata metadata = TableMetadata.buildFromEmpty(NextSnapshot.FORMAT_VERSION)
+                .assignUUID(new UUID(table.catalogId().bits(), table.id()).toString())
+                // An engine's removal of orphans deletes below this location without any commit, so nothing may be kept there.
+                .setLocation(store.layout().home() + "/read-only")
+                .setCurrentSchema(schema, schema.highestFieldId())
+                .setDefaultPartitionSpec(PartitionSpec.unpartitioned())
+                .setDefaultSortOrder(SortOrder.unsorted())
+                .setProperties(Map.of(NextSnapshot.OWNER_PROPERTY, table.name().toString(), TableProperties.GC_ENABLED, "false"))
+                .setBranchSnapshot(snapshot, SnapshotRef.MAIN_BRANCH)
+                .build();
+        return TableMetadata.buildFrom(metadata).discardChanges().withMetadataLocation(file.location()).build();
+    }
+}
