@@ -236,6 +236,8 @@
       <modules>
         <module>harness/spark</module>
         <module>harness/iceberg-spark</module>
+        <module>harness/iceberg-spark3</module>
+        <module>harness/iceberg-flink</module>
         <module>harness/engines</module>
       </modules>
       <build>
@@ -260,6 +262,7 @@
       <modules>
         <module>engines/trino</module>
         <module>harness/trino</module>
+        <module>harness/iceberg-trino</module>
       </modules>
     </profile>
     <profile>

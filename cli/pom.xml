@@ -118,10 +118,61 @@
     <profile>
       <id>long</id>
       <dependencies>
-        <!-- It runs as another process, and is here to be built first. -->
+        <!-- These run as other processes, and are here to be built first. -->
         <dependency>
           <groupId>io.fedcat</groupId>
           <artifactId>fedcat-harness-iceberg-spark</artifactId>
+          <version>${project.version}</version>
+          <type>pom</type>
+          <scope>test</scope>
+        </dependency>
+        <dependency>
+          <groupId>io.fedcat</groupId>
+          <artifactId>fedcat-harness-iceberg-spark3</artifactId>
+          <version>${project.version}</version>
+          <type>pom</type>
+          <scope>test</scope>
+        </dependency>
+        <dependency>
+          <groupId>io.fedcat</groupId>
+          <artifactId>fedcat-harness-iceberg-flink</artifactId>
+          <version>${project.version}</version>
+          <type>pom</type>
+          <scope>test</scope>
+        </dependency>
+        <!-- This talks to the Trino of the next profile. -->
+        <dependency>
+          <groupId>io.trino</groupId>
+          <artifactId>trino-jdbc</artifactId>
+          <version>${trino.version}</version>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+    </profile>
+    <profile>
+      <id>trino</id>
+      <activation>
+        <property>
+          <name>env.JAVA25_HOME</name>
+        </property>
+      </activation>
+      <dependencies>
+        <dependency>
+          <groupId>io.fedcat</groupId>
+          <artifactId>fedcat-harness-trino</artifactId>
+          <version>${project.version}</version>
+          <type>pom</type>
+          <scope>test</scope>
+          <exclusions>
+            <exclusion>
+              <groupId>*</groupId>
+              <artifactId>*</artifactId>
+            </exclusion>
+          </exclusions>
+        </dependency>
+        <dependency>
+          <groupId>io.fedcat</groupId>
+          <artifactId>fedcat-harness-iceberg-trino</artifactId>
           <version>${project.version}</version>
           <type>pom</type>
           <scope>test</scope>

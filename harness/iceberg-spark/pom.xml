@@ -9,7 +9,8 @@
   <version>0.1.0-SNAPSHOT</version>
   <packaging>pom</packaging>
   <description>
-    The Spark with which the owner of an Iceberg table maintains it in the tests, as a class path in target/class-path.txt.
+    The Spark with which the owner of an Iceberg table maintains it in the tests, and which reads through the Iceberg REST front,
+    as a class path in target/class-path.txt.
     Iceberg's procedures do not run on the later Spark that fedcat's plugin is for.
   </description>
 
@@ -23,6 +24,12 @@
     <dependency>
       <groupId>org.apache.iceberg</groupId>
       <artifactId>iceberg-spark-runtime-4.1_2.13</artifactId>
+      <version>1.12.0</version>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.iceberg</groupId>
+      <artifactId>iceberg-aws-bundle</artifactId>
       <version>1.12.0</version>
       <scope>provided</scope>
     </dependency>

@@ -97,7 +97,13 @@ final class IcebergTables {
                 .commit();
     }
 
-    private static final class Disk implements FileIO {
+    /** It is public so that Iceberg can load it by its name. */
+    public static final class Disk implements FileIO {
+        @Override
+        public Map<String, String> properties() {
+            return Map.of();
+        }
+
         @Override
         public InputFile newInputFile(String path) {
             return org.apache.iceberg.Files.localInput(path);

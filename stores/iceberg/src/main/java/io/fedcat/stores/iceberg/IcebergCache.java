@@ -172,6 +172,11 @@ final class IcebergCache implements CacheDirectory {
         delete(indexes + name);
     }
 
+    /** A new path among the cached files, for a file that the collector is to delete by the same rule as theirs. */
+    String newFile(long version, String suffix) {
+        return newPath(files, version, suffix);
+    }
+
     /** Deletes all that was written for versions below this one, and returns its size. */
     long deleteBelow(long version) {
         long freed = 0;

@@ -193,6 +193,19 @@ final class IcebergStore implements FileStore {
         return cache;
     }
 
+    SupportsPrefixOperations io() {
+        return io;
+    }
+
+    Layout layout() {
+        return layout;
+    }
+
+    /** See {@link IcebergCache#newFile}. */
+    String newCachedFile(long version, String suffix) {
+        return cache.newFile(version, suffix);
+    }
+
     @Override
     public void close() {
         io.close();

@@ -1,0 +1,418 @@
+package io.fedcat.cli;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.fedcat.cli.support.ExitCode;
+import io.fedcat.client.Credentials;
+import io.fedcat.client.FedcatClient;
+import io.fedcat.local.LocalCluster;
+import io.fedcat.local.LocalNode;
+import io.fedcat.local.net.Port;
+import io.fedcat.local.security.Keyring;
+import io.fedcat.model.access.Grant;
+import io.fedcat.model.access.Privilege;
+import io.fedcat.model.access.Scope;
+import io.fedcat.model.cluster.Member;
+import io.fedcat.model.cluster.SecurityConfig;
+import io.fedcat.model.request.ChangeAccess;
+import io.fedcat.model.request.ReleasePin;
+import io.fedcat.model.table.TableName;
+import io.fedcat.stores.Stores;
+import io.fedcat.stores.cache.CacheCollector;
+import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.ingest.Ingester;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.StaticTableOperations;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableScan;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.exceptions.ForbiddenException;
+import org.apache.iceberg.exceptions.NoSuchNamespaceException;
+import org.apache.iceberg.exceptions.NoSuchTableException;
+import org.apache.iceberg.exceptions.NotAuthorizedException;
+import org.apache.iceberg.exceptions.ServiceUnavailableException;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.rest.RESTCatalog;
+import org.apache.iceberg.rest.auth.TLSConfigurer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Iceberg's own REST client, against a real front and a secured cluster. DuckDB reads the files that Iceberg plans. */
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@SuppressWarnings("NullAway.Init") // JUnit fills the fields.
+class IcebergRestIT {
+    private static final String COLUMNS = "[{name: id, type: long, key: true}, {name: port, type: string}]";
+
+    @TempDir
+    static Path dir;
+
+    private static LocalCluster cluster;
+    private static Keyring keyring;
+    private static FedcatClient client;
+    private static Front front;
+    private static RESTCatalog iceberg;
+    private static final Stores STORES = new Stores();
+
+    /** Makes Iceberg's client trust the cluster's authority. */
+    public static final class TrustTheCluster implements TLSConfigurer {
+        @Override
+        public SSLContext sslContext() {
+            try (InputStream pem = Files.newInputStream(keyring.authority())) {
+                KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
+                trusted.load(null, null);
+                trusted.setCertificateEntry("ca", CertificateFactory.getInstance("X.509").generateCertificate(pem));
+                TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+                trust.init(trusted);
+                SSLContext context = SSLContext.getInstance("TLS");
+                context.init(null, trust.getTrustManagers(), null);
+                return context;
+            } catch (IOException | GeneralSecurityException e) {
+                throw new IllegalStateException(e);
+            }
+        }
+    }
+
+    @BeforeAll
+    static void start() throws IOException {
+        cluster = LocalCluster.in(dir.resolve("cluster")).nodes(3).heap("256m").secured().retention(Duration.ofSeconds(2)).start();
+        keyring = cluster.keyring().orElseThrow();
+        client = FedcatClient.connect(cluster.clientOptions().withTimeout(Duration.ofMinutes(1)));
+        SecurityConfig tls = keyring.certify("fronts", Member.parse("front@" + Port.HOST + ":1:2"));
+        // The front is given the operator's key, to show that it never lends a credential of its own to a caller.
+        front = new Front(
+                cluster,
+                "--timeout 5s --certificate %s --private-key %s %s".formatted(tls.certificate(), tls.privateKey(), asOperator()),
+                "-Xmx512m",
+                "-XX:TieredStopAtLevel=1");
+        iceberg = connect(Map.of("token", operatorSecret()));
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        iceberg.close();
+        front.close();
+        STORES.close();
+        client.close();
+        cluster.close();
+    }
+
+    @Test
+    void aSnapshotHasEveryRowOnceWhereverItIs() throws IOException {
+        create("port.calls", "");
+        assertThat(rows("port.calls")).isEmpty();
+        ingest("port.calls", 1);
+        move("port.calls", "log", "files");
+        run("folder port.calls --once").text();
+        ingest("port.calls", 2);
+        move("port.calls", "log", "files");
+        ingest("port.calls", 3, 4, 5);
+        move("port.calls", "log", "rows");
+        ingest("port.calls", 6);
+        assertThat(rows("port.calls")).containsExactly("1 p1", "2 p2", "3 p3", "4 p4", "5 p5", "6 p6");
+
+        Table table = load("port.calls");
+        assertThat(table.currentSnapshot().snapshotId()).isEqualTo(cut("port.calls").changedAt());
+        assertThat(table.currentSnapshot().summary()).containsEntry("total-records", "6");
+        assertThat(files(table.newScan().filter(Expressions.equal("id", 6L)))).hasSize(1);
+        assertThat(Path.of(metadataFile(table))).exists();
+
+        run("correct port.calls --key id=3 --set port=Busan").text();
+        run("correct port.calls --key id=4 --delete").text();
+        run("schema rename-column port.calls port harbour").text();
+        run("schema add-column port.calls port string").text();
+        assertThat(rows("port.calls")).containsExactly("1 p1 null", "2 p2 null", "3 Busan null", "5 p5 null", "6 p6 null");
+        assertThat(load("port.calls").schema().columns()).extracting(field -> field.name()).containsExactly("id", "harbour", "port");
+        assertThat(rows(table)).as("the earlier snapshot").hasSize(6).contains("3 p3");
+    }
+
+    @Test
+    void concurrentLoadsShareSnapshotsAndAreNeverStale() throws Exception {
+        create("busy.calls", "");
+        AtomicInteger saved = new AtomicInteger();
+        int total = 15;
+        Callable<Void> reader = () -> {
+            for (int before = 0; before < total; ) {
+                before = saved.get();
+                String shown = load("busy.calls").currentSnapshot().summary().get("total-records");
+                assertThat(Integer.parseInt(requireNonNull(shown))).isGreaterThanOrEqualTo(before);
+            }
+            return null;
+        };
+        ExecutorService threads = Executors.newCachedThreadPool();
+        try {
+            List<Future<Void>> readers = Stream.generate(() -> threads.submit(reader)).limit(4).toList();
+            for (int id = 1; id <= total; id++) {
+                ingest("busy.calls", id);
+                saved.set(id);
+            }
+            for (Future<Void> each : readers) {
+                each.get();
+            }
+        } finally {
+            threads.shutdownNow();
+        }
+        assertThat(rows("busy.calls")).hasSize(total).doesNotHaveDuplicates();
+        // Only a snapshot that has grown old between two loads is written again.
+        assertThat(Stream.generate(() -> metadataFile(load("busy.calls"))).limit(20).distinct()).hasSizeLessThan(4);
+    }
+
+    @Test
+    void aVersionCanBeReadAndItsFilesStayUntilItsPinEnds() throws IOException {
+        create("past.calls", "");
+        run("pin take by-hand").text();
+        ingest("past.calls", 1);
+        long version = cut("past.calls").changedAt();
+        ingest("past.calls", 2);
+        assertThat(rows("past.calls")).hasSize(2);
+        Table old = load("past.calls-at-" + version);
+        assertThat(rows(old)).containsExactly("1 p1");
+        assertThat(rows("past.calls-at-" + version)).containsExactly("1 p1");
+        assertThatThrownBy(() -> load("past.calls-at-999999")).hasMessageContaining("future_version");
+        run("pin release by-hand").text();
+        assertThat(client.pins().join().pins()).singleElement().matches(pin -> pin.version() == version);
+
+        // This is the table's collector, without the two minutes that it waits before it considers a file.
+        TableName name = TableName.parse("past.calls");
+        io.fedcat.model.table.Table table = cut("past.calls");
+        CacheCollector collector = new CacheCollector(STORES.files(table, table.source("files")).cache(), Duration.ZERO);
+        Runnable collect = () -> collector.collect(() -> client.retention(name).join());
+        collect.run();
+        collect.run();
+        ingest("past.calls", 3);
+        await().atMost(Duration.ofMinutes(1)).until(() -> client.retention(name).join().horizon() == version);
+        collect.run();
+        assertThat(rows(reopen(old))).containsExactly("1 p1");
+
+        client.pins().join().pins().forEach(pin -> client.submit(new ReleasePin(pin.name())).join().orThrow());
+        await().atMost(Duration.ofMinutes(1)).untilAsserted(() -> {
+            collect.run();
+            assertThat(Path.of(metadataFile(old))).doesNotExist();
+            assertThat(Path.of(old.currentSnapshot().manifestListLocation())).doesNotExist();
+        });
+        assertThatThrownBy(() -> load("past.calls-at-" + version)).hasMessageContaining("below_horizon");
+    }
+
+    @Test
+    void aCallerSeesOnlyWhatItsOwnCredentialAllows() throws IOException {
+        create("open.calls", "");
+        create("secret.calls", "");
+        load("secret.calls");
+        Grant grant = new Grant("ana", Privilege.READ, new Scope("open"));
+        try (RESTCatalog ana = connect(Map.of("token", requireNonNull(cluster.addKey(grant).get(Credentials.CREDENTIAL))));
+                RESTCatalog stranger = connect(Map.of("token", "fedcat_key_guess"));
+                RESTCatalog nobody = connect(Map.of())) {
+            TableIdentifier open = TableIdentifier.parse("open.calls");
+            assertThat(ana.listNamespaces()).containsExactly(Namespace.of("open"));
+            assertThat(ana.listTables(Namespace.of("open"))).containsExactly(open);
+            assertThat(ana.loadTable(open).schema().columns()).hasSize(2);
+            assertThatThrownBy(() -> ana.loadTable(TableIdentifier.parse("secret.calls"))).isInstanceOf(ForbiddenException.class);
+            assertThatThrownBy(() -> stranger.loadTable(open)).isInstanceOf(NotAuthorizedException.class);
+            assertThatThrownBy(() -> nobody.loadTable(open)).isInstanceOf(NotAuthorizedException.class);
+
+            client.submit(ChangeAccess.removeGrants(grant)).join().orThrow();
+            assertThatThrownBy(() -> ana.loadTable(open)).isInstanceOf(ForbiddenException.class);
+        }
+    }
+
+    @Test
+    void whatIsMissingIsNotFoundAndWritesAreRefused() throws IOException {
+        create("fixed.calls", "");
+        assertThat(iceberg.namespaceExists(Namespace.of("fixed"))).isTrue();
+        assertThat(iceberg.namespaceExists(Namespace.of("fixed", "calls"))).isFalse();
+        assertThat(iceberg.listNamespaces(Namespace.of("fixed"))).isEmpty();
+        assertThat(iceberg.loadNamespaceMetadata(Namespace.of("fixed"))).isEmpty();
+        assertThat(iceberg.tableExists(TableIdentifier.parse("fixed.calls"))).isTrue();
+        assertThat(iceberg.tableExists(TableIdentifier.parse("fixed.other"))).isFalse();
+        assertThatThrownBy(() -> load("fixed.other")).isInstanceOf(NoSuchTableException.class);
+        assertThatThrownBy(() -> iceberg.listTables(Namespace.of("none"))).isInstanceOf(NoSuchNamespaceException.class);
+        assertThat(load("fixed.calls.snapshots").name()).endsWith("snapshots");
+
+        assertThatThrownBy(() -> iceberg.dropTable(TableIdentifier.parse("fixed.calls"))).hasMessageContaining("does not support");
+        assertThatThrownBy(() -> load("fixed.calls").updateProperties().set("a", "b").commit()).hasMessageContaining("does not support");
+        assertThat(load("fixed.calls").location()).as("where an engine would remove orphans").satisfies(at -> assertThat(Path.of(at)).doesNotExist());
+    }
+
+    @Test
+    void anAttachedTableIsShownOnlyIfItsFieldIdsCannotMislead() throws IOException, SQLException {
+        // Its port has the field id 1, and its id has 2.
+        String theirs = IcebergTables.partitionedByPort(dir.resolve("warehouse"));
+        create("attached.same", ", field_offset: 2, mapping: {id: '2', port: '1'}");
+        run("table attach-iceberg attached.same", theirs).text();
+        ingest("attached.same", 3);
+        run("schema add-column attached.same note string").text();
+        assertThat(rows("attached.same")).containsExactly("1 Santos null", "2 Durban null", "3 p3 null");
+        assertThat(files(load("attached.same").newScan().filter(Expressions.equal("port", "Durban")))).anyMatch(file -> file.toString().contains("port=Durban"));
+
+        create("attached.swapped", "");
+        run("table attach-iceberg attached.swapped", theirs).text();
+        assertThatThrownBy(() -> load("attached.swapped")).hasMessageContaining("one field id in all file stores");
+
+        // The column is to be null in the attached rows, but an engine would find their ports under its id.
+        create("attached.hidden", ", field_offset: 2, mapping: {id: '2', port: '1'}");
+        run("table attach-iceberg attached.hidden --absent port", theirs).text();
+        assertThatThrownBy(() -> load("attached.hidden")).hasMessageContaining("one field id in all file stores");
+    }
+
+    @Test
+    void withoutAMajorityEvenAnUnchangedTableIsUnavailable() throws IOException {
+        create("split.calls", "");
+        ingest("split.calls", 1);
+        List<LocalNode> majority = cluster.followers();
+        try (RESTCatalog impatient = connect(Map.of("token", operatorSecret(), "rest.client.max-retries", "1"))) {
+            load("split.calls");
+            majority.forEach(LocalNode::freeze);
+            assertThatThrownBy(() -> impatient.loadTable(TableIdentifier.parse("split.calls")))
+                    .isInstanceOf(ServiceUnavailableException.class);
+        } finally {
+            majority.forEach(LocalNode::thaw);
+        }
+        cluster.awaitServing();
+        assertThat(rows("split.calls")).containsExactly("1 p1");
+    }
+
+    @Test
+    void itStaysOffTheNetworkWithoutSecurity() {
+        run("iceberg-rest --host 0.0.0.0").assertFailed(ExitCode.FAILED, "in the clear");
+        Run.of("--catalog http://127.0.0.1:1 iceberg-rest --host 0.0.0.0").assertFailed(ExitCode.FAILED, "has no security");
+    }
+
+    private static RESTCatalog connect(Map<String, String> settings) {
+        Map<String, String> all = new HashMap<>(settings);
+        all.put("uri", front.url());
+        if (settings.containsKey("token")) {
+            // Iceberg would assume both, with a warning.
+            all.put("rest.auth.type", "oauth2");
+            all.put("oauth2-server-uri", front.url() + "/v1/oauth/tokens");
+        }
+        all.put("io-impl", IcebergTables.Disk.class.getName());
+        all.put("rest.client.tls.configurer-impl", TrustTheCluster.class.getName());
+        RESTCatalog catalog = new RESTCatalog();
+        catalog.initialize("fedcat", all);
+        return catalog;
+    }
+
+    private static Table load(String name) {
+        return iceberg.loadTable(TableIdentifier.parse(name));
+    }
+
+    /** Opens a snapshot again from its files alone. */
+    private static Table reopen(Table loaded) {
+        return new BaseTable(new StaticTableOperations(metadataFile(loaded), loaded.io()), loaded.name());
+    }
+
+    private static String metadataFile(Table table) {
+        return ((HasTableOperations) table).operations().current().metadataFileLocation();
+    }
+
+    /** The files that Iceberg plans, whose sizes must be exact. */
+    private static List<Path> files(TableScan scan) throws IOException {
+        List<Path> files = new ArrayList<>();
+        try (CloseableIterable<FileScanTask> tasks = scan.planFiles()) {
+            for (FileScanTask task : tasks) {
+                Path file = Path.of(task.file().location().replaceFirst("^file:", ""));
+                assertThat(file).hasSize(task.file().fileSizeInBytes());
+                files.add(file);
+            }
+        }
+        return files;
+    }
+
+    private static List<String> rows(String table) throws IOException {
+        return rows(load(table));
+    }
+
+    /** Each row as its values between spaces. The columns are found by their field ids, as an engine would. */
+    private static List<String> rows(Table table) throws IOException {
+        List<String> rows = new ArrayList<>();
+        String fields = table.schema().columns().stream()
+                .map(field -> "%s: {name: '%s', type: 'VARCHAR', default_value: NULL}".formatted(field.fieldId(), field.name()))
+                .collect(joining(", "));
+        try (Connection duckdb = DriverManager.getConnection("jdbc:duckdb:");
+                Statement sql = duckdb.createStatement()) {
+            for (Path file : files(table.newScan())) {
+                ResultSet result = sql.executeQuery(
+                        "SELECT concat_ws(' ', UNPACK(coalesce(COLUMNS(*), 'null'))) FROM read_parquet('%s', hive_partitioning = false, schema = MAP {%s})"
+                                .formatted(file, fields));
+                while (result.next()) {
+                    rows.add(result.getString(1));
+                }
+            }
+        } catch (SQLException e) {
+            throw new IOException(e);
+        }
+        return rows.stream().sorted().toList();
+    }
+
+    private static void create(String table, String fileStoreOptions) throws IOException {
+        Path definition = Files.writeString(dir.resolve(table + ".yaml"), """
+                table: %s
+                columns: %s
+                sources:
+                  - {name: log, kind: log, lanes: 2, location: log}
+                  - {name: rows, kind: rows, lanes: 2, location: rows}
+                  - {name: files, kind: files, location: files%s}
+                """.formatted(table, COLUMNS, fileStoreOptions));
+        run("table create -f", definition, "--store-dir", dir.resolve(table)).text();
+    }
+
+    private static io.fedcat.model.table.Table cut(String table) {
+        return client.cut(TableName.parse(table)).join().table();
+    }
+
+    private static void ingest(String table, Integer... ids) {
+        new Ingester(WorkerContext.of(client, STORES, TableName.parse(table), "test"), "log")
+                .write(Stream.of(ids).map(id -> Map.of("id", id, "port", "p" + id)).toList());
+    }
+
+    private static void move(String table, String from, String to) {
+        run("mover %s --from %s --to %s --leave 0s --once".formatted(table, from, to)).text();
+    }
+
+    private static Run run(String line, Object... more) {
+        return Run.of("--catalog %s %s %s".formatted(cluster.catalogUrl(), asOperator(), line), more);
+    }
+
+    private static String asOperator() {
+        return "--ca-file %s --credential-file %s".formatted(keyring.authority(), keyring.operatorSecret());
+    }
+
+    private static String operatorSecret() throws IOException {
+        return Files.readString(keyring.operatorSecret()).strip();
+    }
+}

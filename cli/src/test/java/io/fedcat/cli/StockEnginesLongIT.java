@@ -1,0 +1,214 @@
+package io.fedcat.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.fedcat.client.FedcatClient;
+import io.fedcat.local.LocalCluster;
+import io.fedcat.local.net.Port;
+import io.fedcat.local.stores.S3Server;
+import io.fedcat.local.stores.StoreServers;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.StoreSettings;
+import io.fedcat.stores.Stores;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Spark 4.1, Spark 3.5, Flink and, if there is a JDK 25, Trino read one table on S3 through the front, with their own Iceberg
+ * connectors. Meanwhile its rows move and are corrected, its columns change, and the catalog's leader and the front are killed.
+ */
+@Timeout(value = 900, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@SuppressWarnings("NullAway.Init") // The test begins by filling the fields.
+class StockEnginesLongIT {
+    private static final String TABLE = "fedcat." + MovingTable.NAME;
+
+    private final ExecutorService threads = Executors.newCachedThreadPool();
+    private final List<StockEngine> engines = new ArrayList<>();
+    private MovingTable table;
+    private Future<?> steps;
+    private volatile boolean stopped;
+
+    @Test
+    void everyEngineSeesEveryRowOnce(@TempDir Path dir) throws Exception {
+        try (LocalCluster cluster = LocalCluster.in(dir.resolve("cluster")).nodes(3).heap("256m").start();
+                FedcatClient client = FedcatClient.connect(cluster.clientOptions().withTimeout(Duration.ofMinutes(1)));
+                S3Server s3 = new S3Server(dir.resolve("s3"));
+                Port trinoPort = Port.reserveAny()) {
+            s3.start();
+            Path settings = StoreServers.of(s3).writeSettings(dir);
+            try (Stores stores = new Stores(StoreSettings.read(settings));
+                    Front front = new Front(cluster, "", "-Xmx1g", "-D" + StoreSettings.PROPERTY + "=" + settings)) {
+                table = new MovingTable(client, stores, dir, s3.location() + "/moves");
+                Map<String, String> catalog = new HashMap<>(s3.settings());
+                catalog.put("uri", front.url());
+                startEngines(cluster, dir, catalog, trinoPort);
+                steps = threads.submit(() -> {
+                    while (!stopped) {
+                        table.step();
+                        Thread.sleep(200);
+                    }
+                    return null;
+                });
+                readWhileEverythingHappens(cluster, front);
+                stopped = true;
+                steps.get();
+            }
+        } finally {
+            stopped = true;
+            engines.forEach(engine -> engine.process().destroyForcibly().onExit().join());
+            threads.shutdownNow();
+        }
+    }
+
+    private void readWhileEverythingHappens(LocalCluster cluster, Front front) throws Exception {
+        awaitSteps(8);
+        onAll(this::checkEveryValue);
+        Table early = table.cut();
+        assertThat(early.source("files").files().snapshot()).as("a folded snapshot").isNotNull();
+        long earlyRows = Long.parseLong(engines.get(0).run("SELECT count(*) FROM " + at(early)));
+
+        table.swapNames();
+        table.widen();
+        table.dropAndAddLabel();
+        // At first the log and the row store have rows from before the changes, and then the files have rows from after them.
+        onAll(this::checkEveryValue);
+        awaitSteps(6);
+        onAll(this::checkEveryValue);
+        onAll(this::checkWhatStatisticsAnswer);
+
+        List<Future<?>> duringFailover = startOnAll(this::checkEveryValue);
+        cluster.leader().kill();
+        awaitAll(duringFailover);
+        awaitSteps(1);
+
+        List<Future<?>> duringRestart = startOnAll(engine -> {
+            try {
+                checkEveryValue(engine);
+            } catch (StockEngine.QueryFailed withoutAFront) {
+                // A query may fail while there is no front. It may not be wrong.
+            }
+        });
+        front.killAndRestart();
+        awaitAll(duringRestart);
+        onAll(this::checkEveryValue);
+
+        onAll(engine -> assertThat(numbers(engine.run("SELECT count(label), sum(ahead) FROM " + at(early))))
+                .as("%s at an earlier version, under the schema of that time", engine)
+                .isEqualTo(numbers(earlyRows, sumBelow(earlyRows))));
+        onAll(engine -> assertThatThrownBy(() -> engine.run("DROP TABLE " + TABLE))
+                .as("a write by %s", engine)
+                .isInstanceOf(StockEngine.QueryFailed.class));
+        onAll(this::checkWhatStatisticsAnswer);
+    }
+
+    private void checkEveryValue(StockEngine engine) {
+        long savedRows = table.rows();
+        long savedCorrections = table.corrected();
+        List<BigDecimal> answer = numbers(engine.run("""
+                SELECT count(*), sum(CASE WHEN note = 'corrected' THEN 1 ELSE 0 END),
+                       count(DISTINCT id), max(id), sum(ahead), sum(behind), sum(small), sum(rough), sum(price),
+                       count(DISTINCT sent), count(label)
+                FROM\s""" + TABLE));
+        long rows = answer.get(0).longValueExact();
+        long ids = sumBelow(rows);
+        assertThat(rows).as("the rows that %s saw", engine).isGreaterThanOrEqualTo(savedRows);
+        assertThat(answer.get(1).longValueExact()).as("the corrections that %s saw", engine).isGreaterThanOrEqualTo(savedCorrections);
+        assertThat(answer.subList(2, answer.size()))
+                .as("what %s made of %s rows", engine, rows)
+                .isEqualTo(numbers(
+                        rows,
+                        rows - 1,
+                        table.sign() * ids,
+                        -table.sign() * ids,
+                        ids + MovingTable.WIDE * Math.max(0, rows - table.widenedAt()),
+                        rows * 0.5,
+                        ids + rows * 0.25,
+                        rows,
+                        rows - table.labelledFrom()));
+    }
+
+    /** Engines skip files by the manifests' bounds, and Spark answers the first query from the manifests alone. */
+    private void checkWhatStatisticsAnswer(StockEngine engine) {
+        long saved = table.rows();
+        List<BigDecimal> answer = numbers(engine.run("SELECT count(*), min(id), max(id), max(small) FROM " + TABLE));
+        long rows = answer.get(0).longValueExact();
+        assertThat(rows).as("the rows that %s counted", engine).isGreaterThanOrEqualTo(saved);
+        assertThat(answer).as("%s", engine).isEqualTo(numbers(rows, 0, rows - 1, MovingTable.WIDE + rows - 1));
+
+        long newest = table.rows() - 1;
+        assertThat(engine.run("SELECT id FROM %s WHERE small = 7 OR price = 9.25 OR small = %s ORDER BY id".formatted(TABLE, MovingTable.WIDE + newest)))
+                .as("%s", engine)
+                .isEqualTo("7;9;" + newest);
+    }
+
+    private void startEngines(LocalCluster cluster, Path dir, Map<String, String> catalog, Port trinoPort) throws Exception {
+        List<Callable<StockEngine>> starts = new ArrayList<>(List.of(
+                () -> StockEngine.spark("iceberg-spark", cluster, dir.resolve("spark4"), catalog),
+                () -> StockEngine.spark("iceberg-spark3", cluster, dir.resolve("spark3"), catalog),
+                () -> StockEngine.flink(cluster, dir.resolve("flink"), catalog)));
+        String jdk = System.getenv("JAVA25_HOME");
+        if (jdk != null) {
+            starts.add(() -> new StockTrino(Path.of(jdk), trinoPort, cluster, dir.resolve("trino"), catalog));
+        }
+        for (Future<StockEngine> started : threads.invokeAll(starts)) {
+            engines.add(started.get());
+        }
+        onAll(engine -> assertThat(engine.run("SELECT count(*) FROM " + TABLE)).as("%s on an empty table", engine).isEqualTo("0"));
+    }
+
+    private void awaitSteps(int count) throws ExecutionException, InterruptedException {
+        long wanted = table.rows() + (long) count * MovingTable.BATCH;
+        await().atMost(Duration.ofMinutes(3)).until(() -> table.rows() >= wanted || steps.isDone());
+        if (steps.isDone()) {
+            steps.get();
+        }
+    }
+
+    private void onAll(Consumer<StockEngine> check) throws ExecutionException, InterruptedException {
+        awaitAll(startOnAll(check));
+    }
+
+    private List<Future<?>> startOnAll(Consumer<StockEngine> check) {
+        return engines.stream().<Future<?>>map(engine -> threads.submit(() -> check.accept(engine))).toList();
+    }
+
+    private static void awaitAll(List<Future<?>> checks) throws ExecutionException, InterruptedException {
+        for (Future<?> check : checks) {
+            check.get();
+        }
+    }
+
+    private static String at(Table version) {
+        return "fedcat.%s.`%s-at-%s`".formatted(version.name().namespace(), version.name().name(), version.changedAt());
+    }
+
+    private static long sumBelow(long rows) {
+        return rows * (rows - 1) / 2;
+    }
+
+    private static List<BigDecimal> numbers(String row) {
+        return numbers((Object[]) row.split(",", -1));
+    }
+
+    private static List<BigDecimal> numbers(Object... values) {
+        return Stream.of(values).map(value -> new BigDecimal(value.toString()).stripTrailingZeros()).toList();
+    }
+}
