@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.fedcat.client.FedcatClient;
+import io.fedcat.local.Directories;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.local.net.Port;
 import io.fedcat.local.stores.S3Server;
@@ -75,6 +76,8 @@ class StockEnginesLongIT {
             stopped = true;
             engines.forEach(engine -> engine.process().destroyForcibly().onExit().join());
             threads.shutdownNow();
+            // JUnit would warn of each link to a jar.
+            Directories.delete(dir.resolve("trino"));
         }
     }
 
