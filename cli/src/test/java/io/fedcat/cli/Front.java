@@ -42,7 +42,9 @@ final class Front implements AutoCloseable {
         String line = "iceberg-rest --port " + port.number() + " " + options;
         FedcatProcess started = new FedcatProcess(cluster, line.strip(), jvmFlags);
         await().atMost(Duration.ofMinutes(2))
-                .failFast(() -> assertThat(started.handle().isAlive()).as(started.output()).isTrue())
+                .failFast(() -> assertThat(started.handle().isAlive())
+                        .as(started.output())
+                        .isTrue())
                 .until(() -> started.output().contains(url()));
         return started;
     }

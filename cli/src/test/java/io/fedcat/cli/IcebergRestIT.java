@@ -96,7 +96,8 @@ class IcebergRestIT {
             try (InputStream pem = Files.newInputStream(keyring.authority())) {
                 KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
                 trusted.load(null, null);
-                trusted.setCertificateEntry("ca", CertificateFactory.getInstance("X.509").generateCertificate(pem));
+                trusted.setCertificateEntry(
+                        "ca", CertificateFactory.getInstance("X.509").generateCertificate(pem));
                 TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
                 trust.init(trusted);
                 SSLContext context = SSLContext.getInstance("TLS");
@@ -110,14 +111,20 @@ class IcebergRestIT {
 
     @BeforeAll
     static void start() throws IOException {
-        cluster = LocalCluster.in(dir.resolve("cluster")).nodes(3).heap("256m").secured().retention(Duration.ofSeconds(2)).start();
+        cluster = LocalCluster.in(dir.resolve("cluster"))
+                .nodes(3)
+                .heap("256m")
+                .secured()
+                .retention(Duration.ofSeconds(2))
+                .start();
         keyring = cluster.keyring().orElseThrow();
         client = FedcatClient.connect(cluster.clientOptions().withTimeout(Duration.ofMinutes(1)));
         SecurityConfig tls = keyring.certify("fronts", Member.parse("front@" + Port.HOST + ":1:2"));
         // The front is given the operator's key, to show that it never lends a credential of its own to a caller.
         front = new Front(
                 cluster,
-                "--timeout 5s --certificate %s --private-key %s %s".formatted(tls.certificate(), tls.privateKey(), asOperator()),
+                "--timeout 5s --certificate %s --private-key %s %s"
+                        .formatted(tls.certificate(), tls.privateKey(), asOperator()),
                 "-Xmx512m",
                 "-XX:TieredStopAtLevel=1");
         iceberg = connect(Map.of("token", operatorSecret()));
@@ -147,7 +154,8 @@ class IcebergRestIT {
         assertThat(rows("port.calls")).containsExactly("1 p1", "2 p2", "3 p3", "4 p4", "5 p5", "6 p6");
 
         Table table = load("port.calls");
-        assertThat(table.currentSnapshot().snapshotId()).isEqualTo(cut("port.calls").changedAt());
+        assertThat(table.currentSnapshot().snapshotId())
+                .isEqualTo(cut("port.calls").changedAt());
         assertThat(table.currentSnapshot().summary()).containsEntry("total-records", "6");
         assertThat(files(table.newScan().filter(Expressions.equal("id", 6L)))).hasSize(1);
         assertThat(Path.of(metadataFile(table))).exists();
@@ -156,8 +164,11 @@ class IcebergRestIT {
         run("correct port.calls --key id=4 --delete").text();
         run("schema rename-column port.calls port harbour").text();
         run("schema add-column port.calls port string").text();
-        assertThat(rows("port.calls")).containsExactly("1 p1 null", "2 p2 null", "3 Busan null", "5 p5 null", "6 p6 null");
-        assertThat(load("port.calls").schema().columns()).extracting(field -> field.name()).containsExactly("id", "harbour", "port");
+        assertThat(rows("port.calls"))
+                .containsExactly("1 p1 null", "2 p2 null", "3 Busan null", "5 p5 null", "6 p6 null");
+        assertThat(load("port.calls").schema().columns())
+                .extracting(field -> field.name())
+                .containsExactly("id", "harbour", "port");
         assertThat(rows(table)).as("the earlier snapshot").hasSize(6).contains("3 p3");
     }
 
@@ -176,7 +187,8 @@ class IcebergRestIT {
         };
         ExecutorService threads = Executors.newCachedThreadPool();
         try {
-            List<Future<Void>> readers = Stream.generate(() -> threads.submit(reader)).limit(4).toList();
+            List<Future<Void>> readers =
+                    Stream.generate(() -> threads.submit(reader)).limit(4).toList();
             for (int id = 1; id <= total; id++) {
                 ingest("busy.calls", id);
                 saved.set(id);
@@ -189,7 +201,10 @@ class IcebergRestIT {
         }
         assertThat(rows("busy.calls")).hasSize(total).doesNotHaveDuplicates();
         // Only a snapshot that has grown old between two loads is written again.
-        assertThat(Stream.generate(() -> metadataFile(load("busy.calls"))).limit(20).distinct()).hasSizeLessThan(4);
+        assertThat(Stream.generate(() -> metadataFile(load("busy.calls")))
+                        .limit(20)
+                        .distinct())
+                .hasSizeLessThan(4);
     }
 
     @Test
@@ -210,16 +225,21 @@ class IcebergRestIT {
         // This is the table's collector, without the two minutes that it waits before it considers a file.
         TableName name = TableName.parse("past.calls");
         io.fedcat.model.table.Table table = cut("past.calls");
-        CacheCollector collector = new CacheCollector(STORES.files(table, table.source("files")).cache(), Duration.ZERO);
+        CacheCollector collector =
+                new CacheCollector(STORES.files(table, table.source("files")).cache(), Duration.ZERO);
         Runnable collect = () -> collector.collect(() -> client.retention(name).join());
         collect.run();
         collect.run();
         ingest("past.calls", 3);
-        await().atMost(Duration.ofMinutes(1)).until(() -> client.retention(name).join().horizon() == version);
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> client.retention(name).join().horizon() == version);
         collect.run();
         assertThat(rows(reopen(old))).containsExactly("1 p1");
 
-        client.pins().join().pins().forEach(pin -> client.submit(new ReleasePin(pin.name())).join().orThrow());
+        client.pins()
+                .join()
+                .pins()
+                .forEach(pin -> client.submit(new ReleasePin(pin.name())).join().orThrow());
         await().atMost(Duration.ofMinutes(1)).untilAsserted(() -> {
             collect.run();
             assertThat(Path.of(metadataFile(old))).doesNotExist();
@@ -234,14 +254,16 @@ class IcebergRestIT {
         create("secret.calls", "");
         load("secret.calls");
         Grant grant = new Grant("ana", Privilege.READ, new Scope("open"));
-        try (RESTCatalog ana = connect(Map.of("token", requireNonNull(cluster.addKey(grant).get(Credentials.CREDENTIAL))));
+        try (RESTCatalog ana = connect(
+                        Map.of("token", requireNonNull(cluster.addKey(grant).get(Credentials.CREDENTIAL))));
                 RESTCatalog stranger = connect(Map.of("token", "fedcat_key_guess"));
                 RESTCatalog nobody = connect(Map.of())) {
             TableIdentifier open = TableIdentifier.parse("open.calls");
             assertThat(ana.listNamespaces()).containsExactly(Namespace.of("open"));
             assertThat(ana.listTables(Namespace.of("open"))).containsExactly(open);
             assertThat(ana.loadTable(open).schema().columns()).hasSize(2);
-            assertThatThrownBy(() -> ana.loadTable(TableIdentifier.parse("secret.calls"))).isInstanceOf(ForbiddenException.class);
+            assertThatThrownBy(() -> ana.loadTable(TableIdentifier.parse("secret.calls")))
+                    .isInstanceOf(ForbiddenException.class);
             assertThatThrownBy(() -> stranger.loadTable(open)).isInstanceOf(NotAuthorizedException.class);
             assertThatThrownBy(() -> nobody.loadTable(open)).isInstanceOf(NotAuthorizedException.class);
 
@@ -263,9 +285,14 @@ class IcebergRestIT {
         assertThatThrownBy(() -> iceberg.listTables(Namespace.of("none"))).isInstanceOf(NoSuchNamespaceException.class);
         assertThat(load("fixed.calls.snapshots").name()).endsWith("snapshots");
 
-        assertThatThrownBy(() -> iceberg.dropTable(TableIdentifier.parse("fixed.calls"))).hasMessageContaining("does not support");
-        assertThatThrownBy(() -> load("fixed.calls").updateProperties().set("a", "b").commit()).hasMessageContaining("does not support");
-        assertThat(load("fixed.calls").location()).as("where an engine would remove orphans").satisfies(at -> assertThat(Path.of(at)).doesNotExist());
+        assertThatThrownBy(() -> iceberg.dropTable(TableIdentifier.parse("fixed.calls")))
+                .hasMessageContaining("does not support");
+        assertThatThrownBy(() ->
+                        load("fixed.calls").updateProperties().set("a", "b").commit())
+                .hasMessageContaining("does not support");
+        assertThat(load("fixed.calls").location())
+                .as("where an engine would remove orphans")
+                .satisfies(at -> assertThat(Path.of(at)).doesNotExist());
     }
 
     @Test
@@ -277,7 +304,8 @@ class IcebergRestIT {
         ingest("attached.same", 3);
         run("schema add-column attached.same note string").text();
         assertThat(rows("attached.same")).containsExactly("1 Santos null", "2 Durban null", "3 p3 null");
-        assertThat(files(load("attached.same").newScan().filter(Expressions.equal("port", "Durban")))).anyMatch(file -> file.toString().contains("port=Durban"));
+        assertThat(files(load("attached.same").newScan().filter(Expressions.equal("port", "Durban"))))
+                .anyMatch(file -> file.toString().contains("port=Durban"));
 
         create("attached.swapped", "");
         run("table attach-iceberg attached.swapped", theirs).text();
@@ -309,7 +337,8 @@ class IcebergRestIT {
     @Test
     void itStaysOffTheNetworkWithoutSecurity() {
         run("iceberg-rest --host 0.0.0.0").assertFailed(ExitCode.FAILED, "in the clear");
-        Run.of("--catalog http://127.0.0.1:1 iceberg-rest --host 0.0.0.0").assertFailed(ExitCode.FAILED, "has no security");
+        Run.of("--catalog http://127.0.0.1:1 iceberg-rest --host 0.0.0.0")
+                .assertFailed(ExitCode.FAILED, "has no security");
     }
 
     private static RESTCatalog connect(Map<String, String> settings) {
@@ -361,7 +390,8 @@ class IcebergRestIT {
     private static List<String> rows(Table table) throws IOException {
         List<String> rows = new ArrayList<>();
         String fields = table.schema().columns().stream()
-                .map(field -> "%s: {name: '%s', type: 'VARCHAR', default_value: NULL}".formatted(field.fieldId(), field.name()))
+                .map(field -> "%s: {name: '%s', type: 'VARCHAR', default_value: NULL}"
+                        .formatted(field.fieldId(), field.name()))
                 .collect(joining(", "));
         try (Connection duckdb = DriverManager.getConnection("jdbc:duckdb:");
                 Statement sql = duckdb.createStatement()) {
@@ -380,7 +410,8 @@ class IcebergRestIT {
     }
 
     private static void create(String table, String fileStoreOptions) throws IOException {
-        Path definition = Files.writeString(dir.resolve(table + ".yaml"), """
+        Path definition =
+                Files.writeString(dir.resolve(table + ".yaml"), """
                 table: %s
                 columns: %s
                 sources:
@@ -397,11 +428,14 @@ class IcebergRestIT {
 
     private static void ingest(String table, Integer... ids) {
         new Ingester(WorkerContext.of(client, STORES, TableName.parse(table), "test"), "log")
-                .write(Stream.of(ids).map(id -> Map.of("id", id, "port", "p" + id)).toList());
+                .write(Stream.of(ids)
+                        .map(id -> Map.of("id", id, "port", "p" + id))
+                        .toList());
     }
 
     private static void move(String table, String from, String to) {
-        run("mover %s --from %s --to %s --leave 0s --once".formatted(table, from, to)).text();
+        run("mover %s --from %s --to %s --leave 0s --once".formatted(table, from, to))
+                .text();
     }
 
     private static Run run(String line, Object... more) {

@@ -54,8 +54,15 @@ final class MovingTable {
     MovingTable(FedcatClient client, Stores stores, Path dir, String files) {
         context = WorkerContext.of(client, stores, NAME, "test");
         List<ColumnSpec> columns = Stream.of(
-                        "id long", "ahead long", "behind long", "small int", "rough float", "price decimal(9,2)",
-                        "sent timestamptz", "note string", "label string")
+                        "id long",
+                        "ahead long",
+                        "behind long",
+                        "small int",
+                        "rough float",
+                        "price decimal(9,2)",
+                        "sent timestamptz",
+                        "note string",
+                        "label string")
                 .map(column -> column.split(" ", -1))
                 .map(words -> new ColumnSpec(words[0], ColumnType.parse(words[1]), words[0].equals("id")))
                 .toList();
@@ -95,7 +102,8 @@ final class MovingTable {
     /** Writes a batch, moves older batches on, corrects a row, and sometimes folds and compacts. */
     synchronized void step() {
         int step = stepTimes.size();
-        new Ingester(context, "log").write(LongStream.range(rows, rows + BATCH).mapToObj(this::row).toList());
+        new Ingester(context, "log")
+                .write(LongStream.range(rows, rows + BATCH).mapToObj(this::row).toList());
         rows += BATCH;
         stepTimes.add(Instant.now());
         move("log", "rows", stepTimes.get(Math.max(0, step - 2)));
@@ -113,7 +121,10 @@ final class MovingTable {
 
     /** Two columns exchange their names, which misleads a reader that goes by name. */
     synchronized void swapNames() {
-        alter(new SchemaEdit.Rename("ahead", "swap"), new SchemaEdit.Rename("behind", "ahead"), new SchemaEdit.Rename("swap", "behind"));
+        alter(
+                new SchemaEdit.Rename("ahead", "swap"),
+                new SchemaEdit.Rename("behind", "ahead"),
+                new SchemaEdit.Rename("swap", "behind"));
         sign = -sign;
     }
 
@@ -137,19 +148,29 @@ final class MovingTable {
 
     private Map<String, Object> row(long id) {
         return Map.of(
-                "id", id,
-                "ahead", sign * id,
-                "behind", -sign * id,
-                "small", id < widenedAt ? id : WIDE + id,
-                "rough", 0.5f,
-                "price", id + ".25",
-                "sent", Instant.parse("2027-01-01T00:00:00Z").plusSeconds(id),
-                "note", "new",
-                "label", "l" + id);
+                "id",
+                id,
+                "ahead",
+                sign * id,
+                "behind",
+                -sign * id,
+                "small",
+                id < widenedAt ? id : WIDE + id,
+                "rough",
+                0.5f,
+                "price",
+                id + ".25",
+                "sent",
+                Instant.parse("2027-01-01T00:00:00Z").plusSeconds(id),
+                "note",
+                "new",
+                "label",
+                "l" + id);
     }
 
     private void move(String from, String to, Instant before) {
-        try (Mover mover = new Mover(context, Route.of(from, to).every(Duration.ZERO).lanesPerHandOff(LANES), InstantSource.fixed(before))) {
+        try (Mover mover = new Mover(
+                context, Route.of(from, to).every(Duration.ZERO).lanesPerHandOff(LANES), InstantSource.fixed(before))) {
             mover.drain();
         }
     }

@@ -33,7 +33,8 @@ abstract class StockEngine {
     StockEngine(String name, LocalCluster cluster, Path home, List<String> command) throws IOException {
         this.name = name;
         this.log = Files.createDirectories(home).resolve("engine.log");
-        ProcessBuilder builder = new ProcessBuilder(command).directory(home.toFile()).redirectError(log.toFile());
+        ProcessBuilder builder =
+                new ProcessBuilder(command).directory(home.toFile()).redirectError(log.toFile());
         builder.environment().put("SPARK_LOCAL_IP", "127.0.0.1");
         builder.environment().put("JAVA_TOOL_OPTIONS", "-XX:ActiveProcessorCount=2 -Djava.io.tmpdir=" + home);
         this.process = builder.start();
@@ -41,7 +42,8 @@ abstract class StockEngine {
     }
 
     /** @param catalog Iceberg's catalog properties */
-    static StockEngine spark(String module, LocalCluster cluster, Path home, Map<String, String> catalog) throws IOException {
+    static StockEngine spark(String module, LocalCluster cluster, Path home, Map<String, String> catalog)
+            throws IOException {
         List<String> options = new ArrayList<>(List.of(
                 "--add-opens=java.base/sun.nio.ch=ALL-UNNAMED",
                 "--add-opens=java.base/sun.util.calendar=ALL-UNNAMED",
@@ -58,11 +60,16 @@ abstract class StockEngine {
 
     static StockEngine flink(LocalCluster cluster, Path home, Map<String, String> catalog) throws IOException {
         StockEngine flink = new Job(
-                "iceberg-flink", cluster, home, List.of("--add-opens=java.base/java.util=ALL-UNNAMED"), "FlinkSqlLines.java");
-        flink.run("CREATE CATALOG fedcat WITH ('type' = 'iceberg', 'catalog-type' = 'rest', 'cache-enabled' = 'false', %s)"
-                .formatted(catalog.entrySet().stream()
-                        .map(entry -> "'%s' = '%s'".formatted(entry.getKey(), entry.getValue()))
-                        .collect(joining(", "))));
+                "iceberg-flink",
+                cluster,
+                home,
+                List.of("--add-opens=java.base/java.util=ALL-UNNAMED"),
+                "FlinkSqlLines.java");
+        flink.run(
+                "CREATE CATALOG fedcat WITH ('type' = 'iceberg', 'catalog-type' = 'rest', 'cache-enabled' = 'false', %s)"
+                        .formatted(catalog.entrySet().stream()
+                                .map(entry -> "'%s' = '%s'".formatted(entry.getKey(), entry.getValue()))
+                                .collect(joining(", "))));
         return flink;
     }
 
@@ -111,7 +118,10 @@ abstract class StockEngine {
         private static List<String> command(String module, List<String> options, String source) throws IOException {
             List<String> command = new ArrayList<>(List.of(Jvm.JAVA.toString(), "-Xmx1g", "-XX:TieredStopAtLevel=1"));
             command.addAll(options);
-            command.addAll(List.of("-cp", classPathOf(module), Path.of("src/test/resources", source).toAbsolutePath().toString()));
+            command.addAll(List.of(
+                    "-cp",
+                    classPathOf(module),
+                    Path.of("src/test/resources", source).toAbsolutePath().toString()));
             return command;
         }
     }

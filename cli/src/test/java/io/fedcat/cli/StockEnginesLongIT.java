@@ -13,7 +13,6 @@ import io.fedcat.local.stores.StoreServers;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
-import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -49,8 +48,12 @@ class StockEnginesLongIT {
 
     @Test
     void everyEngineSeesEveryRowOnce(@TempDir Path dir) throws Exception {
-        try (LocalCluster cluster = LocalCluster.in(dir.resolve("cluster")).nodes(3).heap("256m").start();
-                FedcatClient client = FedcatClient.connect(cluster.clientOptions().withTimeout(Duration.ofMinutes(1)));
+        try (LocalCluster cluster = LocalCluster.in(dir.resolve("cluster"))
+                        .nodes(3)
+                        .heap("256m")
+                        .start();
+                FedcatClient client =
+                        FedcatClient.connect(cluster.clientOptions().withTimeout(Duration.ofMinutes(1)));
                 S3Server s3 = new S3Server(dir.resolve("s3"));
                 Port trinoPort = Port.reserveAny()) {
             s3.start();
@@ -74,7 +77,8 @@ class StockEnginesLongIT {
             }
         } finally {
             stopped = true;
-            engines.forEach(engine -> engine.process().destroyForcibly().onExit().join());
+            engines.forEach(
+                    engine -> engine.process().destroyForcibly().onExit().join());
             threads.shutdownNow();
             // JUnit would warn of each link to a jar.
             Directories.delete(dir.resolve("trino"));
@@ -85,13 +89,16 @@ class StockEnginesLongIT {
         awaitSteps(8);
         onAll(this::checkEveryValue);
         Table early = table.cut();
-        assertThat(early.source("files").files().snapshot()).as("a folded snapshot").isNotNull();
+        assertThat(early.source("files").files().snapshot())
+                .as("a folded snapshot")
+                .isNotNull();
         long earlyRows = Long.parseLong(engines.get(0).run("SELECT count(*) FROM " + at(early)));
 
         table.swapNames();
         table.widen();
         table.dropAndAddLabel();
-        // At first the log and the row store have rows from before the changes, and then the files have rows from after them.
+        // At first the log and the row store have rows from before the changes, and then the files have rows from after
+        // them.
         onAll(this::checkEveryValue);
         awaitSteps(6);
         onAll(this::checkEveryValue);
@@ -133,7 +140,9 @@ class StockEnginesLongIT {
         long rows = answer.get(0).longValueExact();
         long ids = sumBelow(rows);
         assertThat(rows).as("the rows that %s saw", engine).isGreaterThanOrEqualTo(savedRows);
-        assertThat(answer.get(1).longValueExact()).as("the corrections that %s saw", engine).isGreaterThanOrEqualTo(savedCorrections);
+        assertThat(answer.get(1).longValueExact())
+                .as("the corrections that %s saw", engine)
+                .isGreaterThanOrEqualTo(savedCorrections);
         assertThat(answer.subList(2, answer.size()))
                 .as("what %s made of %s rows", engine, rows)
                 .isEqualTo(numbers(
@@ -157,12 +166,14 @@ class StockEnginesLongIT {
         assertThat(answer).as("%s", engine).isEqualTo(numbers(rows, 0, rows - 1, MovingTable.WIDE + rows - 1));
 
         long newest = table.rows() - 1;
-        assertThat(engine.run("SELECT id FROM %s WHERE small = 7 OR price = 9.25 OR small = %s ORDER BY id".formatted(TABLE, MovingTable.WIDE + newest)))
+        assertThat(engine.run("SELECT id FROM %s WHERE small = 7 OR price = 9.25 OR small = %s ORDER BY id"
+                        .formatted(TABLE, MovingTable.WIDE + newest)))
                 .as("%s", engine)
                 .isEqualTo("7;9;" + newest);
     }
 
-    private void startEngines(LocalCluster cluster, Path dir, Map<String, String> catalog, Port trinoPort) throws Exception {
+    private void startEngines(LocalCluster cluster, Path dir, Map<String, String> catalog, Port trinoPort)
+            throws Exception {
         List<Callable<StockEngine>> starts = new ArrayList<>(List.of(
                 () -> StockEngine.spark("iceberg-spark", cluster, dir.resolve("spark4"), catalog),
                 () -> StockEngine.spark("iceberg-spark3", cluster, dir.resolve("spark3"), catalog),
@@ -174,7 +185,9 @@ class StockEnginesLongIT {
         for (Future<StockEngine> started : threads.invokeAll(starts)) {
             engines.add(started.get());
         }
-        onAll(engine -> assertThat(engine.run("SELECT count(*) FROM " + TABLE)).as("%s on an empty table", engine).isEqualTo("0"));
+        onAll(engine -> assertThat(engine.run("SELECT count(*) FROM " + TABLE))
+                .as("%s on an empty table", engine)
+                .isEqualTo("0"));
     }
 
     private void awaitSteps(int count) throws ExecutionException, InterruptedException {
@@ -190,7 +203,9 @@ class StockEnginesLongIT {
     }
 
     private List<Future<?>> startOnAll(Consumer<StockEngine> check) {
-        return engines.stream().<Future<?>>map(engine -> threads.submit(() -> check.accept(engine))).toList();
+        return engines.stream()
+                .<Future<?>>map(engine -> threads.submit(() -> check.accept(engine)))
+                .toList();
     }
 
     private static void awaitAll(List<Future<?>> checks) throws ExecutionException, InterruptedException {
@@ -200,7 +215,8 @@ class StockEnginesLongIT {
     }
 
     private static String at(Table version) {
-        return "fedcat.%s.`%s-at-%s`".formatted(version.name().namespace(), version.name().name(), version.changedAt());
+        return "fedcat.%s.`%s-at-%s`"
+                .formatted(version.name().namespace(), version.name().name(), version.changedAt());
     }
 
     private static long sumBelow(long rows) {
@@ -212,6 +228,8 @@ class StockEnginesLongIT {
     }
 
     private static List<BigDecimal> numbers(Object... values) {
-        return Stream.of(values).map(value -> new BigDecimal(value.toString()).stripTrailingZeros()).toList();
+        return Stream.of(values)
+                .map(value -> new BigDecimal(value.toString()).stripTrailingZeros())
+                .toList();
     }
 }

@@ -29,14 +29,18 @@ final class StockTrino extends StockEngine {
         this.port = port;
         await("Trino")
                 .atMost(Duration.ofMinutes(4))
-                .failFast(() -> assertThat(process().isAlive()).as(Files.readString(log)).isTrue())
+                .failFast(() -> assertThat(process().isAlive())
+                        .as(Files.readString(log))
+                        .isTrue())
                 .ignoreException(QueryFailed.class)
-                .until(() -> run("SELECT count(*) FROM system.runtime.nodes WHERE state = 'active'").equals("1"));
+                .until(() -> run("SELECT count(*) FROM system.runtime.nodes WHERE state = 'active'")
+                        .equals("1"));
     }
 
     @Override
     String run(String sql) {
-        try (Connection connection = DriverManager.getConnection("jdbc:trino://%s:%s?user=test&timezone=UTC".formatted(Port.HOST, port.number()));
+        try (Connection connection = DriverManager.getConnection(
+                        "jdbc:trino://%s:%s?user=test&timezone=UTC".formatted(Port.HOST, port.number()));
                 Statement statement = connection.createStatement()) {
             StringJoiner rows = new StringJoiner(";");
             ResultSet result = statement.execute(sql.replace('`', '"')) ? statement.getResultSet() : null;
@@ -54,10 +58,13 @@ final class StockTrino extends StockEngine {
     }
 
     /** Lays out Trino's directory, and returns the command that starts it there. */
-    private static List<String> install(Path jdk, Port port, Path home, Map<String, String> catalog) throws IOException {
+    private static List<String> install(Path jdk, Port port, Path home, Map<String, String> catalog)
+            throws IOException {
         // Maven has the connector's jars, but not the plugin that they make.
         Path plugin = home.resolve("plugin/iceberg");
-        write(plugin.resolve("services/META-INF/services/io.trino.spi.Plugin"), "io.trino.plugin.iceberg.IcebergPlugin");
+        write(
+                plugin.resolve("services/META-INF/services/io.trino.spi.Plugin"),
+                "io.trino.plugin.iceberg.IcebergPlugin");
         String[] jars = classPathOf("iceberg-trino").split(File.pathSeparator, -1);
         for (int i = 0; i < jars.length; i++) {
             Files.createSymbolicLink(plugin.resolve(1000 + i + ".jar"), Path.of(jars[i]));
@@ -73,11 +80,11 @@ final class StockTrino extends StockEngine {
                 s3.aws-access-key=%s
                 s3.aws-secret-key=%s
                 """.formatted(
-                catalog.get("uri"),
-                catalog.get("s3.endpoint"),
-                catalog.get("client.region"),
-                catalog.get("s3.access-key-id"),
-                catalog.get("s3.secret-access-key")));
+                        catalog.get("uri"),
+                        catalog.get("s3.endpoint"),
+                        catalog.get("client.region"),
+                        catalog.get("s3.access-key-id"),
+                        catalog.get("s3.secret-access-key")));
         Path config = write(home.resolve("etc/config.properties"), """
                 node.environment=test
                 node.bind-ip=127.0.0.1

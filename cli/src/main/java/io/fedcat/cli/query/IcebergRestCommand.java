@@ -35,7 +35,9 @@ public final class IcebergRestCommand extends CatalogCommand implements Callable
     @Nullable
     Path privateKey;
 
-    @Option(names = "--unsecured", description = "Listen beyond loopback without TLS, or for a catalog without security.")
+    @Option(
+            names = "--unsecured",
+            description = "Listen beyond loopback without TLS, or for a catalog without security.")
     boolean unsecured;
 
     @Override

@@ -38,7 +38,8 @@ final class Caller implements AutoCloseable {
     /** Takes a fresh cut of the table, or a cut at the version that its name gives. Either is pinned. */
     CompletableFuture<Table> cut(TableReference table) {
         Long version = table.version();
-        return (version == null ? catalog.cut(table.name()) : cutAt(version, List.of(table.name()))).thenApply(PinnedCut::table);
+        return (version == null ? catalog.cut(table.name()) : cutAt(version, List.of(table.name())))
+                .thenApply(PinnedCut::table);
     }
 
     /** The tables that this caller may read, in one namespace or in all. */
@@ -47,7 +48,8 @@ final class Caller implements AutoCloseable {
     }
 
     CompletableFuture<Boolean> hasTablesIn(String namespace) {
-        return catalog.tables(namespace, null, 1).thenApply(page -> !page.tables().isEmpty());
+        return catalog.tables(namespace, null, 1)
+                .thenApply(page -> !page.tables().isEmpty());
     }
 
     @Override

@@ -31,7 +31,8 @@ final class Callers implements AutoCloseable {
             .maximumSize(MAX_CREDENTIALS)
             .expireAfterAccess(CLOSE_WHEN_IDLE_FOR)
             .scheduler(Scheduler.systemScheduler())
-            .<String, Caller>removalListener((credential, caller, cause) -> Optional.ofNullable(caller).ifPresent(Caller::close))
+            .<String, Caller>removalListener(
+                    (credential, caller, cause) -> Optional.ofNullable(caller).ifPresent(Caller::close))
             .build();
 
     Callers(ClientOptions options, boolean secured) {
@@ -45,7 +46,8 @@ final class Callers implements AutoCloseable {
         Caller caller = byCredential.get(credential, this::connect);
         return work.apply(caller).whenComplete((result, failure) -> {
             if (failure != null && Problem.of(failure).code() == ErrorCode.UNAUTHENTICATED) {
-                // Otherwise a stranger's guesses would take the places of real callers. The pause lets the calls that are under
+                // Otherwise a stranger's guesses would take the places of real callers. The pause lets the calls that
+                // are under
                 // way get their own 401.
                 CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS)
                         .execute(() -> byCredential.asMap().remove(credential, caller));

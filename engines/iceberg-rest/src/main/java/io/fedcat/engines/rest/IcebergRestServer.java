@@ -50,7 +50,8 @@ public final class IcebergRestServer implements AutoCloseable {
         } catch (CompletionException e) {
             close();
             throw new IOException(
-                    "could not listen at %s:%s: %s".formatted(listener.host(), listener.port(), e.getCause()), e.getCause());
+                    "could not listen at %s:%s: %s".formatted(listener.host(), listener.port(), e.getCause()),
+                    e.getCause());
         }
     }
 

@@ -37,11 +37,16 @@ record Reply(int status, byte[] body) {
     static Reply error(int status, String type, String message) {
         return new Reply(
                 status,
-                json(ErrorResponse.builder().responseCode(status).withType(type).withMessage(message).build()));
+                json(ErrorResponse.builder()
+                        .responseCode(status)
+                        .withType(type)
+                        .withMessage(message)
+                        .build()));
     }
 
     static Reply of(Throwable wrapped) {
-        Throwable failure = wrapped instanceof CompletionException && wrapped.getCause() != null ? wrapped.getCause() : wrapped;
+        Throwable failure =
+                wrapped instanceof CompletionException && wrapped.getCause() != null ? wrapped.getCause() : wrapped;
         if (failure instanceof CatalogException refusal) {
             return of(refusal.code(), refusal.problem().toString());
         }

@@ -35,8 +35,8 @@ final class Routes implements Handler<HttpServerRequest> {
     private static final long TIMEOUT_SECONDS = 60;
 
     /** fedcat's names need no escapes, so a segment that has any names nothing. */
-    private static final Pattern NAMESPACES = Pattern.compile(
-            "/v1/namespaces(?:/(?<namespace>[^/]+)(?<tables>/tables(?:/(?<table>[^/]+))?)?)?");
+    private static final Pattern NAMESPACES =
+            Pattern.compile("/v1/namespaces(?:/(?<namespace>[^/]+)(?<tables>/tables(?:/(?<table>[^/]+))?)?)?");
 
     private static final Reply CONFIG = Reply.ok(ConfigResponse.builder()
             .withEndpoints(List.of(
@@ -68,7 +68,8 @@ final class Routes implements Handler<HttpServerRequest> {
             reply = CompletableFuture.failedFuture(e);
         }
         Future.fromCompletionStage(
-                        reply.orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS).exceptionally(Reply::of), Vertx.currentContext())
+                        reply.orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS).exceptionally(Reply::of),
+                        Vertx.currentContext())
                 .onSuccess(ready -> send(ready, request.response()));
     }
 
@@ -87,7 +88,8 @@ final class Routes implements Handler<HttpServerRequest> {
         }
         Matcher names = NAMESPACES.matcher(path);
         if (!names.matches()) {
-            return completedFuture(Reply.error(404, "NotFoundException", "expected a route that /v1/config lists; found another"));
+            return completedFuture(
+                    Reply.error(404, "NotFoundException", "expected a route that /v1/config lists; found another"));
         }
         String namespace = names.group("namespace");
         String table = names.group("table");
@@ -115,11 +117,16 @@ final class Routes implements Handler<HttpServerRequest> {
 
     private static CompletableFuture<Reply> listNamespaces(Caller caller, String parent) {
         if (!parent.isEmpty()) {
-            return ifExists(caller, parent, Reply.ok(ListNamespacesResponse.builder().build()));
+            return ifExists(
+                    caller, parent, Reply.ok(ListNamespacesResponse.builder().build()));
         }
         return caller.tables(null)
                 .thenApply(tables -> Reply.ok(ListNamespacesResponse.builder()
-                        .addAll(tables.stream().map(TableName::namespace).distinct().map(Namespace::of).toList())
+                        .addAll(tables.stream()
+                                .map(TableName::namespace)
+                                .distinct()
+                                .map(Namespace::of)
+                                .toList())
                         .build()));
     }
 
@@ -131,7 +138,9 @@ final class Routes implements Handler<HttpServerRequest> {
                 .thenApply(tables -> tables.isEmpty()
                         ? noSuchNamespace(namespace)
                         : Reply.ok(ListTablesResponse.builder()
-                                .addAll(tables.stream().map(table -> TableIdentifier.of(namespace, table.name())).toList())
+                                .addAll(tables.stream()
+                                        .map(table -> TableIdentifier.of(namespace, table.name()))
+                                        .toList())
                                 .build()));
     }
 
@@ -141,11 +150,16 @@ final class Routes implements Handler<HttpServerRequest> {
     }
 
     private static Reply describe(String namespace) {
-        return Reply.ok(GetNamespaceResponse.builder().withNamespace(Namespace.of(namespace)).build());
+        return Reply.ok(GetNamespaceResponse.builder()
+                .withNamespace(Namespace.of(namespace))
+                .build());
     }
 
     private static Reply noSuchNamespace(String namespace) {
-        return Reply.error(404, "NoSuchNamespaceException", "expected a namespace with tables; found '%.200s'".formatted(namespace));
+        return Reply.error(
+                404,
+                "NoSuchNamespaceException",
+                "expected a namespace with tables; found '%.200s'".formatted(namespace));
     }
 
     private static boolean isIdentifier(String namespace) {

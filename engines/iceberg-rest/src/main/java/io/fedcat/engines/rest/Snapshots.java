@@ -19,7 +19,8 @@ final class Snapshots implements AutoCloseable {
     private static final Duration FORGET_WHEN_IDLE_FOR = Duration.ofHours(1);
 
     /** @param changedAt for a read at a version, when the table last changed; absent for fresh cuts */
-    private record Key(CatalogId catalog, long table, @Nullable Long changedAt) {}
+    private record Key(
+            CatalogId catalog, long table, @Nullable Long changedAt) {}
 
     private final Stores stores;
 
@@ -56,7 +57,9 @@ final class Snapshots implements AutoCloseable {
     private ExportQueue<byte[]> newQueue() {
         SnapshotExporter exporter = new SnapshotExporter(stores);
         return new ExportQueue<>(
-                table -> Reply.json(LoadTableResponse.builder().withTableMetadata(exporter.export(table)).build()),
+                table -> Reply.json(LoadTableResponse.builder()
+                        .withTableMetadata(exporter.export(table))
+                        .build()),
                 threads,
                 SnapshotExporter.REUSABLE_FOR);
     }

@@ -27,9 +27,14 @@ class IcebergRestServerTest {
         try (Stores stores = new Stores(StoreSettings.NONE);
                 IcebergRestServer server = new IcebergRestServer(
                         ClientOptions.parse("http://127.0.0.1:1"), stores, new Listener("127.0.0.1", 0, null, false));
-                Socket socket = new Socket(URI.create(server.url()).getHost(), URI.create(server.url()).getPort())) {
-            socket.getOutputStream().write((request + " HTTP/1.1\r\n" + header + "\r\nConnection: close\r\n\r\n").getBytes(UTF_8));
-            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)).startsWith("HTTP/1.1 " + status).contains(reason);
+                Socket socket = new Socket(
+                        URI.create(server.url()).getHost(),
+                        URI.create(server.url()).getPort())) {
+            socket.getOutputStream()
+                    .write((request + " HTTP/1.1\r\n" + header + "\r\nConnection: close\r\n\r\n").getBytes(UTF_8));
+            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                    .startsWith("HTTP/1.1 " + status)
+                    .contains(reason);
         }
     }
 }

@@ -53,7 +53,13 @@ record ExportedManifest(ManifestFile manifest, int files, long rows) {
         try (OutputStream out = file.createOrOverwrite();
                 DataFileWriter<GenericRecord> list = new DataFileWriter<>(new GenericDatumWriter<>(ENTRY))) {
             list.setCodec(CodecFactory.fromString(NextSnapshot.MANIFEST_CODEC));
-            Map.of("format-version", (long) NextSnapshot.FORMAT_VERSION, "snapshot-id", snapshotId, "sequence-number", 0L)
+            Map.of(
+                            "format-version",
+                            (long) NextSnapshot.FORMAT_VERSION,
+                            "snapshot-id",
+                            snapshotId,
+                            "sequence-number",
+                            0L)
                     .forEach(list::setMeta);
             list.create(ENTRY, out);
             for (ExportedManifest manifest : manifests) {

@@ -100,7 +100,8 @@ final class ExportedSource {
             Listing listing = find.get();
             List<Long> counts = listing.bareFiles(DataFile::recordCount);
             long rows = counts.stream().mapToLong(Long::longValue).sum();
-            known = new Checked(listing, new ExportedManifest(listing.manifest(), counts.size(), rows), listing.schema());
+            known = new Checked(
+                    listing, new ExportedManifest(listing.manifest(), counts.size(), rows), listing.schema());
             checked.put(path, known);
         }
         return known;
@@ -112,7 +113,8 @@ final class ExportedSource {
             if (!Ranges.agrees(schema, field)) {
                 throw new NotExportableException(
                         "expected the field %s of '%s' to have the type of the column '%s', %s, or a narrower one; found %s"
-                                .formatted(field.id(), source, field.name(), field.type(), schema.findType(field.id())));
+                                .formatted(
+                                        field.id(), source, field.name(), field.type(), schema.findType(field.id())));
             }
         }
     }
@@ -123,7 +125,8 @@ final class ExportedSource {
      */
     private void requireNullEitherWay(String source, FileField own, FileField exported, List<Checked> manifests) {
         for (Checked manifest : manifests) {
-            // The header settles most refusals. It cannot clear a manifest, since files keep the fields that were dropped.
+            // The header settles most refusals. It cannot clear a manifest, since files keep the fields that were
+            // dropped.
             if (manifest.written().findField(own.id()) != null
                     || fieldsOf(manifest).contains(own.id())
                     || fieldsOf(manifest).contains(exported.id())) {

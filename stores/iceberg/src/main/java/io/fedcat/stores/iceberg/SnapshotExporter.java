@@ -97,13 +97,20 @@ public final class SnapshotExporter {
             return metadata;
         } catch (IOException | RuntimeException e) {
             // Each FileIO has exceptions of its own.
-            throw new StoreException("could not write a snapshot of %s in %s".formatted(table.name(), store.layout().home()), e);
+            throw new StoreException(
+                    "could not write a snapshot of %s in %s"
+                            .formatted(table.name(), store.layout().home()),
+                    e);
         }
     }
 
     private List<ExportedManifest> storedManifests(Table table, List<FileField> exported) {
-        List<Source> fileStores = table.sources().stream().filter(source -> source.kind() == SourceKind.FILES).toList();
-        sources.keySet().retainAll(fileStores.stream().map(source -> open(table, source)).toList());
+        List<Source> fileStores = table.sources().stream()
+                .filter(source -> source.kind() == SourceKind.FILES)
+                .toList();
+        sources.keySet()
+                .retainAll(
+                        fileStores.stream().map(source -> open(table, source)).toList());
         List<ExportedManifest> manifests = new ArrayList<>();
         for (Source source : fileStores) {
             manifests.addAll(sources.computeIfAbsent(open(table, source), ExportedSource::new)
@@ -116,7 +123,8 @@ public final class SnapshotExporter {
         if (stores.files(table, source) instanceof IcebergStore store) {
             return store;
         }
-        throw new NotExportableException("expected '%s' to be an Iceberg store; found another kind".formatted(source.name()));
+        throw new NotExportableException(
+                "expected '%s' to be an Iceberg store; found another kind".formatted(source.name()));
     }
 
     private static OutputFile newFile(IcebergStore store, Table table, String suffix) {
@@ -165,12 +173,20 @@ public final class SnapshotExporter {
     /** It is an overwrite with no parent, so that no streaming reader takes it for the rows added since another snapshot. */
     private static Snapshot snapshot(Table table, OutputFile list, List<ExportedManifest> manifests) {
         Map<String, String> summary = Map.of(
-                "operation", DataOperations.OVERWRITE,
-                SnapshotSummary.TOTAL_RECORDS_PROP, Long.toString(manifests.stream().mapToLong(ExportedManifest::rows).sum()),
-                SnapshotSummary.TOTAL_DATA_FILES_PROP, Long.toString(manifests.stream().mapToLong(ExportedManifest::files).sum()),
-                SnapshotSummary.TOTAL_DELETE_FILES_PROP, "0",
-                SnapshotSummary.TOTAL_POS_DELETES_PROP, "0",
-                SnapshotSummary.TOTAL_EQ_DELETES_PROP, "0");
+                "operation",
+                DataOperations.OVERWRITE,
+                SnapshotSummary.TOTAL_RECORDS_PROP,
+                Long.toString(
+                        manifests.stream().mapToLong(ExportedManifest::rows).sum()),
+                SnapshotSummary.TOTAL_DATA_FILES_PROP,
+                Long.toString(
+                        manifests.stream().mapToLong(ExportedManifest::files).sum()),
+                SnapshotSummary.TOTAL_DELETE_FILES_PROP,
+                "0",
+                SnapshotSummary.TOTAL_POS_DELETES_PROP,
+                "0",
+                SnapshotSummary.TOTAL_EQ_DELETES_PROP,
+                "0");
         byte[] json = Json.write(Map.of(
                 "snapshot-id", table.changedAt(),
                 "timestamp-ms", System.currentTimeMillis(),
@@ -180,17 +196,23 @@ public final class SnapshotExporter {
         return SnapshotParser.fromJson(new String(json, UTF_8));
     }
 
-    private static TableMetadata metadata(IcebergStore store, Table table, Schema schema, Snapshot snapshot, OutputFile file) {
+    private static TableMetadata metadata(
+            IcebergStore store, Table table, Schema schema, Snapshot snapshot, OutputFile file) {
         TableMetadata metadata = TableMetadata.buildFromEmpty(NextSnapshot.FORMAT_VERSION)
                 .assignUUID(new UUID(table.catalogId().bits(), table.id()).toString())
-                // An engine's removal of orphans deletes below this location without any commit, so nothing may be kept there.
+                // An engine's removal of orphans deletes below this location without any commit, so nothing may be kept
+                // there.
                 .setLocation(store.layout().home() + "/read-only")
                 .setCurrentSchema(schema, schema.highestFieldId())
                 .setDefaultPartitionSpec(PartitionSpec.unpartitioned())
                 .setDefaultSortOrder(SortOrder.unsorted())
-                .setProperties(Map.of(NextSnapshot.OWNER_PROPERTY, table.name().toString(), TableProperties.GC_ENABLED, "false"))
+                .setProperties(Map.of(
+                        NextSnapshot.OWNER_PROPERTY, table.name().toString(), TableProperties.GC_ENABLED, "false"))
                 .setBranchSnapshot(snapshot, SnapshotRef.MAIN_BRANCH)
                 .build();
-        return TableMetadata.buildFrom(metadata).discardChanges().withMetadataLocation(file.location()).build();
+        return TableMetadata.buildFrom(metadata)
+                .discardChanges()
+                .withMetadataLocation(file.location())
+                .build();
     }
 }
