@@ -149,6 +149,7 @@
         </dependency>
       </dependencies>
     </profile>
+    <!-- Only StockEnginesLongIT needs these, so bin/fedcat turns this profile off. -->
     <profile>
       <id>trino</id>
       <activation>
