@@ -49,7 +49,7 @@ public final class TortureCommand implements Callable<Integer> {
             paramLabel = "N",
             defaultValue = "60",
             description =
-                    "How long faults are dealt or columns added, or the table idles before it is pinned. Default: ${DEFAULT-VALUE}.")
+                    "How long faults are dealt or columns added, or the table idles before it is pinned. An outage lasts half of it. Default: ${DEFAULT-VALUE}.")
     int seconds;
 
     @Option(names = "--seed", paramLabel = "S", description = "Fixes the schedule of faults. Default: any.")
@@ -62,7 +62,10 @@ public final class TortureCommand implements Callable<Integer> {
             description = "3, 5 or 7. Default: ${DEFAULT-VALUE}.")
     int voters;
 
-    @Option(names = "--replicas", paramLabel = "N", description = "Read replicas, which get faults too. Default: none.")
+    @Option(
+            names = "--replicas",
+            paramLabel = "N",
+            description = "Read replicas, which get faults too. Default: 3 in an outage, or else none.")
     int replicas;
 
     @Option(

@@ -24,6 +24,7 @@ public final class Judge {
         new RowCheck(evidence, findings).run();
         new RestoreCheck(evidence, findings).run();
         new StormCheck(evidence, findings).run();
+        new OutageCheck(recording, findings).run();
         RushCheck.run(recording, findings);
         recording
                 .all(Demand.class)

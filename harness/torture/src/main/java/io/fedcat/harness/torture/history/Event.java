@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** One line of a history. Events say what was sent and seen; only the checks say what it means. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
 public sealed interface Event {
-    /** @param ownCluster whether nobody else writes to the catalog, so that every version must be accounted for */
+    /** @param ownCluster whether the history has every write to the catalog, so that every version must be accounted for */
     record Setup(String scenario, long seed, int nodes, boolean ownCluster) implements Event {}
 
     /** One attempt at a commit, or at a request about claims or pins. It got an outcome, a problem or nothing. */
@@ -116,6 +116,25 @@ public sealed interface Event {
      * @param calmFrom since when all of them had served
      */
     record Departure(String node, List<String> others, long calmFrom, long signalled, long gone) implements Event {}
+
+    /**
+     * One second of a load whose calls are too many to record one by one.
+     *
+     * @param cutsServed of those that were offered in this second
+     * @param writersLagMs the longest time for which an unsaved publish had been due
+     * @param writeFailure why a write timed out, if one did
+     */
+    record PeakSecond(
+            long from,
+            long cutsOffered,
+            long cutsServed,
+            long commitsSaved,
+            long writersLagMs,
+            @Omittable @Nullable String writeFailure)
+            implements Event {}
+
+    /** By how much the term rose from the start of an outage to the end of the load. */
+    record Elections(long count) implements Event {}
 
     record FaultSkipped(String kind, String reason) implements Event {}
 

@@ -48,6 +48,8 @@ public enum Promise {
     CLIENT_MOVES("zones", "a client whose zone is lost reads from another"),
     OVERLOAD_IS_TOLD("overload", "a read that is turned away is told when to come back"),
     NO_NEEDLESS_OVERLOAD("capacity", "a cluster that has the capacity turns no work away"),
+    COMMITS_FLOW("sustained", "commits do not stall, however much history they leave"),
+    COMES_BACK("recovery", "after an outage under load, the service comes straight back"),
     ACCESS_IS_FRESH("security", "a read obeys every change of keys and grants saved before it"),
     PROGRESS("progress", "after healing, every voter serves and all work gets done"),
     SCENARIO("scenario", "the run did what it set out to do");

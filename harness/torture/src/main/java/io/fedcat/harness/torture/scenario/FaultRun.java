@@ -30,6 +30,21 @@ final class FaultRun {
 
     /** @param deal deals the faults once the load is running, and says whether the cluster recovered */
     static void play(Stage stage, PrintWriter log, Predicate<Nemesis> deal) {
+        underLoad(stage, log, workers -> {
+            Nemesis nemesis = new Nemesis(
+                    stage.wire(), stage.tables(), workers, stage.plan().seed());
+            stage.cluster()
+                    .ifPresentOrElse(
+                            nemesis::command,
+                            () -> stage.recorder()
+                                    .record(new FaultSkipped(
+                                            "of nodes", "the cluster is not this run's; deal them from outside")));
+            return deal.test(nemesis);
+        });
+    }
+
+    /** @param trouble is given the worker processes once the load is running, and says whether the cluster recovered */
+    static void underLoad(Stage stage, PrintWriter log, Predicate<List<WorkerProcess>> trouble) {
         Plan plan = stage.plan();
         Wire wire = stage.wire();
         Tables tables = stage.tables();
@@ -37,13 +52,6 @@ final class FaultRun {
         try (WorkerProcess one = new WorkerProcess("worker-1", wire, tables.real(), plan.scratch());
                 WorkerProcess other = new WorkerProcess("worker-2", wire, tables.real(), plan.scratch());
                 Workload workload = new Workload(wire, tables, plan.seed(), firstVersion)) {
-            Nemesis nemesis = new Nemesis(wire, tables, List.of(one, other), plan.seed());
-            stage.cluster()
-                    .ifPresentOrElse(
-                            nemesis::command,
-                            () -> stage.recorder()
-                                    .record(new FaultSkipped(
-                                            "of nodes", "the cluster is not this run's; deal them from outside")));
             if (plan.secured()) {
                 workload.changeAccess();
             }
@@ -54,7 +62,8 @@ final class FaultRun {
                     "the workers to begin",
                     table -> !table.source(Tables.FILES).bounds().equals(FileBounds.NONE));
             log.println("The load is running.");
-            if (!deal.test(nemesis) || !new Progress(wire, tables).demandService(Promise.PROGRESS, "at the end")) {
+            if (!trouble.test(List.of(one, other))
+                    || !new Progress(wire, tables).demandService(Promise.PROGRESS, "at the end")) {
                 return;
             }
             workload.finish(Progress.PATIENCE);

@@ -1,5 +1,6 @@
 package io.fedcat.harness.torture.scenario;
 
+import io.fedcat.harness.torture.checks.OutageCheck;
 import io.fedcat.harness.torture.checks.RushCheck;
 import io.fedcat.harness.torture.checks.StormCheck;
 import io.fedcat.harness.torture.history.Event.Setup;
@@ -13,6 +14,7 @@ import java.nio.file.Files;
 public enum Scenario {
     FAULTS("faults"),
     RUSH(RushCheck.SCENARIO),
+    OUTAGE(OutageCheck.SCENARIO),
     RESTORE("restore"),
     SCHEMA_STORM(StormCheck.SCENARIO),
     PIN("pin"),
@@ -33,11 +35,13 @@ public enum Scenario {
                     label,
                     plan.seed(),
                     ownCluster ? plan.voters() : plan.catalog().size(),
-                    ownCluster));
+                    // The commits of an outage's peak load are checked as they happen, and are not in the history.
+                    ownCluster && this != OUTAGE));
             try (Stage stage = Stage.set(plan, recorder)) {
                 switch (this) {
                     case FAULTS -> FaultRun.play(stage, log);
                     case RUSH -> RushRun.play(stage, log);
+                    case OUTAGE -> new OutageRun(stage, log).play();
                     case RESTORE -> RestoreRun.play(stage, log);
                     case SCHEMA_STORM -> new SchemaStorm(stage).play(log);
                     case PIN, PIN_WITHOUT_MAJORITY -> PinRun.play(stage, this == PIN, log);

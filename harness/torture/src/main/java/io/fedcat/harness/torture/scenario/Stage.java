@@ -153,6 +153,12 @@ record Stage(Plan plan, Optional<LocalCluster> cluster, Wire wire, Tables tables
             // Nodes that are restarted every few seconds would spend most of the machine on compiling.
             case FAULTS, RESTORE -> builder.jvmFlags("-XX:TieredStopAtLevel=1");
             case RUSH -> builder.zones(Rush.zone(0), Rush.zone(1));
+            case OUTAGE -> {
+                return builder.replicas(plan.replicas() > 0 ? plan.replicas() : OutageRun.DEFAULT_REPLICAS)
+                        .heap(OutageRun.HEAP)
+                        .jvmFlags("-XX:ActiveProcessorCount=2")
+                        .start();
+            }
             default -> {
                 return builder.start();
             }
