@@ -156,14 +156,25 @@ class SecurityCommandsIT {
                         new ColumnSpec("from", ColumnType.parse("string"), false)),
                 List.of(
                         new SourceSpec("log", SourceKind.LOG, stores + "/log", 2, LaneVector.EMPTY, null, 0, mapping),
-                        new SourceSpec(
-                                "rows", SourceKind.ROWS, stores + "/rows", 2, LaneVector.EMPTY, null, 0, mapping),
+                        SourceSpec.rows("rows", stores + "/rows", 2),
                         SourceSpec.files("files", stores + "/files")));
         Path definition = Files.write(dir.resolve("create.json"), Json.write(Commit.of(HOSTILE, table)));
         Path worker = key("mover", "write", "drop.table");
         Path analyst = key("analyst", "read", "drop");
         as(worker, "commit -f", definition).assertFailed(ExitCode.REFUSED, "alter on drop.table");
-        as(key("editor", "alter", "drop"), "commit -f", definition).text();
+        Path editor = key("editor", "alter", "drop");
+        // A row store's field is the name of an SQL column, so hostile text never gets as far as the store.
+        CreateTable hostileColumns = new CreateTable(
+                table.table(),
+                table.columns(),
+                List.of(new SourceSpec(
+                        "rows", SourceKind.ROWS, stores + "/rows", 2, LaneVector.EMPTY, null, 0, mapping)));
+        as(
+                        editor,
+                        "commit -f",
+                        Files.write(dir.resolve("columns.json"), Json.write(Commit.of(HOSTILE, hostileColumns))))
+                .assertFailed(ExitCode.REFUSED, "bad_mapping");
+        as(editor, "commit -f", definition).text();
 
         Path row = Files.write(dir.resolve("row.jsonl"), Json.write(Map.of("select", 1, "from", HOSTILE)));
         as(analyst, "ingest drop.table --source rows", row).assertFailed(ExitCode.REFUSED, "grant of write");
@@ -215,6 +226,7 @@ class SecurityCommandsIT {
                 .get("version")
                 .asLong();
         try (InputStream in = Files.newInputStream(dir.resolve(keys + "/snapshots/snapshot_" + version + "/catalog"))) {
+            in.skipNBytes(2 * Long.BYTES); // The running hash, and its complement.
             Access access = CatalogSnapshot.read(in).access();
             return access.listFor(access.rightsOf(Identity.OPERATOR));
         }
