@@ -28,4 +28,8 @@ In the second run two voters had about 100 MiB of live objects, yet the leader o
 generation's garbage and 4 MiB for each change of schema, and it asks for a collection only every 5 s. The crowded machine also caused ten elections before the outage. We have not
 separated the two causes.
 
+We then tried asking for a collection after 1 s whenever the last one had made room. That was a wrong guess: in one run of the same scenario, the usual
+load got 40,610 `overloaded` answers to writes in place of 7,650, and writers were still 10 s behind half a minute after the restart. Perhaps each new marking
+cycle cancels the mixed collections that would free the garbage. The change was dropped, and the scenario was left as it is.
+
 At this size the scenario does not reproduce the storm of elections that an independent review saw at the Fleet's load. The benchmark's `fleet-outage` workload is for that.
