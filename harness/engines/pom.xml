@@ -16,6 +16,7 @@
   <properties>
     <!-- It holds only tests, so there is no jar to install. -->
     <maven.install.skip>true</maven.install.skip>
+    <hadoop.version>3.5.0</hadoop.version>
   </properties>
 
   <dependencies>
@@ -71,6 +72,32 @@
       <groupId>io.fedcat</groupId>
       <artifactId>fedcat-stores-s3</artifactId>
       <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <!-- The differential test runs the real command. -->
+    <dependency>
+      <groupId>io.fedcat</groupId>
+      <artifactId>fedcat-cli</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <!-- It also plays the owner of an Iceberg table, who writes Parquet with Iceberg's own writer. -->
+    <dependency>
+      <groupId>org.apache.iceberg</groupId>
+      <artifactId>iceberg-parquet</artifactId>
+      <version>${iceberg.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.hadoop</groupId>
+      <artifactId>hadoop-client-api</artifactId>
+      <version>${hadoop.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.hadoop</groupId>
+      <artifactId>hadoop-client-runtime</artifactId>
+      <version>${hadoop.version}</version>
       <scope>test</scope>
     </dependency>
     <!-- These two run as other processes. They are here to be built first. -->

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Queries are in the SQL that all engines share. They name a table as {@code [namespace.name]}. Values come back as
  * text that {@link io.fedcat.stores.row.Values#fit} can read.
  */
-interface Engine extends AutoCloseable {
+public interface Engine extends AutoCloseable {
     Pattern TABLE = Pattern.compile("\\[(\\w+\\.\\w+)]");
 
     List<List<@Nullable String>> query(String sql);

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -26,11 +27,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A standalone Spark: a master, two workers with an executor each, and a job submitted with the packaged jar. That jar is
- * all that any of them has of fedcat.
+ * all that any of them has of fedcat. The driver and the executors have different {@link HostSettings}. Several threads may
+ * run queries at once.
  */
-final class SparkEngine implements Engine {
+public final class SparkEngine implements Engine {
     private static final Path ROOT = Path.of("../..").toAbsolutePath().normalize();
     private static final Pattern MASTER = Pattern.compile("spark://127.0.0.1:\\d+");
+    private static final int CONCURRENT_QUERIES = 8;
     private static final ObjectMapper JSON = new ObjectMapper();
 
     private final LocalCluster catalog;
@@ -39,41 +42,46 @@ final class SparkEngine implements Engine {
     private final List<Process> processes = new ArrayList<>();
     private final PrintWriter queries;
     private final BufferedReader answers;
+    private CompletableFuture<?> lastAnswerRead = CompletableFuture.completedFuture(null);
     private @Nullable Path viewed;
 
     record Answer(
             @Nullable List<List<@Nullable String>> rows,
             @Nullable String error) {}
 
-    SparkEngine(LocalCluster catalog, Path storeSettings, Path home) throws IOException {
+    public SparkEngine(LocalCluster catalog, Path storeSettings, Path home) throws IOException {
         this.catalog = catalog;
         this.storeSettings = storeSettings;
         this.home = Files.createDirectories(home);
         Files.createSymbolicLink(home.resolve("jars"), ROOT.resolve("harness/spark/target/home/jars"));
         Files.createFile(home.resolve("RELEASE"));
 
-        Process started = start("master", "master.Master --host 127.0.0.1 --port 0 --webui-port 0");
+        Process started =
+                start("master", HostSettings.NEW_YORK, "master.Master --host 127.0.0.1 --port 0 --webui-port 0");
         String master = await().atMost(Duration.ofMinutes(2))
                 .failFast(() -> assertThat(started.isAlive()).as(log("master")).isTrue())
                 .until(this::masterUrl, Optional::isPresent)
                 .orElseThrow();
-        for (String worker : List.of("worker1", "worker2")) {
+        for (HostSettings host : List.of(HostSettings.TURKISH_ON_LORD_HOWE, HostSettings.NO_LOCALE)) {
+            String worker = "worker-" + host;
             start(
                     worker,
+                    host,
                     "worker.Worker --cores 2 --memory 1g --webui-port 0 --work-dir %s %s".formatted(worker, master));
         }
-        Process job = start("driver", """
+        Process job = start("driver", HostSettings.NEW_YORK, """
                 SparkSubmit --master %s --jars %s
                 --conf spark.sql.catalog.fedcat=io.fedcat.engines.spark.FedcatCatalog
                 --conf spark.sql.catalog.fedcat.url=%s
                 --conf spark.cores.max=4 --conf spark.scheduler.minRegisteredResourcesRatio=1
                 --conf spark.scheduler.maxRegisteredResourcesWaitingTime=3min
                 --conf spark.sql.shuffle.partitions=4 --conf spark.ui.enabled=false
-                --class io.fedcat.harness.spark.SqlLines %s""".formatted(
+                --class io.fedcat.harness.spark.SqlLines %s %d""".formatted(
                         master,
                         ROOT.resolve("engines/spark/target/fedcat-spark.jar"),
                         catalog.catalogUrl(),
-                        ROOT.resolve("harness/spark/target/sql-lines.jar")));
+                        ROOT.resolve("harness/spark/target/sql-lines.jar"),
+                        CONCURRENT_QUERIES));
         this.queries = new PrintWriter(job.outputWriter(UTF_8), true);
         this.answers = job.inputReader(UTF_8);
     }
@@ -121,8 +129,15 @@ final class SparkEngine implements Engine {
     }
 
     private List<List<@Nullable String>> run(String sql) {
-        queries.println(sql.replace('\n', ' '));
+        CompletableFuture<?> read = new CompletableFuture<>();
+        CompletableFuture<?> earlierAnswersRead;
+        synchronized (this) {
+            queries.println(sql.replace('\n', ' '));
+            earlierAnswersRead = lastAnswerRead;
+            lastAnswerRead = read;
+        }
         try {
+            earlierAnswersRead.join();
             String line = requireNonNull(answers.readLine(), () -> "Spark has ended:\n" + log("driver"));
             Answer answer = JSON.readValue(line, Answer.class);
             if (answer.rows() == null) {
@@ -131,6 +146,8 @@ final class SparkEngine implements Engine {
             return answer.rows();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        } finally {
+            read.complete(null);
         }
     }
 
@@ -139,7 +156,7 @@ final class SparkEngine implements Engine {
     }
 
     /** As Spark's own scripts would, which Maven does not serve. */
-    private Process start(String name, String line) throws IOException {
+    private Process start(String name, HostSettings host, String line) throws IOException {
         List<String> command = new ArrayList<>(List.of(
                 Jvm.JAVA.toString(),
                 "-Xmx1g",
@@ -157,7 +174,7 @@ final class SparkEngine implements Engine {
         builder.environment().put("SPARK_LOCAL_IP", "127.0.0.1");
         builder.environment().put("JAVA_TOOL_OPTIONS", "-Djava.io.tmpdir=" + home);
         builder.environment().put(StoreSettings.VARIABLE, storeSettings.toString());
-        Process process = builder.start();
+        Process process = host.applyTo(builder).start();
         processes.add(process);
         catalog.own(process.toHandle());
         return process;

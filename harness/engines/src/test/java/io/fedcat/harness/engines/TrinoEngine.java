@@ -22,11 +22,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Trino, through its JDBC driver. */
-final class TrinoEngine implements Engine {
+public final class TrinoEngine implements Engine {
     private final TrinoServer server;
     private @Nullable Path viewed;
 
-    TrinoEngine(LocalCluster catalog, Path storeSettings, Path home) {
+    public TrinoEngine(LocalCluster catalog, Path storeSettings, Path home) {
         try {
             server = new TrinoServer(catalog, storeSettings, home);
         } catch (IOException e) {
@@ -39,6 +39,11 @@ final class TrinoEngine implements Engine {
                 .until(() -> run("SELECT 1 FROM system.runtime.nodes WHERE state = 'active'")
                                 .size()
                         == 3);
+    }
+
+    /** Whether this machine has the JDK that Trino needs. */
+    public static boolean isAvailable() {
+        return TrinoServer.JDK.isPresent();
     }
 
     TrinoServer server() {

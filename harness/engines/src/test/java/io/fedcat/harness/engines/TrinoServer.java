@@ -13,13 +13,19 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** A coordinator that scans nothing, and two workers. The packaged plugin is all that any of them has of fedcat. */
+/**
+ * A coordinator that scans nothing, and two workers, each with other {@link HostSettings}. The packaged plugin is all that
+ * any of them has of fedcat.
+ */
 final class TrinoServer implements AutoCloseable {
     static final Optional<Path> JDK =
             Optional.ofNullable(System.getenv("JAVA25_HOME")).map(Path::of);
 
     private static final Path ROOT = Path.of("../..").toAbsolutePath().normalize();
     private static final Path LIB = ROOT.resolve("harness/trino/target/lib");
+
+    private static final List<HostSettings> HOSTS =
+            List.of(HostSettings.NEW_YORK, HostSettings.TURKISH_ON_LORD_HOWE, HostSettings.NO_LOCALE);
 
     private record Node(Port port, Process process) {}
 
@@ -89,7 +95,7 @@ final class TrinoServer implements AutoCloseable {
                 %s
                 """.formatted(
                         index, port.number(), coordinator.number(), role));
-        Process process = new ProcessBuilder(
+        ProcessBuilder builder = new ProcessBuilder(
                         JDK.orElseThrow().resolve("bin/java").toString(),
                         "-Xmx2g",
                         "-XX:ActiveProcessorCount=4",
@@ -102,8 +108,8 @@ final class TrinoServer implements AutoCloseable {
                         ROOT.resolve("harness/trino/Start.java").toString())
                 .directory(home.toFile())
                 .redirectErrorStream(true)
-                .redirectOutput(home.resolve(index + ".log").toFile())
-                .start();
+                .redirectOutput(home.resolve(index + ".log").toFile());
+        Process process = HOSTS.get(index).applyTo(builder).start();
         nodes.add(new Node(port, process));
         return process;
     }

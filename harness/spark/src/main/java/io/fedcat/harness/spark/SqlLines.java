@@ -10,13 +10,17 @@ import java.io.PrintStream;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 
 /**
  * A Spark job that knows nothing of fedcat. It runs each line of its input as SQL, and answers with a line of JSON: the
- * rows with their values as text, or an error.
+ * rows with their values as text, or an error. An argument says how many lines may run at once, which is one unless it is
+ * given. The answers always come in the order of the lines.
  */
 public final class SqlLines {
     private SqlLines() {}
@@ -30,9 +34,16 @@ public final class SqlLines {
                 .config("spark.sql.datetime.java8API.enabled", true)
                 .config("spark.sql.session.timeZone", "UTC")
                 .getOrCreate();
-        for (String sql = in.readLine(); sql != null; sql = in.readLine()) {
-            out.println(json.writeValueAsString(answer(spark, sql)));
+        ExecutorService threads = Executors.newFixedThreadPool(args.length == 0 ? 1 : Integer.parseInt(args[0]));
+        CompletableFuture<Void> printed = CompletableFuture.completedFuture(null);
+        for (String line = in.readLine(); line != null; line = in.readLine()) {
+            String sql = line;
+            printed = printed.thenAcceptBoth(
+                    CompletableFuture.supplyAsync(() -> answer(spark, sql), threads),
+                    (before, answer) -> out.println(json.valueToTree(answer).toString()));
         }
+        printed.join();
+        threads.shutdown();
         spark.stop();
     }
 
@@ -41,7 +52,7 @@ public final class SqlLines {
             return Map.of(
                     "rows",
                     spark.sql(sql).collectAsList().stream().map(SqlLines::texts).toList());
-        } catch (Exception e) {
+        } catch (Exception | LinkageError | AssertionError e) {
             e.printStackTrace();
             return Map.of("error", e + (e.getCause() == null ? "" : "; " + e.getCause()));
         }

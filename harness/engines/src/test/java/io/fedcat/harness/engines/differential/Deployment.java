@@ -1,0 +1,167 @@
+package io.fedcat.harness.engines.differential;
+
+import io.fedcat.client.FedcatClient;
+import io.fedcat.harness.engines.Engine;
+import io.fedcat.harness.engines.HostSettings;
+import io.fedcat.harness.engines.SparkEngine;
+import io.fedcat.harness.engines.TrinoEngine;
+import io.fedcat.local.Directories;
+import io.fedcat.local.LocalCluster;
+import io.fedcat.local.stores.KafkaCluster;
+import io.fedcat.local.stores.PostgresServer;
+import io.fedcat.local.stores.S3Server;
+import io.fedcat.model.codec.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+
+/** The catalog, the stores' servers and the engines that all scenarios share. */
+final class Deployment implements AutoCloseable {
+    /** The collector can free only what is older than this. */
+    private static final Duration RETENTION = Duration.ofSeconds(15);
+
+    /** Each is legal, and changes what a session reads or how its statements are understood. */
+    private static final List<String> POSTGRES_SETTINGS = List.of(
+            "extra_float_digits = 0",
+            "DateStyle = 'German, DMY'",
+            "TimeZone = 'Pacific/Chatham'",
+            "bytea_output = escape",
+            "default_transaction_isolation = serializable",
+            "standard_conforming_strings = off",
+            "transform_null_equals = on",
+            "array_nulls = off",
+            "search_path = ''",
+            "enable_indexscan = off");
+
+    private final Path dir;
+    private final LocalCluster catalog;
+    private final FedcatClient client;
+    private final KafkaCluster kafka;
+    private final PostgresServer postgres;
+    private final S3Server s3;
+    private final Map<Dialect, Engine> engines = new ConcurrentSkipListMap<>();
+
+    Deployment() throws IOException {
+        dir = Files.createTempDirectory("fedcat-differential-");
+        catalog = LocalCluster.in(dir.resolve("cluster"))
+                .nodes(1)
+                .heap("256m")
+                .retention(RETENTION)
+                .start();
+        client = catalog.connect();
+        kafka = new KafkaCluster(dir.resolve("kafka"), Map.of());
+        postgres = new PostgresServer(dir.resolve("postgres"));
+        s3 = new S3Server(dir.resolve("s3"));
+    }
+
+    void start() throws Exception {
+        FedcatCommand.install(dir.resolve("fedcat"));
+        Map<String, String> avro = Map.of(
+                "avro.schema.directory", Files.createDirectories(avroSchemas()).toString());
+        Files.write(
+                storeSettings(),
+                Json.write(Map.of(
+                        "kafka://" + kafka.addresses(),
+                        avro,
+                        postgres.location(),
+                        postgres.settings(),
+                        s3.location(),
+                        s3.settings())));
+
+        ExecutorService threads = Executors.newCachedThreadPool();
+        List<Callable<Object>> starts = new ArrayList<>(List.of(
+                Executors.callable(kafka::start),
+                Executors.callable(postgres::start),
+                Executors.callable(s3::start),
+                this::startSpark));
+        if (TrinoEngine.isAvailable()) {
+            starts.add(
+                    () -> engines.put(Dialect.TRINO, new TrinoEngine(catalog, storeSettings(), dir.resolve("trino"))));
+        }
+        for (Future<Object> start : threads.invokeAll(starts)) {
+            start.get();
+        }
+        threads.shutdown();
+        configurePostgres();
+    }
+
+    FedcatClient client() {
+        return client;
+    }
+
+    KafkaCluster kafka() {
+        return kafka;
+    }
+
+    PostgresServer postgres() {
+        return postgres;
+    }
+
+    S3Server s3() {
+        return s3;
+    }
+
+    /** Spark and, if this machine can run it, Trino. */
+    Map<Dialect, Engine> engines() {
+        return engines;
+    }
+
+    FedcatCommand fedcat(HostSettings host) {
+        return new FedcatCommand(dir.resolve("fedcat"), catalog, storeSettings(), host);
+    }
+
+    Path avroSchemas() {
+        return dir.resolve("avro");
+    }
+
+    /** A directory for the local stores of one table. */
+    Path homeOf(String table) {
+        return dir.resolve("tables").resolve(table);
+    }
+
+    @Override
+    public void close() {
+        engines.values().forEach(Engine::close);
+        client.close();
+        catalog.close();
+        kafka.close();
+        postgres.close();
+        s3.close();
+        Directories.delete(dir);
+    }
+
+    private Object startSpark() throws IOException {
+        Engine spark = new SparkEngine(catalog, storeSettings(), dir.resolve("spark"));
+        engines.put(Dialect.SPARK, spark);
+        return spark.query("SET TIME ZONE 'America/New_York'");
+    }
+
+    private Path storeSettings() {
+        return dir.resolve("stores.json");
+    }
+
+    private void configurePostgres() throws SQLException {
+        Properties login = new Properties();
+        login.putAll(postgres.settings());
+        try (Connection connection = DriverManager.getConnection("jdbc:" + postgres.location() + "/postgres", login);
+                Statement statement = connection.createStatement()) {
+            for (String setting : POSTGRES_SETTINGS) {
+                statement.execute("ALTER DATABASE postgres SET " + setting);
+            }
+        }
+    }
+}

@@ -1,0 +1,66 @@
+package io.fedcat.harness.engines.differential;
+
+import io.fedcat.model.schema.ColumnType;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.HexFormat;
+import java.util.Locale;
+
+/** What the engines' SQL differs in. */
+enum Dialect {
+    DUCKDB,
+    SPARK,
+    TRINO;
+
+    private static final DateTimeFormatter TIME = DateTimeFormatter.ofPattern("HH:mm:ss.SSSSSS", Locale.ROOT);
+    private static final DateTimeFormatter TIMESTAMP =
+            DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss.SSSSSS", Locale.ROOT);
+
+    /** Trino compares as IEEE 754 does. In the others NaN equals itself, and is greater than every other number. */
+    boolean ordersNaN() {
+        return this != TRINO;
+    }
+
+    String literal(Object value, ColumnType type) {
+        return switch (type.kind()) {
+            case STRING -> quote((String) value);
+            case BINARY ->
+                (this == SPARK ? "unhex('" : "from_hex('") + HexFormat.of().formatHex(SqlValues.bytes(value)) + "')";
+            case TIME -> cast(TIME.format((LocalTime) value), type);
+            case TIMESTAMP -> cast(TIMESTAMP.format((LocalDateTime) value), type);
+            case TIMESTAMPTZ -> cast(TIMESTAMP.format(((Instant) value).atOffset(ZoneOffset.UTC)) + "+00:00", type);
+            default -> cast(SqlValues.text(value), type);
+        };
+    }
+
+    String quote(String text) {
+        String escaped = this == SPARK
+                ? text.replace("\\", "\\\\").replace("'", "\\'").replace("\n", "\\n")
+                : text.replace("'", "''");
+        return "'" + escaped + "'";
+    }
+
+    private String cast(String text, ColumnType type) {
+        String name = switch (type.kind()) {
+            case LONG -> "BIGINT";
+            case FLOAT -> "REAL";
+            case TIME -> choose("TIME", "STRING", "TIME(6)");
+            case TIMESTAMP -> choose("TIMESTAMP", "TIMESTAMP_NTZ", "TIMESTAMP(6)");
+            case TIMESTAMPTZ -> choose("TIMESTAMPTZ", "TIMESTAMP_LTZ", "TIMESTAMP(6) WITH TIME ZONE");
+            case UUID -> choose("UUID", "STRING", "UUID");
+            default -> type.toString();
+        };
+        return "CAST('%s' AS %s)".formatted(text, name);
+    }
+
+    private String choose(String duckDb, String spark, String trino) {
+        return switch (this) {
+            case DUCKDB -> duckDb;
+            case SPARK -> spark;
+            case TRINO -> trino;
+        };
+    }
+}

@@ -1,0 +1,64 @@
+package io.fedcat.harness.engines.differential;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
+import io.fedcat.harness.engines.differential.TableModel.Row;
+import io.fedcat.model.table.Table;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.temporal.TemporalAccessor;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** How a producer encodes rows as the records of a log. None of fedcat's code takes part. */
+interface RecordFormat {
+    RecordFormat JSON = table -> {
+        Map<String, String> fields = logFields(table);
+        return row -> {
+            Map<String, Object> record = new HashMap<>();
+            row.values().forEach((column, value) -> record.put(fields.get(column), value));
+            return json(record).toString().getBytes(StandardCharsets.UTF_8);
+        };
+    };
+
+    /** An encoder for the table's present schema and mapping. */
+    Function<Row, byte[]> encoder(Table table);
+
+    /** The log's field for each column. */
+    static Map<String, String> logFields(Table table) {
+        Map<String, String> fields = new HashMap<>();
+        IntStream.range(0, table.schema().columns().size())
+                .forEach(i -> fields.put(
+                        table.schema().columns().get(i).name(),
+                        table.source("log").mapping().get(i).name()));
+        return fields;
+    }
+
+    static ObjectNode json(Map<String, Object> values) {
+        ObjectNode object = JsonNodeFactory.instance.objectNode();
+        values.forEach((key, value) -> {
+            if (value instanceof Boolean || (value instanceof Number number && Double.isFinite(number.doubleValue()))) {
+                object.putRawValue(key, new RawValue(SqlValues.text(value)));
+            } else if (value instanceof Instant time && time.getEpochSecond() % 3 == 1) {
+                object.put(
+                        key,
+                        DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(
+                                time.atOffset(ZoneOffset.ofHoursMinutes(-9, -30))));
+            } else {
+                object.put(key, value instanceof TemporalAccessor time ? iso(time) : SqlValues.text(value));
+            }
+        });
+        return object;
+    }
+
+    /** Java's own text leaves out seconds that are zero. */
+    private static String iso(TemporalAccessor time) {
+        return time instanceof LocalDateTime ? DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time) : time.toString();
+    }
+}

@@ -1,0 +1,183 @@
+package io.fedcat.harness.engines.differential;
+
+import static io.fedcat.model.table.SourceKind.FILES;
+import static io.fedcat.model.table.SourceKind.LOG;
+import static io.fedcat.model.table.SourceKind.ROWS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fedcat.model.change.SchemaEdit;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.table.SourceKind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes one table through everything that can happen to it, and queries it after each step. Unless a step changes the schema,
+ * the new queries of the step before are asked again, so each is seen on both sides of a step.
+ */
+final class Scenario implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Scenario.class);
+
+    /** Some names have a capital I, which Turkish does not fold to i. */
+    private static final String COLUMNS = """
+            id long, flag boolean, Items int, big long, ratio float, weight double, d9 decimal(9,2), d18 decimal(18,4), \
+            d38 decimal(38,10), due date, clock time, wall timestamp, Instant timestamptz, TITLE string, uid uuid, \
+            raw binary, up long, down long, note string, spare string, \
+            small int, rough float, cost decimal(9,2), price decimal(9,2)""";
+
+    /** Each is widened, and later dropped and added again with its first type. */
+    private static final List<SchemaEdit.Widen> WIDENINGS = List.of(
+            new SchemaEdit.Widen("small", ColumnType.parse("long")),
+            new SchemaEdit.Widen("rough", ColumnType.parse("double")),
+            new SchemaEdit.Widen("cost", ColumnType.parse("decimal(18,2)")),
+            new SchemaEdit.Widen("price", ColumnType.parse("decimal(30,2)")));
+
+    /** @param queries how many new queries follow each step */
+    record Options(long seed, int rounds, int queries) {}
+
+    private final Setup setup;
+    private final Options options;
+    private final Runnable onStep;
+    private final Consumer<String> onDifference;
+    private final Random random;
+    private final Samples samples;
+    private final TableModel empty = emptyTable();
+    private final TableUnderTest table;
+    private final AnswerChecker checker;
+    private List<Query> lastQueries = List.of();
+    private int steps;
+
+    Scenario(Deployment deployment, Setup setup, Options options, Runnable onStep, Consumer<String> onDifference) {
+        this.setup = setup;
+        this.options = options;
+        this.onStep = onStep;
+        this.onDifference = onDifference;
+        this.random = new Random(options.seed() * 1_000_003 + setup.name().hashCode());
+        this.samples = new Samples(random);
+        this.table = new TableUnderTest(deployment, setup, empty, random, samples);
+        this.checker = new AnswerChecker(deployment.fedcat(setup.host()), deployment.engines(), setup.table());
+    }
+
+    /** Runs one round. Every round ends with the columns that it began with. */
+    void run() {
+        step("writing to the log", table::writeToLog);
+        handOff(LOG, FILES);
+        step("writing to the log", table::writeToLog);
+        handOff(LOG, ROWS);
+        step("corrections", table::correct);
+        step("writing to the log", table::writeToLog);
+
+        TableModel pinnedModel = table.model();
+        long pinned = table.pin();
+        step("widening and renaming", this::widenAndSwapNames);
+        step("writing and correcting", () -> {
+            table.writeToLog();
+            table.ingest(ROWS);
+            table.correct();
+        });
+        handOff(ROWS, FILES);
+        step("a fold", table::fold);
+        handOff(LOG, ROWS);
+        step("writing to the log", table::writeToLog);
+        step("a compaction", table::compact);
+        step("a remap, drops and adds", this::replaceColumns);
+        handOff(LOG, FILES);
+
+        step("a collection under a pin", () -> table.collect(pinned));
+        check("a collection, at the pinned version", newQueries(pinnedModel), pinnedModel, OptionalLong.of(pinned));
+        table.releasePin();
+        long released = table.cut().version();
+        step("writing to the log", table::writeToLog);
+        step(
+                "a collection",
+                () -> assertThat(table.collect(released))
+                        .as("whether anything was freed")
+                        .isTrue());
+    }
+
+    @Override
+    public void close() {
+        checker.close();
+        table.close();
+    }
+
+    private void handOff(SourceKind from, SourceKind to) {
+        step("a hand-off from %s to %s".formatted(from, to), () -> table.handOff(from, to));
+    }
+
+    private void widenAndSwapNames() {
+        List<SchemaEdit> edits = new ArrayList<>(WIDENINGS);
+        edits.add(new SchemaEdit.Rename("up", "swap"));
+        edits.add(new SchemaEdit.Rename("down", "up"));
+        edits.add(new SchemaEdit.Rename("swap", "down"));
+        table.alter(edits);
+    }
+
+    private void replaceColumns() {
+        table.remapInLog("note", "spare");
+        List<SchemaEdit> edits = new ArrayList<>(List.of(new SchemaEdit.Add("spare", empty.type("spare"))));
+        for (SchemaEdit widened : WIDENINGS) {
+            edits.add(new SchemaEdit.Drop(widened.column()));
+            edits.add(new SchemaEdit.Add(widened.column(), empty.type(widened.column()), random.nextBoolean()));
+        }
+        table.alter(edits);
+    }
+
+    private void step(String name, Runnable action) {
+        steps++;
+        onStep.run();
+        Map<String, ColumnType> columnsBefore = table.model().columns();
+        CompletableFuture<Void> maintenance =
+                CompletableFuture.runAsync(table::maintainHistory, task -> new Thread(task).start());
+        action.run();
+
+        List<Query> queries = new ArrayList<>(table.model().columns().equals(columnsBefore) ? lastQueries : List.of());
+        lastQueries = newQueries(table.model());
+        queries.addAll(lastQueries);
+        check(name, queries, table.model(), OptionalLong.empty());
+        maintenance.join();
+    }
+
+    private List<Query> newQueries(TableModel model) {
+        return Stream.generate(new QueryGenerator(random, samples, model)::next)
+                .limit(options.queries())
+                .toList();
+    }
+
+    private void check(String after, List<Query> generated, TableModel model, OptionalLong version) {
+        List<Query> queries = new ArrayList<>(generated);
+        queries.add(0, new Query.Select(model.names(), Condition.ALWAYS));
+        List<String> differences = checker.differences(queries, model, version);
+        for (String difference : differences) {
+            onDifference.accept(
+                    "Seed %d, %s, after step %d (%s), %s".formatted(options.seed(), setup, steps, after, difference));
+        }
+        assertThat(differences.size())
+                .as("differences in one step, which must be few for later steps to say more")
+                .isLessThan(queries.size());
+        LOGGER.info(
+                "{}: {} queries of {} rows after step {} ({})",
+                setup,
+                queries.size(),
+                model.rows().size(),
+                steps,
+                after);
+    }
+
+    private static TableModel emptyTable() {
+        TableModel table = new TableModel(Map.of(), List.of());
+        for (String column : COLUMNS.split(", ", -1)) {
+            String[] words = column.split(" ", 2);
+            table = table.add(words[0], ColumnType.parse(words[1]));
+        }
+        return table;
+    }
+}

@@ -1,0 +1,49 @@
+package io.fedcat.harness.engines.differential;
+
+import io.fedcat.harness.engines.HostSettings;
+import java.util.Locale;
+import java.util.Map;
+
+/** The combinations of stores, formats and settings that are tested. Each has a table of its own. */
+enum Setup {
+    /** {@code fedcat ingest} into the local log, SQLite, and an attached Iceberg table on the disk. */
+    LOCAL(HostSettings.NEW_YORK, Map.of()),
+    /** JSON in Kafka, PostgreSQL, and an attached Iceberg table on S3. */
+    JSON_ON_S3(
+            HostSettings.TURKISH_ON_LORD_HOWE,
+            Map.of("compression.type", "zstd", "segment.ms", "1", "segment.index.bytes", "1024")),
+    /** Avro in Kafka, PostgreSQL, and fedcat's own files on the disk. */
+    AVRO_ON_DISK(HostSettings.NO_LOCALE, Map.of("compression.type", "lz4", "message.timestamp.type", "LogAppendTime"));
+
+    private final HostSettings host;
+
+    @SuppressWarnings("ImmutableEnumChecker") // Map.of is immutable.
+    private final Map<String, String> topicConfig;
+
+    Setup(HostSettings host, Map<String, String> topicConfig) {
+        this.host = host;
+        this.topicConfig = topicConfig;
+    }
+
+    /** The settings of every {@code fedcat} command: the workers and {@code sql}. */
+    HostSettings host() {
+        return host;
+    }
+
+    Map<String, String> topicConfig() {
+        return topicConfig;
+    }
+
+    boolean usesServers() {
+        return this != LOCAL;
+    }
+
+    boolean attachesHistory() {
+        return this != AVRO_ON_DISK;
+    }
+
+    /** The name of the table, and of its topic. */
+    String table() {
+        return "differential." + name().toLowerCase(Locale.ROOT);
+    }
+}

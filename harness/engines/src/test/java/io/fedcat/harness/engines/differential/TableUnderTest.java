@@ -1,0 +1,254 @@
+package io.fedcat.harness.engines.differential;
+
+import static io.fedcat.harness.engines.differential.Samples.pick;
+import static io.fedcat.harness.engines.differential.TableModel.KEY;
+import static io.fedcat.model.table.SourceKind.FILES;
+import static io.fedcat.model.table.SourceKind.LOG;
+import static io.fedcat.model.table.SourceKind.ROWS;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.fedcat.harness.engines.differential.TableModel.Row;
+import io.fedcat.model.change.Alter;
+import io.fedcat.model.change.Change;
+import io.fedcat.model.change.ColumnSpec;
+import io.fedcat.model.change.CreateTable;
+import io.fedcat.model.change.SchemaEdit;
+import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.request.Commit;
+import io.fedcat.model.table.Cut;
+import io.fedcat.model.table.FileBounds;
+import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.IntStream;
+
+/**
+ * A real table and its model. Each method does one thing to both, and checks that the thing really happened. Each source is
+ * named after its kind.
+ */
+final class TableUnderTest implements AutoCloseable {
+    static final int LANES = 3;
+
+    private static final int BATCH = 24;
+    private static final int CORRECTIONS = 30;
+    private static final Duration PATIENCE = Duration.ofMinutes(5);
+
+    private final Deployment deployment;
+    private final FedcatCommand fedcat;
+    private final String name;
+    private final Random random;
+    private final Samples samples;
+    private final RowGenerator generator;
+    private final Optional<TopicProducer> producer;
+    private final Optional<IcebergOwner> owner;
+    private TableModel model;
+
+    TableUnderTest(Deployment deployment, Setup setup, TableModel empty, Random random, Samples samples) {
+        this.deployment = deployment;
+        this.fedcat = deployment.fedcat(setup.host());
+        this.name = setup.table();
+        this.random = random;
+        this.samples = samples;
+        this.generator = new RowGenerator(random, samples);
+        this.model = empty;
+
+        Path home = deployment.homeOf(name);
+        String files = setup == Setup.JSON_ON_S3 ? deployment.s3().location() + "/" + name : home.toString();
+        create(setup, home, files + "/fedcat");
+        RecordFormat format =
+                setup == Setup.AVRO_ON_DISK ? new AvroFormat(deployment.avroSchemas()) : RecordFormat.JSON;
+        producer = setup.usesServers()
+                ? Optional.of(new TopicProducer(deployment.kafka().addresses(), name, format))
+                : Optional.empty();
+        owner = setup.attachesHistory()
+                ? Optional.of(
+                        new IcebergOwner(home, files + "/owned", deployment.s3().settings(), model.columns()))
+                : Optional.empty();
+        owner.ifPresent(this::attachHistory);
+    }
+
+    TableModel model() {
+        return model;
+    }
+
+    /** Has the owner of the attached table, if there is one, do a round of maintenance. */
+    void maintainHistory() {
+        owner.ifPresent(IcebergOwner::maintain);
+    }
+
+    void writeToLog() {
+        if (producer.isEmpty()) {
+            ingest(LOG);
+            return;
+        }
+        long[] ends = IntStream.range(0, LANES)
+                .mapToLong(lane -> producer.get().write(table(), lane, newRows(LOG)))
+                .toArray();
+        // Kafka makes a transaction's records readable a moment after it has acknowledged the commit.
+        await("the publisher").atMost(PATIENCE).pollInSameThread().until(() -> {
+            fedcat.run("publisher", name, "--once");
+            return IntStream.range(0, LANES).allMatch(lane -> lanes(LOG).end().get(lane) >= ends[lane]);
+        });
+    }
+
+    void ingest(SourceKind store) {
+        List<String> lines = newRows(store).stream()
+                .map(row -> RecordFormat.json(row.values()).toString())
+                .toList();
+        fedcat.runWithInput(lines, "ingest", name, "--source=" + store);
+    }
+
+    void handOff(SourceKind from, SourceKind to) {
+        assertThat(model.rowsIn(from)).as("rows to hand off").isNotEmpty();
+        fedcat.run("mover", name, "--once", "--from=" + from, "--to=" + to, "--leave=0s");
+        assertThat(lanes(from).start())
+                .as("the start of the %s after a hand-off", from)
+                .isEqualTo(lanes(from).end());
+        model = model.handOff(from, to);
+    }
+
+    /** Updates and deletes random rows of the row store, some of them several times. */
+    void correct() {
+        List<String> lines = new ArrayList<>();
+        while (lines.size() < CORRECTIONS) {
+            long id = pick(random, model.rowsIn(ROWS)).id();
+            String column = pick(random, model.names());
+            ObjectNode correction = JsonNodeFactory.instance.objectNode();
+            correction.putObject("key").put(KEY, id);
+            if (column.equals(KEY) || random.nextInt(8) == 0) {
+                correction.put("delete", true);
+                model = model.delete(id);
+            } else if (random.nextInt(5) == 0) {
+                correction.putObject("set").putNull(column);
+                model = model.update(id, column, null);
+            } else {
+                Object value = pick(random, samples.of(model.type(column)));
+                correction.set("set", RecordFormat.json(Map.of(column, value)));
+                model = model.update(id, column, value);
+            }
+            lines.add(correction.toString());
+        }
+        fedcat.runWithInput(lines, "correct", name, "-");
+    }
+
+    void fold() {
+        assertThat(files().manifests()).as("manifests to fold").isNotEmpty();
+        fedcat.run("folder", name, "--once", "--source=files", "--file-mib=0");
+        assertThat(files().manifests()).as("manifests after a fold").isEmpty();
+    }
+
+    void compact() {
+        FileBounds before = files();
+        fedcat.run("folder", name, "--once", "--source=files");
+        assertThat(files().snapshot()).as("the snapshot after a compaction").isNotEqualTo(before.snapshot());
+    }
+
+    /** Makes the edits in one commit. */
+    void alter(List<SchemaEdit> edits) {
+        Table before = table();
+        commit(new Alter(before.name(), before.schema().id(), edits));
+        edits.forEach(edit -> model = model.alter(edit));
+    }
+
+    /** Drops a column, and has another column take over its field in the log. */
+    void remapInLog(String column, String dropped) {
+        Table before = table();
+        String field = requireNonNull(RecordFormat.logFields(before).get(dropped));
+        commit(new Alter(
+                before.name(),
+                before.schema().id(),
+                List.of(new SchemaEdit.Drop(dropped), new SchemaEdit.Remap(column, LOG.toString(), field))));
+        model = model.remapInLog(column, dropped).drop(dropped);
+    }
+
+    /** Keeps the present version readable, and returns it. */
+    long pin() {
+        long version = cut().version();
+        fedcat.run("pin", "take", name, "--version=" + version);
+        return version;
+    }
+
+    void releasePin() {
+        fedcat.run("pin", "release", name);
+    }
+
+    /** Runs the collector as soon as the horizon has reached a version. Returns whether it freed anything. */
+    boolean collect(long horizon) {
+        await("the horizon")
+                .atMost(PATIENCE)
+                .until(() -> deployment.client().clock().join().horizon() >= horizon);
+        return fedcat.run("collector", name, "--once", "--json").contains("\"collected\"");
+    }
+
+    Cut cut() {
+        return deployment.client().cut(TableName.parse(name)).join().cut();
+    }
+
+    @Override
+    public void close() {
+        producer.ifPresent(TopicProducer::close);
+        owner.ifPresent(IcebergOwner::close);
+    }
+
+    private void create(Setup setup, Path home, String files) {
+        List<SourceSpec> sources = new ArrayList<>();
+        if (setup.usesServers()) {
+            sources.add(SourceSpec.log(
+                    "log",
+                    "kafka://%s/%s?trim=true".formatted(deployment.kafka().addresses(), name),
+                    LANES));
+            sources.add(SourceSpec.rows("rows", deployment.postgres().location() + "/postgres", LANES));
+        } else {
+            sources.add(SourceSpec.log("log", home.resolve("log").toString(), LANES));
+            sources.add(SourceSpec.rows("rows", home.resolve("rows").toString(), LANES));
+        }
+        sources.add(SourceSpec.files("files", files));
+        List<ColumnSpec> columns = model.names().stream()
+                .map(column -> new ColumnSpec(column, model.type(column), column.equals(KEY)))
+                .toList();
+        commit(new CreateTable(TableName.parse(name), columns, sources));
+    }
+
+    private void attachHistory(IcebergOwner history) {
+        for (int file = 0; file < LANES; file++) {
+            List<Row> rows = new ArrayList<>(newRows(FILES));
+            rows.addAll(newRows(FILES));
+            history.append(rows);
+        }
+        fedcat.run("table", "attach-iceberg", name, history.tagForAttaching());
+    }
+
+    private List<Row> newRows(SourceKind store) {
+        List<Row> rows = generator.batch(model, store, BATCH);
+        model = model.insert(rows);
+        return rows;
+    }
+
+    private Table table() {
+        return cut().table();
+    }
+
+    private LaneBounds lanes(SourceKind store) {
+        return table().source(store.toString()).lanes();
+    }
+
+    private FileBounds files() {
+        return table().source(FILES.toString()).files();
+    }
+
+    private void commit(Change change) {
+        deployment.client().submit(Commit.of("test", change)).join().orThrow();
+    }
+}
