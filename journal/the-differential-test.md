@@ -54,3 +54,5 @@ row is. The generator now leaves zero and NaN out of such lists.
 - We expected Spark to be the slowest part, and made its test job run queries concurrently. The slowest part was `fedcat sql` on S3, where
   each scan fetches its files again: 21 queries took 30 s of CPU. So the queries of a step are now spread over several processes.
 - When the command failed, the test at first ran each of its queries alone to find the culprit. That took minutes, so it now bisects.
+- We gave the wait for the collector's horizon a limit of five minutes. The horizon is the whole catalog's, so on a busy machine the
+  fastest table ran out of time behind the slowest table's pin. A table now first waits for the other tables to release their pins.

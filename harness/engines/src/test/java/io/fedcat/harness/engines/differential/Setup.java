@@ -15,6 +15,8 @@ enum Setup {
     /** Avro in Kafka, PostgreSQL, and fedcat's own files on the disk. */
     AVRO_ON_DISK(HostSettings.NO_LOCALE, Map.of("compression.type", "lz4", "message.timestamp.type", "LogAppendTime"));
 
+    static final String NAMESPACE = "differential";
+
     private final HostSettings host;
 
     @SuppressWarnings("ImmutableEnumChecker") // Map.of is immutable.
@@ -44,6 +46,6 @@ enum Setup {
 
     /** The name of the table, and of its topic. */
     String table() {
-        return "differential." + name().toLowerCase(Locale.ROOT);
+        return NAMESPACE + "." + name().toLowerCase(Locale.ROOT);
     }
 }

@@ -54,6 +54,7 @@ final class TableUnderTest implements AutoCloseable {
     private final Optional<TopicProducer> producer;
     private final Optional<IcebergOwner> owner;
     private TableModel model;
+    private boolean pinned;
 
     TableUnderTest(Deployment deployment, Setup setup, TableModel empty, Random random, Samples samples) {
         this.deployment = deployment;
@@ -177,15 +178,23 @@ final class TableUnderTest implements AutoCloseable {
     long pin() {
         long version = cut().version();
         fedcat.run("pin", "take", name, "--version=" + version);
+        pinned = true;
         return version;
     }
 
     void releasePin() {
+        pinned = false;
         fedcat.run("pin", "release", name);
     }
 
     /** Runs the collector as soon as the horizon has reached a version. Returns whether it freed anything. */
     boolean collect(long horizon) {
+        // The horizon is the whole catalog's, so another scenario's pin holds it back until that scenario gets on, or
+        // fails.
+        await("the release of older pins")
+                .forever()
+                .until(() -> deployment.client().pins().join().pins().stream()
+                        .noneMatch(pin -> pin.name().startsWith(Setup.NAMESPACE) && pin.version() < horizon));
         await("the horizon")
                 .atMost(PATIENCE)
                 .until(() -> deployment.client().clock().join().horizon() >= horizon);
@@ -198,6 +207,9 @@ final class TableUnderTest implements AutoCloseable {
 
     @Override
     public void close() {
+        if (pinned) {
+            releasePin();
+        }
         producer.ifPresent(TopicProducer::close);
         owner.ifPresent(IcebergOwner::close);
     }
