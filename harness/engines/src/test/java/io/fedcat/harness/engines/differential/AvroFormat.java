@@ -23,7 +23,6 @@ import java.util.UUID;
 import java.util.function.Function;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
-import org.apache.avro.Schema.Type;
 import org.apache.avro.SchemaBuilder;
 import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericRecord;
@@ -70,14 +69,15 @@ record AvroFormat(Path schemas) implements RecordFormat {
     private static Schema schemaOf(ColumnType type) {
         return switch (type.kind()) {
             case BOOLEAN, INT, LONG, FLOAT, DOUBLE, STRING ->
-                Schema.create(Type.valueOf(type.kind().name()));
-            case DECIMAL -> LogicalTypes.decimal(type.precision(), type.scale()).addToSchema(Schema.create(Type.BYTES));
-            case DATE -> LogicalTypes.date().addToSchema(Schema.create(Type.INT));
-            case TIME -> LogicalTypes.timeMicros().addToSchema(Schema.create(Type.LONG));
-            case TIMESTAMP -> LogicalTypes.localTimestampMicros().addToSchema(Schema.create(Type.LONG));
-            case TIMESTAMPTZ -> LogicalTypes.timestampMicros().addToSchema(Schema.create(Type.LONG));
-            case UUID -> LogicalTypes.uuid().addToSchema(Schema.create(Type.STRING));
-            case BINARY -> Schema.create(Type.BYTES);
+                Schema.create(Schema.Type.valueOf(type.kind().name()));
+            case DECIMAL ->
+                LogicalTypes.decimal(type.precision(), type.scale()).addToSchema(Schema.create(Schema.Type.BYTES));
+            case DATE -> LogicalTypes.date().addToSchema(Schema.create(Schema.Type.INT));
+            case TIME -> LogicalTypes.timeMicros().addToSchema(Schema.create(Schema.Type.LONG));
+            case TIMESTAMP -> LogicalTypes.localTimestampMicros().addToSchema(Schema.create(Schema.Type.LONG));
+            case TIMESTAMPTZ -> LogicalTypes.timestampMicros().addToSchema(Schema.create(Schema.Type.LONG));
+            case UUID -> LogicalTypes.uuid().addToSchema(Schema.create(Schema.Type.STRING));
+            case BINARY -> Schema.create(Schema.Type.BYTES);
         };
     }
 
