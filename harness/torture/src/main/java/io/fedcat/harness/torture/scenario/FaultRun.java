@@ -7,6 +7,7 @@ import io.fedcat.harness.torture.history.Promise;
 import io.fedcat.harness.torture.wire.Wire;
 import io.fedcat.harness.torture.workload.Tables;
 import io.fedcat.harness.torture.workload.Workload;
+import io.fedcat.harness.torture.workload.rows.FrontScanner;
 import io.fedcat.harness.torture.workload.rows.WorkerProcess;
 import io.fedcat.model.table.FileBounds;
 import java.io.PrintWriter;
@@ -61,12 +62,15 @@ final class FaultRun {
             stage.awaitTable(
                     "the workers to begin",
                     table -> !table.source(Tables.FILES).bounds().equals(FileBounds.NONE));
+            FrontScanner fronts = workload.scanThroughFronts(List.of(one, other));
             log.println("The load is running.");
             if (!trouble.test(List.of(one, other))
                     || !new Progress(wire, tables).demandService(Promise.PROGRESS, "at the end")) {
                 return;
             }
             workload.finish(Progress.PATIENCE);
+            fronts.finish(Progress.PATIENCE);
+            log.println("Scans through the Iceberg REST fronts: " + fronts.scans() + ".");
         }
         stage.settle();
     }

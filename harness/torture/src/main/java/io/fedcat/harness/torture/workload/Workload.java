@@ -4,11 +4,14 @@ import io.fedcat.client.ClientOptions;
 import io.fedcat.client.ClientThreads;
 import io.fedcat.harness.torture.history.Promise;
 import io.fedcat.harness.torture.wire.Wire;
+import io.fedcat.harness.torture.workload.rows.FrontScanner;
 import io.fedcat.harness.torture.workload.rows.Producer;
 import io.fedcat.harness.torture.workload.rows.Scanner;
+import io.fedcat.harness.torture.workload.rows.WorkerProcess;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
 import java.time.Duration;
+import java.util.List;
 import java.util.Random;
 
 /** The load that faults are dealt under, but for the worker processes. */
@@ -43,6 +46,13 @@ public final class Workload implements AutoCloseable {
         crew.hire("producer", Duration.ofMillis(25), producer::append);
         crew.hire("prompt scanner", Duration.ofMillis(300), random -> scanner.scanNow());
         crew.hire("late scanner", Duration.ZERO, scanner::scanLate);
+    }
+
+    /** Adds scans through the workers' Iceberg REST fronts, which are killed and frozen with them. */
+    public FrontScanner scanThroughFronts(List<WorkerProcess> workers) {
+        FrontScanner fronts = new FrontScanner(scanner, workers);
+        crew.hire("front scanner", Duration.ofMillis(500), fronts::scan);
+        return fronts;
     }
 
     /** Adds changes of keys and grants, for a secured cluster whose admin the run is. */

@@ -5,11 +5,14 @@ import static java.util.Objects.requireNonNull;
 
 import io.fedcat.client.ClientOptions;
 import io.fedcat.client.FedcatClient;
+import io.fedcat.engines.rest.IcebergRestServer;
+import io.fedcat.engines.rest.Listener;
 import io.fedcat.harness.torture.history.Amendment;
 import io.fedcat.harness.torture.history.Cargo;
 import io.fedcat.harness.torture.history.Pace;
 import io.fedcat.harness.torture.workload.Dice;
 import io.fedcat.harness.torture.workload.Tables;
+import io.fedcat.local.net.Port;
 import io.fedcat.model.ProcessDefaults;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.error.CatalogException;
@@ -44,7 +47,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * A process with one worker of every kind. Its arguments are the catalog's URLs, the table and its own name. It ends
+ * A process with one worker of every kind, and an Iceberg REST front. Its arguments are the catalog's URLs, the table and its own name. It ends
  * when its input does, so it cannot outlive the run.
  */
 public final class WorkerMain {
@@ -53,6 +56,9 @@ public final class WorkerMain {
 
     /** On its output: a mover is being held. */
     static final String HELD = "held";
+
+    /** On its output, before the URL of its front. */
+    static final String FRONT = "front ";
 
     private static final Duration CLAIM_TTL = Duration.ofMillis(1500);
     private static final Duration EVERY = Duration.ofSeconds(1);
@@ -78,6 +84,12 @@ public final class WorkerMain {
                 .withClaimTtl(CLAIM_TTL);
         main.workers(context).forEach(Worker::start);
         new Thread(() -> keepCorrecting(context), "corrector").start();
+        // The front has stores of its own, so that it shares the cache with the renderer as another process would.
+        IcebergRestServer front = new IcebergRestServer(
+                ClientOptions.parse(arguments[0]).withoutDiscovery(),
+                new Stores(),
+                new Listener(Port.HOST, 0, null, false));
+        System.out.println(FRONT + front.url());
         main.obey(new BufferedReader(new InputStreamReader(System.in, UTF_8)));
         Runtime.getRuntime().halt(0);
     }

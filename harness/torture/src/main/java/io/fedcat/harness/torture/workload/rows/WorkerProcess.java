@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -24,6 +25,7 @@ public final class WorkerProcess implements AutoCloseable {
     private final ProcessBuilder launcher;
     private final Semaphore held = new Semaphore(0);
     private Process process;
+    private volatile Optional<String> front = Optional.empty();
 
     public WorkerProcess(String name, Wire wire, TableName table, Path dir) {
         this.name = name;
@@ -58,6 +60,11 @@ public final class WorkerProcess implements AutoCloseable {
         return Pace.until(HOLD_PATIENCE, held::tryAcquire);
     }
 
+    /** The URL of its Iceberg REST front, once that listens. */
+    public Optional<String> front() {
+        return front;
+    }
+
     public boolean isRunning() {
         return process.isAlive();
     }
@@ -73,6 +80,7 @@ public final class WorkerProcess implements AutoCloseable {
 
     public void kill() {
         process.destroyForcibly().onExit().join();
+        front = Optional.empty();
     }
 
     public void start() {
@@ -103,7 +111,13 @@ public final class WorkerProcess implements AutoCloseable {
 
     private void listenTo(Process started) {
         try (Stream<String> lines = started.inputReader(UTF_8).lines()) {
-            lines.filter(WorkerMain.HELD::equals).forEach(line -> held.release());
+            lines.forEach(line -> {
+                if (line.equals(WorkerMain.HELD)) {
+                    held.release();
+                } else if (line.startsWith(WorkerMain.FRONT)) {
+                    front = Optional.of(line.substring(WorkerMain.FRONT.length()));
+                }
+            });
         } catch (UncheckedIOException killed) {
             held.drainPermits();
         }
