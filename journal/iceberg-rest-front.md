@@ -74,5 +74,11 @@ under a new column that happens to have the id. So the front reads the footers, 
 `StockEnginesLongIT` passed on its first run, with Spark 4.1.1, Spark 3.5.10, Flink 2.1.1 and Trino 483 reading S3Proxy at once. Rows moved and were
 corrected, two columns exchanged names, three were widened, one was dropped and added again, and the leader and the front were killed.
 
+Five bugs were planted by hand, and `IcebergRestIT` failed on each: a stale reply, half a file's size, the front's own credential in place of the
+caller's, a later version for a name that fixes one, and no look at an attached table's footers.
+
+`fedcat torture` runs a front in each worker process, so its faults kill and freeze the fronts too. Three runs of 60 to 70 seconds, one of them secured
+and one on Kafka and PostgreSQL, judged 91 scans through the fronts and found no violation.
+
 One guess was wrong. A test expected a filter on an attached table's partition column to skip a file. It does not when the files have no
 bounds, because the front lists every manifest as unpartitioned. The answer is right, and the guide names the cost.
