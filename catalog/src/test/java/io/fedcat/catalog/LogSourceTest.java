@@ -1,6 +1,7 @@
 package io.fedcat.catalog;
 
 import static io.fedcat.catalog.Fixture.EVENTS;
+import static io.fedcat.model.error.ErrorCode.BAD_MAPPING;
 import static io.fedcat.model.error.ErrorCode.CLAIM_ENDED;
 import static io.fedcat.model.error.ErrorCode.SOURCE_EXISTS;
 import static io.fedcat.model.error.ErrorCode.WRONG_LOG;
@@ -14,11 +15,14 @@ import io.fedcat.model.change.HandOff;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.Publish;
 import io.fedcat.model.change.RelocateSource;
+import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.SourceKind;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** How a table tells its logs apart, takes no record twice, and follows a store to another location. */
@@ -146,6 +150,24 @@ class LogSourceTest {
         f.catalog = Snapshots.restore(Snapshots.of(f.catalog));
 
         assertThat(retained(TOPIC).attachedAt()).isEqualTo(LaneVector.of(990, 0, 7));
+    }
+
+    @Test
+    void aLogThatFollowsOneWhoseKeysWereNotTheColumnsNamesNeedsAMapping() {
+        f.save(f.alter(new SchemaEdit.Remap("price", "log", "tariff.price")));
+        f.save(new DetachSource(EVENTS, f.schemaId(), "log", true));
+        f.save(f.alter(new SchemaEdit.Rename("pallets", "units")));
+        f.catalog = Snapshots.restore(Snapshots.of(f.catalog));
+
+        f.refuse(
+                BAD_MAPPING,
+                attach(SourceSpec.log("log", "/log", 1)),
+                "\"units\": \"pallets\"",
+                "\"price\": \"tariff.price\"");
+        Map<String, String> keys = Map.of("id", "id", "units", "pallets", "weight", "weight", "price", "tariff.price");
+        f.save(attach(new SourceSpec("log", SourceKind.LOG, "/log", 1, LaneVector.EMPTY, null, 0, keys)));
+        f.save(f.alter(new SchemaEdit.Drop("price"), new SchemaEdit.Rename("units", "pallets")));
+        f.save(attach(SourceSpec.log("topic", TOPIC, 2)));
     }
 
     private void takeTenAndDetach() {

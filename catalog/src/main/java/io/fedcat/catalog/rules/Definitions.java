@@ -22,6 +22,8 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Creates and drops tables, and changes which sources and lanes they have. */
 final class Definitions {
@@ -72,6 +74,10 @@ final class Definitions {
         if (attach.source().kind() == SourceKind.ROWS) {
             requireUnusedRowStoreName(state, attach.source().name());
         }
+        if (attach.source().kind() == SourceKind.LOG
+                && attach.source().mapping().isEmpty()) {
+            requireKeysAreNames(state, attach.source().name());
+        }
         state = state.with(attached(state.table(), attach.source(), draft.version()));
         Source source = state.table().source(attach.source().name());
         if (source.kind() == SourceKind.LOG) {
@@ -118,7 +124,8 @@ final class Definitions {
         define(
                 draft,
                 switch (source.kind()) {
-                    case LOG -> rest.with(rest.intake().without(source));
+                    case LOG ->
+                        rest.with(rest.intake().without(source, table.schema().columns()));
                     case ROWS -> rest.withoutRowStore(source.name());
                     case FILES -> rest;
                 });
@@ -235,6 +242,24 @@ final class Definitions {
                 "row stores in the life of a table",
                 state.detachedRowStores().size() + attached + 1,
                 Limits.ROW_STORES_EVER);
+    }
+
+    /**
+     * A log without a mapping reads each column from the key of its name. After a rename or a remap, producers send
+     * another key, so the column would be null in every record, and hand-offs would make that permanent.
+     */
+    private static void requireKeysAreNames(TableState state, String log) {
+        Map<Integer, String> keys = state.intake().formerKeys();
+        String others = state.table().schema().columns().stream()
+                .filter(column -> !keys.getOrDefault(column.id(), column.name()).equals(column.name()))
+                .map(column -> "\"%s\": \"%s\"".formatted(column.name(), keys.get(column.id())))
+                .collect(Collectors.joining(", "));
+        if (!others.isEmpty()) {
+            throw ErrorCode.BAD_MAPPING.exception(
+                    "expected '%s' to have a 'mapping' with a key for every column; found none. A log that was detached read"
+                            + " these columns from other keys than their names: {%.2000s}",
+                    log, others);
+        }
     }
 
     private static Table attached(Table table, SourceSpec spec, long version) {

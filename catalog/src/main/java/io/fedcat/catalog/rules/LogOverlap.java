@@ -64,7 +64,8 @@ final class LogOverlap {
                                 mayBeSame(log, former) && !former.source().equals(log.name())
                                         ? limited(former, log.lanes().start())
                                         : former)
-                        .toList()));
+                        .toList(),
+                intake.formerKeys()));
     }
 
     /** A location without its options. */

@@ -2,6 +2,7 @@ package io.fedcat.catalog.tables;
 
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.schema.Column;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
@@ -17,9 +18,13 @@ import org.pcollections.TreePMap;
  *
  * @param firstPositions by source, where each lane was attached. A log whose lanes all began at 0 has no entry.
  * @param detached the former logs from which the table still has rows
+ * @param formerKeys by column id, the key under which the producers of a detached log sent the column
  */
-public record LogIntake(TreePMap<String, LaneVector> firstPositions, List<DetachedLog> detached) {
-    static final LogIntake NONE = new LogIntake(TreePMap.empty(), List.of());
+public record LogIntake(
+        TreePMap<String, LaneVector> firstPositions, List<DetachedLog> detached, TreePMap<Integer, String> formerKeys) {
+    private static final long KEY_BYTES = 100;
+
+    static final LogIntake NONE = new LogIntake(TreePMap.empty(), List.of(), TreePMap.empty());
 
     /** @param takenBelow for each lane, the position after the last one that was handed off, or 0 if none was */
     public record DetachedLog(
@@ -45,11 +50,11 @@ public record LogIntake(TreePMap<String, LaneVector> firstPositions, List<Detach
             editor.set(lane, start.get(lane));
         }
         LaneVector first = editor.build();
-        return isZero(first) ? this : new LogIntake(firstPositions.plus(log.name(), first), detached);
+        return isZero(first) ? this : new LogIntake(firstPositions.plus(log.name(), first), detached, formerKeys);
     }
 
     /** Notes that a log is detached. The rows that it still shows leave the table, so they may be taken again. */
-    public LogIntake without(Source log) {
+    public LogIntake without(Source log, List<Column> columns) {
         LaneBounds lanes = log.lanes();
         LaneVector first = attachedAt(log);
         LaneVector.Editor editor = LaneVector.EMPTY.edit(lanes.count());
@@ -63,16 +68,32 @@ public record LogIntake(TreePMap<String, LaneVector> firstPositions, List<Detach
                 firstPositions.minus(log.name()),
                 isZero(gone.takenBelow)
                         ? detached
-                        : Stream.concat(detached.stream(), Stream.of(gone)).toList());
+                        : Stream.concat(detached.stream(), Stream.of(gone)).toList(),
+                keysWith(log, columns));
+    }
+
+    /** Of two logs' keys for a column, one that differs from its name is kept, since only that one needs a mapping. */
+    private TreePMap<Integer, String> keysWith(Source log, List<Column> columns) {
+        TreePMap<Integer, String> keys = TreePMap.empty();
+        for (int i = 0; i < columns.size(); i++) {
+            Column column = columns.get(i);
+            String key = log.mapping().get(i).name();
+            keys = keys.plus(column.id(), key.equals(column.name()) ? formerKeys.getOrDefault(column.id(), key) : key);
+        }
+        return keys;
     }
 
     long estimatedBytes() {
-        return Long.BYTES
-                * Stream.concat(
-                                firstPositions.values().stream(),
-                                detached.stream().map(DetachedLog::takenBelow))
-                        .mapToLong(LaneVector::size)
-                        .sum();
+        long keys = formerKeys.values().stream()
+                .mapToLong(key -> KEY_BYTES + key.length())
+                .sum();
+        return keys
+                + Long.BYTES
+                        * Stream.concat(
+                                        firstPositions.values().stream(),
+                                        detached.stream().map(DetachedLog::takenBelow))
+                                .mapToLong(LaneVector::size)
+                                .sum();
     }
 
     void write(ByteWriter out) {
@@ -86,6 +107,8 @@ public record LogIntake(TreePMap<String, LaneVector> firstPositions, List<Detach
             }
             VectorDelta.write(out, LaneVector.EMPTY, log.takenBelow);
         }
+        out.number(formerKeys.size());
+        formerKeys.forEach((column, key) -> out.number(column).text(key));
     }
 
     static LogIntake read(ByteReader in) {
@@ -93,13 +116,13 @@ public record LogIntake(TreePMap<String, LaneVector> firstPositions, List<Detach
         for (long left = in.number(); left > 0; left--) {
             firstPositions = firstPositions.plus(in.text(), VectorDelta.read(in, LaneVector.EMPTY));
         }
-        return new LogIntake(
-                firstPositions,
-                in.list(log -> new DetachedLog(
-                        log.text(),
-                        log.text(),
-                        log.flag() ? log.text() : null,
-                        VectorDelta.read(log, LaneVector.EMPTY))));
+        List<DetachedLog> detached = in.list(log -> new DetachedLog(
+                log.text(), log.text(), log.flag() ? log.text() : null, VectorDelta.read(log, LaneVector.EMPTY)));
+        TreePMap<Integer, String> formerKeys = TreePMap.empty();
+        for (long left = in.number(); left > 0; left--) {
+            formerKeys = formerKeys.plus(in.upTo(Integer.MAX_VALUE), in.text());
+        }
+        return new LogIntake(firstPositions, detached, formerKeys);
     }
 
     private static boolean isZero(LaneVector vector) {

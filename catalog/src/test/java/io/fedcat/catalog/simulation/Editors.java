@@ -22,6 +22,7 @@ import io.fedcat.model.table.TableName;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -46,7 +47,7 @@ final class Editors {
 
     Work create(Dice dice, TableName name) {
         List<SourceSpec> sources = Arrays.stream(SourceKind.values())
-                .map(kind -> spec(dice, kind, kind.toString(), null))
+                .map(kind -> spec(dice, kind, kind.toString(), null, Map.of()))
                 .toList();
         return new Work("create", new CreateTable(name, FIRST_COLUMNS, sources), now -> Work.Verdict.REFUSED, after -> {
             world.forget(name);
@@ -67,7 +68,7 @@ final class Editors {
         SourceKind kind = dice.pick(List.of(SourceKind.values()));
         SourceSpec.ExistingSnapshot snapshot =
                 kind == SourceKind.FILES && dice.oneIn(3) ? new SourceSpec.ExistingSnapshot(0, "existing") : null;
-        SourceSpec spec = spec(dice, kind, kind + (dice.oneIn(3) ? "2" : ""), snapshot);
+        SourceSpec spec = spec(dice, kind, kind + (dice.oneIn(3) ? "2" : ""), snapshot, keysFor(kind, cut));
         return new Work(
                 "attach",
                 new AttachSource(cut.name(), cut.schema().id(), spec),
@@ -91,12 +92,24 @@ final class Editors {
                 });
     }
 
-    private SourceSpec spec(Dice dice, SourceKind kind, String name, SourceSpec.@Nullable ExistingSnapshot snapshot) {
+    private SourceSpec spec(
+            Dice dice,
+            SourceKind kind,
+            String name,
+            SourceSpec.@Nullable ExistingSnapshot snapshot,
+            Map<String, String> mapping) {
         int lanes = kind == SourceKind.FILES ? 0 : 1 + dice.below(2);
         LaneVector start = LaneVector.of(
                 LongStream.generate(() -> dice.below(3)).limit(lanes).toArray());
         return new SourceSpec(
-                name, kind, "store" + world.stores.unique(), lanes, start, snapshot, StoredRow.FIELD_OFFSET, Map.of());
+                name, kind, "store" + world.stores.unique(), lanes, start, snapshot, StoredRow.FIELD_OFFSET, mapping);
+    }
+
+    /** A log that follows a detached log may have to name its keys. */
+    private static Map<String, String> keysFor(SourceKind kind, Table cut) {
+        return kind == SourceKind.LOG
+                ? cut.schema().columns().stream().collect(Collectors.toMap(Column::name, Column::name))
+                : Map.of();
     }
 
     Work detach(Dice dice, Table cut, Source source) {
