@@ -9,6 +9,7 @@ import io.fedcat.stores.LogEnds;
 import io.fedcat.stores.LogErrors;
 import io.fedcat.stores.LogStore;
 import io.fedcat.stores.Tenancy;
+import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.hold.Holds;
 import io.fedcat.stores.hold.TrimLimit;
@@ -22,6 +23,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * nobody; {@link Frame} says how. No file stays open between calls, so a deleted segment's space is really free.
  */
 final class LocalLog implements LogStore {
+    private static final Pattern LANE_DIRECTORY = Pattern.compile("lane-(\\d{1,5})");
+
     private final Tenancy tenancy;
     private final Path directory;
     private final long segmentBytes;
@@ -69,8 +74,8 @@ final class LocalLog implements LogStore {
     @Override
     public LaneVector ends(int count) {
         try {
-            long[] ends = new long[count];
-            for (int lane = 0; lane < count; lane++) {
+            long[] ends = new long[Math.max(count, lanesOnDisk())];
+            for (int lane = 0; lane < ends.length; lane++) {
                 ends[lane] = lane(lane).end();
             }
             return LaneVector.of(ends);
@@ -85,7 +90,7 @@ final class LocalLog implements LogStore {
         LaneVector ends = ends(published.count());
         long[] revisions = new long[ends.size()];
         try {
-            for (int lane = 0; lane < ends.size(); lane++) {
+            for (int lane = 0; lane < published.count(); lane++) {
                 long end = published.end().get(lane);
                 if (ends.get(lane) < end) {
                     throw errors.truncated(lane, end, "that it ends at " + ends.get(lane));
@@ -191,6 +196,16 @@ final class LocalLog implements LogStore {
             throw new StoreException("could not find the starts of the log in " + directory, e);
         }
         return TrimLimit.of(tenancy, retention, LaneVector.of(first), holds);
+    }
+
+    /** Producers, and other tables, may write to more lanes than this table has. */
+    private int lanesOnDisk() throws IOException {
+        return Disk.list(directory).stream()
+                .map(entry -> LANE_DIRECTORY.matcher(entry.getFileName().toString()))
+                .filter(Matcher::matches)
+                .mapToInt(name -> Integer.parseInt(name.group(1)) + 1)
+                .max()
+                .orElse(0);
     }
 
     private Lane lane(int number) {
