@@ -223,6 +223,18 @@ final class IcebergStore implements FileStore {
         List<io.fedcat.stores.DataFile> files = describe(listing, new Ranges(columns, List.of(written)));
         List<FileField> fields = FileField.of(columns);
         for (int i = 0; i < columns.size() && !files.isEmpty(); i++) {
+            // A reader would cast such a field, and so round or parse its values without an error.
+            if (!Ranges.agrees(written, fields.get(i))) {
+                throw new StoreException(
+                        ("expected field %d of the attached table '%s' to be %s or narrower, for the column '%s'; found %s."
+                                        + " Choose another field with: fedcat schema remap-column")
+                                .formatted(
+                                        fields.get(i).id(),
+                                        tenancy.source(),
+                                        fields.get(i).type(),
+                                        fields.get(i).name(),
+                                        written.findType(fields.get(i).id())));
+            }
             if (columns.columns().get(i).key()
                     && written.findField(fields.get(i).id()) == null) {
                 throw new StoreException(

@@ -155,6 +155,16 @@ class AttachedTableTest {
     }
 
     @Test
+    void aColumnThatIsRemappedToAFieldOfAnotherTypeFailsTheScan() throws Exception {
+        append(partitionedTable(2), "a.parquet", 700);
+
+        // Single-precision floats cannot hold every int, so a reader that cast them would round.
+        Fixture remapped = attach().drop("id").change("note", "note", "float").map("note", "2");
+
+        assertThatThrownBy(() -> rowsOf(remapped)).hasMessageContainingAll("'note'", "found int", "remap");
+    }
+
+    @Test
     void aKeyThatIsMappedToNoFieldFailsTheScan() throws Exception {
         append(partitionedTable(2), "a.parquet", 700);
 
