@@ -81,6 +81,35 @@ class LocalLogChangesIT extends OnALog {
         assertAllFail("other records there");
     }
 
+    @Test
+    void aTableGainsTheLanesThatAnotherProducerAddsToItsLog() {
+        OnALog wider = new OnALog() {};
+        wider.create(log.toString(), "lanes: 4");
+        wider.ingest("log", 10, 50).text();
+
+        run("publisher @ --once").text();
+
+        assertThat(ids()).isEqualTo(range(0, 50));
+    }
+
+    @Test
+    void aFileStoreIsNotRelocatedAwayFromItsDataFiles() throws IOException {
+        Path moved = Files.move(dir.resolve(name + "-files"), dir.resolve(name + "-moved"));
+
+        run("table relocate @ files", moved).assertFailed(ExitCode.FAILED, "not relocated");
+    }
+
+    @Test
+    void aRowStoreThatShowsNoRowsIsNotRelocatedAwayFromItsLanes() throws IOException {
+        String spec = "{name: rows, kind: rows, lanes: 1, location: '%s'}".formatted(dir.resolve(name + "-rows"));
+        run("table attach @ -f", Files.writeString(dir.resolve(name + ".yaml"), spec))
+                .text();
+        ingest("rows", 10, 20).text();
+        run("mover @ --once --from rows --to files --every 0s --leave 0s").text();
+
+        run("table relocate @ rows", dir.resolve(name + "-empty")).assertFailed(ExitCode.FAILED, "not relocated");
+    }
+
     /** Appends through another table, as a producer that knows nothing of this one would. */
     private static void fill(Path directory, int rows) {
         OnALog other = new OnALog() {};

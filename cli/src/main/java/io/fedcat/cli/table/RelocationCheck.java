@@ -4,16 +4,24 @@ import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.DataFile;
+import io.fedcat.stores.FileStore;
 import io.fedcat.stores.LogStore;
+import io.fedcat.stores.RowStore;
+import io.fedcat.stores.Store;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.error.MisfitException;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.RowReader;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** Looks for a source's data at a new location, so that a mistake is refused before it makes queries fail. */
 final class RelocationCheck {
+    /** A store that was moved has left all its data files behind, so a few are enough to tell. */
+    private static final int SAMPLED_FILES = 16;
+
     private RelocationCheck() {}
 
     /** @throws StoreException if the data is not there */
@@ -22,8 +30,20 @@ final class RelocationCheck {
         try (Stores stores = new Stores();
                 Stream<Split> splits = scan.splits(stores, relocated)) {
             // Opening checks the form of the location, even if the source shows no rows.
-            if (stores.open(scan.table(), relocated) instanceof LogStore log) {
+            Store store = stores.open(scan.table(), relocated);
+            if (store instanceof LogStore log) {
                 log.check(relocated.lanes());
+            } else if (store instanceof RowStore rows) {
+                // A lane that shows no rows still has the revision on which its next write is built.
+                for (int lane = 0; lane < relocated.lanes().count(); lane++) {
+                    rows.requireRevision(lane, relocated.lanes().revision().get(lane));
+                }
+            } else if (store instanceof FileStore files) {
+                // Manifests name data files by their full paths, which a move of the store does not change.
+                Projection noColumns = Projection.of(scan.table(), relocated, List.of());
+                try (Stream<DataFile> listed = files.list(relocated.files(), noColumns)) {
+                    listed.limit(SAMPLED_FILES).forEach(file -> files.check(file, noColumns));
+                }
             }
             // Listing a file store reads its manifests. A lane store checks a range before it gives the first row.
             splits.filter(Split.OfLane.class::isInstance).forEach(split -> {
