@@ -59,6 +59,24 @@ class SilentMistakesIT extends OnOneNode {
         run("mover t.refused --from log --to files --leave 0s --once").text();
     }
 
+    @Test
+    void anIngestThatFailedOnlyToReportItsSuccessDoublesNoRowWhenItIsRepeated() throws IOException {
+        createWithOneRow("t.unreported");
+        Path rows = Files.writeString(dir.resolve("unreported.csv"), "id,x\n2,Durban\n");
+        PrintWriter closed = new PrintWriter(Writer.nullWriter());
+        closed.close();
+        String[] ingest = {"--catalog", cluster.catalogUrl(), "ingest", "t.unreported", rows.toString()};
+        assertThat(Fedcat.run(closed, new PrintWriter(Writer.nullWriter()), ingest))
+                .isEqualTo(ExitCode.FAILED.number());
+
+        run("ingest t.unreported", rows).text();
+
+        assertThat(run("sql --csv", "SELECT id FROM t.unreported ORDER BY id")
+                        .text()
+                        .lines())
+                .containsExactly("id", "1", "2");
+    }
+
     private static void createWithOneRow(String table) throws IOException {
         Path definition = Files.writeString(dir.resolve(table + ".yaml"), """
                 table: %s

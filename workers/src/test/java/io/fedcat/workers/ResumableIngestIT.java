@@ -6,11 +6,20 @@ import static io.fedcat.workers.fixture.Shipments.ROWS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fedcat.model.change.AttachSource;
+import io.fedcat.model.change.DetachSource;
+import io.fedcat.model.change.SchemaEdit;
+import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.disk.Disk;
+import io.fedcat.stores.row.Projection;
 import io.fedcat.workers.event.Listener;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.fixture.OnOneTable;
 import io.fedcat.workers.fixture.Steps;
 import io.fedcat.workers.ingest.ResumableIngest;
+import io.fedcat.workers.salvage.Salvager;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -70,6 +79,67 @@ class ResumableIngestIT extends OnOneTable {
         shipments.assertExact();
     }
 
+    @Test
+    void rowsThatASalvageGaveUpAreNotTakenForWritten() throws IOException {
+        List<Map<String, Object>> first = failAfterOneBatch(ROWS);
+        shipments.stores().close();
+        Disk.deleteTree(dir.resolve(ROWS));
+        Salvager salvager = new Salvager(shipments.context("operator"), ROWS);
+        salvager.findBrokenLanes().keySet().forEach(lane -> salvager.salvage(lane, false));
+        // The lanes remember the salvage after the collector has passed its revision.
+        shipments.ingest(ROWS, 10);
+        shipments.collect();
+
+        assertIsInDoubt(ROWS, first);
+    }
+
+    @Test
+    void rowsThatARestoreMayHaveTakenBackAreNotTakenForWritten() {
+        List<Map<String, Object>> first = failAfterOneBatch(ROWS);
+        Table table = shipments.table();
+        Source rows = table.source(ROWS);
+        shipments.stores().rows(table, rows).rewind(1L << 50, 0, 0, Projection.all(table, rows));
+
+        assertIsInDoubt(ROWS, first);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {LOG, "fresh"})
+    void rowsThatWereDiscardedWithTheirLogAreNeitherSkippedNorRepeated(String next) {
+        List<Map<String, Object>> first = failAfterOneBatch(LOG);
+        shipments.commit(
+                new DetachSource(shipments.name(), shipments.table().schema().id(), LOG, true));
+        SourceSpec log = SourceSpec.log(next, dir.resolve("new-log").toString(), 4);
+        shipments.commit(
+                new AttachSource(shipments.name(), shipments.table().schema().id(), log));
+
+        assertIsInDoubt(next, first);
+    }
+
+    @Test
+    void aBatchIsNotLookedUpByValueOnceItsRecordsReadDifferently() {
+        List<Map<String, Object>> first = shipments.expectNew(20);
+        Steps dying = new Steps().once(Step.PUBLISHED, event -> {
+            throw new IllegalStateException("died");
+        });
+        assertThatThrownBy(() -> ingest(LOG, List.of(first), dying)).hasMessageContaining("died");
+        shipments.alter(new SchemaEdit.Remap("status", LOG, "state"));
+
+        assertIsInDoubt(LOG, first);
+    }
+
+    private List<Map<String, Object>> failAfterOneBatch(String source) {
+        List<Map<String, Object>> first = shipments.expectNew(20);
+        assertThatThrownBy(() -> ingest(source, List.of(first, List.of(Map.of("colour", "red")))))
+                .hasMessageContaining("in row 21");
+        return first;
+    }
+
+    private void assertIsInDoubt(String source, List<Map<String, Object>> first) {
+        assertThatThrownBy(() -> ingest(source, List.of(first, shipments.expectNew(5))))
+                .hasMessageContainingAll("up to row 20", "--skip");
+    }
+
     private long ingest(String source, List<List<Map<String, Object>>> batches) throws IOException {
         return ingest(source, batches, new Steps());
     }
@@ -78,7 +148,7 @@ class ResumableIngestIT extends OnOneTable {
     private long ingest(String source, List<List<Map<String, Object>>> batches, Listener listener) throws IOException {
         ResumableIngest ingest =
                 new ResumableIngest(shipments.context("ingest", listener), source, dir.resolve("checkpoints"));
-        ingest.run(batches.iterator(), 0, done -> {});
+        ingest.run(batches.iterator(), 0, done -> {}, () -> true);
         return ingest.rowsFound();
     }
 }

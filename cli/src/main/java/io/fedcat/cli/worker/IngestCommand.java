@@ -73,7 +73,11 @@ public final class IngestCommand extends StoreCommand {
             for (; skipped < skip && rows.hasNext(); skipped++) {
                 rows.next();
             }
-            ingest.run(batches(rows), skipped, done -> note(Text.count(done, "row") + " so far"));
+            ingest.run(
+                    batches(rows),
+                    skipped,
+                    done -> note(Text.count(done, "row") + " so far"),
+                    () -> report(ingest, into, now));
         } catch (RuntimeException e) {
             if (ingest.rowsDone() > 0) {
                 note("the first %d rows were ingested, and stay".formatted(ingest.rowsDone()));
@@ -83,6 +87,10 @@ public final class IngestCommand extends StoreCommand {
             }
             throw e;
         }
+    }
+
+    /** Returns whether the output was written. */
+    private boolean report(ResumableIngest ingest, String into, Table now) {
         if (ingest.rowsFound() > 0) {
             note("an earlier run had written %s, which were not written again"
                     .formatted(Text.count(ingest.rowsFound(), "row")));
@@ -90,6 +98,7 @@ public final class IngestCommand extends StoreCommand {
         print(
                 new Ingested(into, ingest.rowsDone()),
                 "Ingested %s into '%s' of %s.".formatted(Text.count(ingest.rowsDone(), "row"), into, now.name()));
+        return !out().checkError();
     }
 
     /** An account without a home that it can write to, as a service often has, gets a directory among the temporary files. */

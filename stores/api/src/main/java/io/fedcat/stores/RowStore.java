@@ -74,6 +74,9 @@ public interface RowStore extends LaneStore {
      */
     long salvage(long token, LaneRange shown, boolean keepLastWrite, Projection columns);
 
+    /** The token under which a lane last gave up committed writes, by a salvage or a rewind. It is 0 if the lane never has. */
+    long lastRepair(int lane);
+
     /** Found by {@link java.util.ServiceLoader}. */
     interface Provider extends StoreProvider<RowStore> {}
 }

@@ -31,6 +31,10 @@ record InterruptedBatch(WorkerContext context, Table table, Source source, Check
         if (source.kind() == SourceKind.ROWS) {
             return wasCommitted() ? List.of() : rows;
         }
+        if (checkpoint.target().readsDifferentlyIn(source)) {
+            throw new MissingDataException(
+                    "a column has been remapped or widened, so records cannot be found by value");
+        }
         Map<List<@Nullable Object>, Queue<Integer>> indexes = new HashMap<>();
         for (int i = 0; i < rows.size(); i++) {
             indexes.computeIfAbsent(ColumnValues.row(rows.get(i), table.schema()), values -> new ArrayDeque<>())

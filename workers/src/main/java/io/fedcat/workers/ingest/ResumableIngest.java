@@ -4,7 +4,6 @@ import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
-import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.WorkerContext;
@@ -20,16 +19,19 @@ import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Ingests a whole input so that it can be repeated after any failure, a kill included, without doubling a row.
  *
- * <p>It keeps a checkpoint file, which is named after the source and the input's first batch and is deleted on success. A later
- * run with the same first batch finds the file, checks that the input is the same as far as the failed run got, and goes on from
- * there. An instance is for one run.
+ * <p>It keeps a checkpoint file, which is named after the table and the input's first batch and is deleted on success. A later
+ * run with the same first batch finds the file. It checks that the input is the same as far as the failed run got, and that the
+ * source has not given up rows since, and goes on from there. An instance is for one run.
  */
 public final class ResumableIngest {
     private final WorkerContext context;
@@ -39,6 +41,7 @@ public final class ResumableIngest {
     private final Path directory;
     private final MessageDigest sha256;
 
+    private @Nullable IngestTarget target;
     private String digest;
     private long rowsRead;
     private long rowsDone;
@@ -53,7 +56,7 @@ public final class ResumableIngest {
         this.directory = directory;
         Table table = catalog.table();
         this.intoRowStore = table.source(source).kind() == SourceKind.ROWS;
-        this.digest = Tenancy.of(table, table.source(source)).directoryName();
+        this.digest = table.catalogId() + "-" + table.id();
         try {
             this.sha256 = MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException e) {
@@ -67,11 +70,18 @@ public final class ResumableIngest {
      * @param batches none is empty, and every run must divide its input in the same way
      * @param skipped how many rows of the input come before the first batch
      * @param progress is told {@link #rowsDone} after each batch but the last
+     * @param report tells the user that all rows are written, and returns whether that succeeded. If not, the checkpoint
+     *     stays, because the user will take the run for a failure and repeat it.
      */
-    public void run(Iterator<? extends List<? extends Map<String, ?>>> batches, long skipped, LongConsumer progress)
+    public void run(
+            Iterator<? extends List<? extends Map<String, ?>>> batches,
+            long skipped,
+            LongConsumer progress,
+            BooleanSupplier report)
             throws IOException {
         rowsRead = skipped;
         if (!batches.hasNext()) {
+            report.getAsBoolean();
             return;
         }
         List<? extends Map<String, ?>> batch = read(batches);
@@ -91,7 +101,9 @@ public final class ResumableIngest {
                 begin(file, read(batches));
                 rowsDone = rowsRead - skipped;
             }
-            file.clear();
+            if (report.getAsBoolean()) {
+                file.clear();
+            }
         }
     }
 
@@ -121,7 +133,7 @@ public final class ResumableIngest {
 
     private void begin(CheckpointFile file, List<? extends Map<String, ?>> batch) {
         ingester(file, batch).write(batch, () -> record(file, beforeAppend()));
-        record(file, Checkpoint.written(rowsRead, digest));
+        record(file, written());
     }
 
     private void resume(CheckpointFile file, Checkpoint earlier, List<? extends Map<String, ?>> batch, long skipped) {
@@ -131,15 +143,22 @@ public final class ResumableIngest {
                                     + " before that row. Delete %s, and use --skip for the rows that are not to be ingested again")
                             .formatted(earlier.lastRow(), file.path()));
         }
+        Table table = catalog.table();
+        Source now = table.source(source);
+        earlier.target().changeIn(table, now, context.stores()).ifPresent(change -> {
+            throw new StoreException(
+                    ("an earlier ingest of this input wrote up to row %d, but %s. Query the table for those rows, delete %s,"
+                                    + " and ingest the rows that it lacks. --skip leaves out the first rows of an input")
+                            .formatted(earlier.lastRow(), change, file.path()));
+        });
+        target = earlier.target();
         rowsFound = rowsRead - skipped;
         if (earlier.written()) {
             return;
         }
-        Table table = catalog.table();
-        Source target = table.source(source);
         List<? extends Map<String, ?>> rest;
         try {
-            rest = new InterruptedBatch(context, table, target, earlier).unwritten(batch);
+            rest = new InterruptedBatch(context, table, now, earlier).unwritten(batch);
         } catch (MissingDataException e) {
             long before = rowsRead - batch.size();
             throw new StoreException(
@@ -155,7 +174,7 @@ public final class ResumableIngest {
         if (!intoRowStore) {
             ingester.awaitAllPublished();
         }
-        record(file, Checkpoint.written(rowsRead, digest));
+        record(file, written());
     }
 
     private Ingester ingester(CheckpointFile file, List<?> rows) {
@@ -177,6 +196,7 @@ public final class ResumableIngest {
         Table table = catalog.table();
         Source log = table.source(source);
         return new Checkpoint(
+                target(table, 0),
                 rowsRead,
                 digest,
                 false,
@@ -188,7 +208,27 @@ public final class ResumableIngest {
     /** A revision that equals its token identifies the commit: see {@link io.fedcat.model.table.LaneBounds#revisionAfter}. */
     private Checkpoint beforeCommit(Event staged) {
         int lane = staged.lanes().runs().get(0).first();
-        boolean unique = catalog.table().source(source).lanes().revision().get(lane) < staged.token();
-        return new Checkpoint(rowsRead, digest, false, LaneVector.EMPTY, lane, unique ? staged.token() : 0);
+        Table table = catalog.table();
+        boolean unique = table.source(source).lanes().revision().get(lane) < staged.token();
+        return new Checkpoint(
+                target(table, staged.token()),
+                rowsRead,
+                digest,
+                false,
+                LaneVector.EMPTY,
+                lane,
+                unique ? staged.token() : 0);
+    }
+
+    private Checkpoint written() {
+        return Checkpoint.written(Objects.requireNonNull(target), rowsRead, digest);
+    }
+
+    /** The first checkpoint fixes the target, so that a loss while the ingest runs also counts as a change. */
+    private IngestTarget target(Table table, long token) {
+        if (target == null) {
+            target = new IngestTarget(source, table.schema().id(), token);
+        }
+        return target;
     }
 }

@@ -86,6 +86,13 @@ final class JdbcRowStore implements RowStore {
     }
 
     @Override
+    public long lastRepair(int lane) {
+        return database.exists(lane)
+                ? database.read(lane, connection -> lane(lane, connection).repaired())
+                : 0;
+    }
+
+    @Override
     public long salvage(long token, LaneRange shown, boolean keepLastWrite, Projection columns) {
         AtomicLong givenUp = new AtomicLong();
         database.write(

@@ -15,7 +15,7 @@ import java.util.stream.LongStream;
  */
 final class LaneState {
     private static final String COLUMNS =
-            "token, attempt, schema_id, base, kept_position, kept_revision, last_field, checksum";
+            "token, attempt, schema_id, base, kept_position, kept_revision, last_field, repaired, checksum";
 
     private final Transaction sql;
     private final int lane;
@@ -36,6 +36,9 @@ final class LaneState {
     /** Versions that only revisions below this one show may have been collected. */
     private long keptRevision;
 
+    /** The token of the last salvage or rewind, or 0. Unlike a revision's mark, it is never collected. */
+    private long repaired;
+
     /** A revision that the lane holds, with the lane's {@code end} at that revision. */
     record Held(long revision, long end) {}
 
@@ -54,7 +57,8 @@ final class LaneState {
         keptPosition = row[4];
         keptRevision = row[5];
         fields = new Fields(sql, (int) row[6]);
-        if (checksum() != row[7]) {
+        repaired = row[7];
+        if (checksum() != row[8]) {
             throw damaged(lane, "the SQL tables 'lane' and 'fields' do not match their checksum");
         }
     }
@@ -62,8 +66,8 @@ final class LaneState {
     static void create(Transaction sql) throws SQLException {
         sql.execute("CREATE TABLE lane (" + COLUMNS.replace(",", " BIGINT,") + " BIGINT)");
         Checksum ofZeros = new Checksum();
-        LongStream.of(new long[7]).forEach(ofZeros::add);
-        sql.execute("INSERT INTO lane VALUES (0, 0, 0, 0, 0, 0, 0, ?)", ofZeros.finish());
+        LongStream.of(new long[8]).forEach(ofZeros::add);
+        sql.execute("INSERT INTO lane VALUES (0, 0, 0, 0, 0, 0, 0, 0, ?)", ofZeros.finish());
         sql.execute("CREATE TABLE revisions (revision BIGINT PRIMARY KEY, end_position BIGINT, salvaged INTEGER)");
         sql.execute("INSERT INTO revisions VALUES (0, 0, 0)");
         Fields.create(sql);
@@ -99,6 +103,10 @@ final class LaneState {
         return schemaId;
     }
 
+    long repaired() {
+        return repaired;
+    }
+
     long keptPosition() {
         return keptPosition;
     }
@@ -131,6 +139,7 @@ final class LaneState {
     /** As if that token had staged all that follows the committed revision. */
     void rewind(long newToken, long committed) {
         token = newToken;
+        repaired = newToken;
         attempt = 0;
         base = Math.min(base, committed);
     }
@@ -143,6 +152,7 @@ final class LaneState {
 
     /** A salvage may give up rows that have no version left to supersede, so only this mark shows that they changed. */
     void markSalvaged(long revision) throws SQLException {
+        repaired = token;
         sql.execute("UPDATE revisions SET salvaged = 1 WHERE revision = ?", revision);
     }
 
@@ -200,7 +210,7 @@ final class LaneState {
     }
 
     private long[] values() {
-        return new long[] {token, attempt, schemaId, base, keptPosition, keptRevision, fields.lastNumber()};
+        return new long[] {token, attempt, schemaId, base, keptPosition, keptRevision, fields.lastNumber(), repaired};
     }
 
     private long checksum() {
