@@ -7,6 +7,7 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
+import io.fedcat.stores.LogStore;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.error.StoreException;
 import java.time.Duration;
@@ -70,8 +71,11 @@ record StoreCheck(TableName table, List<String> missing) {
      */
     private static List<String> holdAgain(Stores stores, Table table, Source log, long version) {
         try {
-            LaneVector start = log.lanes().start();
-            LaneVector floor = stores.log(table, log).join(version, start.size());
+            LogStore store = stores.log(table, log);
+            // The table will take the lanes that the log has gained since the backup, from their first positions on.
+            int lanes = store.ends(log.lanes().count()).size();
+            LaneVector start = log.lanes().start().edit(lanes).build();
+            LaneVector floor = store.join(version, lanes);
             return IntStream.range(0, start.size())
                     .filter(lane -> start.get(lane) < floor.get(lane))
                     .mapToObj(lane -> "lane %d of '%s' starts at %d, but a collector has let go of all below %d"
