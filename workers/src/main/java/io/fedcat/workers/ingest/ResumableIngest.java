@@ -81,7 +81,8 @@ public final class ResumableIngest {
             throws IOException {
         rowsRead = skipped;
         if (!batches.hasNext()) {
-            report.getAsBoolean();
+            // An empty input has no checkpoint to keep.
+            var unused = report.getAsBoolean();
             return;
         }
         List<? extends Map<String, ?>> batch = read(batches);
