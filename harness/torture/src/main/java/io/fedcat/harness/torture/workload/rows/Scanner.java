@@ -2,6 +2,7 @@ package io.fedcat.harness.torture.workload.rows;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.harness.torture.history.Cargo;
 import io.fedcat.harness.torture.history.Event.Scan;
@@ -22,6 +23,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Reads every row of a cut from the stores, as a query would, and records a digest of them. */
 public record Scanner(Recorder recorder, Stores stores, JavaClient client, TableName table) {
@@ -30,7 +33,7 @@ public record Scanner(Recorder recorder, Stores stores, JavaClient client, Table
     /** Whether there was a cut to scan. */
     public boolean scanNow() {
         Optional<JavaClient.Held> held = cut();
-        held.ifPresent(this::scan);
+        held.ifPresent(this::scanBothWays);
         return held.isPresent();
     }
 
@@ -38,7 +41,7 @@ public record Scanner(Recorder recorder, Stores stores, JavaClient client, Table
     public void scanLate(Random random) {
         cut().ifPresent(held -> {
             Pace.sleep(Duration.ofMillis(random.nextInt(LONGEST_WAIT_MS / 4, LONGEST_WAIT_MS)));
-            scan(held);
+            scanBothWays(held);
         });
     }
 
@@ -47,10 +50,20 @@ public record Scanner(Recorder recorder, Stores stores, JavaClient client, Table
     }
 
     public Scan scan(JavaClient.Held held) {
+        return scan(held, all -> all.splits(stores));
+    }
+
+    /** The scan of the stores stays, since the cache would hide a store that has lost rows. */
+    private void scanBothWays(JavaClient.Held held) {
+        scan(held);
+        scan(held, all -> all.splitsThroughCache(stores));
+    }
+
+    private Scan scan(JavaClient.Held held, Function<TableScan, Stream<Split>> listing) {
         Map<Integer, Tally> lanes = new TreeMap<>();
         String failure = null;
         try {
-            count(held.cut().table()).forEach((lane, counter) -> lanes.put(lane, counter.tally()));
+            count(held.cut().table(), listing).forEach((lane, counter) -> lanes.put(lane, counter.tally()));
         } catch (StoreException e) {
             failure = e + (e.getCause() == null ? "" : ", from " + e.getCause());
         }
@@ -59,9 +72,11 @@ public record Scanner(Recorder recorder, Stores stores, JavaClient client, Table
         return scan;
     }
 
-    private Map<Integer, Tally.Counter> count(Table seen) {
+    private Map<Integer, Tally.Counter> count(Table seen, Function<TableScan, Stream<Split>> listing) {
+        TableScan all = TableScan.of(seen);
         Map<Integer, Tally.Counter> counters = new HashMap<>();
-        try (RowReader rows = TableScan.of(seen).rows(stores)) {
+        try (Stream<Split> splits = listing.apply(all);
+                RowReader rows = RowReader.concat(splits.toList(), split -> all.read(stores, split))) {
             for (Row row = rows.next(); row != null; row = rows.next()) {
                 counters.computeIfAbsent(
                                 Cargo.lane((Long) requireNonNull(row.get(0))),

@@ -34,6 +34,7 @@ import io.fedcat.workers.fold.Folder;
 import io.fedcat.workers.move.Mover;
 import io.fedcat.workers.move.Route;
 import io.fedcat.workers.publish.Publisher;
+import io.fedcat.workers.render.Renderer;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -62,6 +63,7 @@ public final class WorkerMain {
 
     private static final Duration CLAIM_TTL = Duration.ofMillis(1500);
     private static final Duration EVERY = Duration.ofSeconds(1);
+    private static final Duration RENDER_EVERY = Duration.ofMillis(300);
     private static final long FILE_BYTES = 256 << 10;
     private static final int OLDEST_ROWS = 50;
 
@@ -107,6 +109,7 @@ public final class WorkerMain {
                         context,
                         Route.of(Tables.ROWS, Tables.FILES).every(EVERY).leaving(EVERY)),
                 new Folder(context, Tables.FILES, EVERY, FILE_BYTES),
+                new Renderer(context, RENDER_EVERY),
                 new Collector(context, EVERY));
     }
 

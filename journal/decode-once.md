@@ -1,0 +1,65 @@
+# Decoding the log and the row store once
+
+> **Question.** How can a query pay only for what it selects, when a cut says nothing about what the log and the row store hold?
+> **Choice.** A renderer keeps their rows as Parquet beside the file store, with an index beside the files. Each reader decides, against its own cut, which cached positions it may use.
+> **Deciding fact.** Kafka cannot filter or project, so with statistics alone every `count(*)` and group-by still decodes the whole log: 48 million records a query at the target rate. With the cache a record is decoded once.
+> **Status.** In use by `fedcat sql`, Spark and Trino. The work was counted. Nothing was timed, and the simpler design was not built.
+
+## The problem
+
+An independent review put 30 million rows in files, and 3 million each in PostgreSQL and Kafka. A cut took 2 ms, and finding one key took 15 s, because every query decoded
+both stores in full. At 400,000 events a second, two minutes of log are 48 million records. A stock Iceberg engine cannot read those stores at all, so it needs the rows as Parquet in any case.
+
+## The two designs
+
+The simpler design keeps bounds for ranges of the log, and pushes filters into the row store's SQL. **It was only reasoned about.** The table gives the rows that a store decodes or
+scans for one query, on the review's table. The cache's column is what `CacheIT` shows on small tables: with every row cached, a query is answered after the log's directory was deleted.
+
+| Query | Before | Statistics and pushed filters | The cache |
+|---|---|---|---|
+| One old day | 6 million | None in the log. 3 million scanned in PostgreSQL, unless it has bounds or an index too | The rows since the last round |
+| `count(*)`, a group-by | 6 million | 6 million. A count alone could come from statistics | The same |
+| One key | 6 million | Up to 3 million in the log, and **one index lookup** in the row store | The same, and the key column of the files that bounds do not rule out |
+
+The simpler design also needs a worker that decodes each record once, to make the bounds. It would win in one cell: a key in a large row store. `RowStore.find` exists, but it takes a
+row that another program removed for one that never existed, and a scan does not. That lookup remains to be built and timed.
+
+## Choices within the cache
+
+**No catalog state.** Listing files in the cut would have cost a commit each second and hundreds of entries in each cut. An index beside the files costs a query one listing and one read.
+Since readers check every entry against their cut, writers need no claim, and the newest index may come from anyone.
+
+**Corrections.** A row-store lane's revision rises with every publish, so an earlier trial rendered whole lanes again and again. The store already indexes superseded versions, so
+one query gives the positions that differ between two revisions, in either direction. After one correction among 1,000 rows, one row is decoded (`CacheIT`). A salvage can give up a row that has no version
+left to supersede, so it marks its revision, and the store then declines to answer.
+
+**Whole files, not position deletes.** A hand-off or a correction leaves a file partly valid. Engines read the valid part by lane and position, and the renderer copies it to a new file inside DuckDB. Position
+deletes would spare that copy, but three engines and every Iceberg client would have to apply them. They were only reasoned about.
+
+**The shape of files.** One file for each lane and round would be 256 files a second. Files of all lanes are few, but each hand-off would cut through all of them. So new rows share files, and merging
+regroups them by lane. `RenderPlanTest` follows the real plans for 400 s, at 400,000 events a second into 256 lanes. It hands off 16 lanes at a time every 30 s, leaves two minutes in the log, and writes no files.
+
+| Merged files | Records decoded | Rows copied | Most files in a cover | Most rows copied after one second's hand-offs |
+|---|--:|--:|--:|--:|
+| Filled with as many lanes as fit | 160 million | 224 million | 475 | 1,313,642 |
+| **Aligned to blocks of 2, 4, 8... lanes** | 160 million | 177 million | 560 | 599,808 |
+
+```sh
+./mvnw -Dquick test -pl stores/api -am -Dtest=RenderPlanTest -Dsurefire.failIfNoSpecifiedTests=false -Dseconds=400
+```
+
+**Deletion.** A cached file belongs to no version, so a retention cannot name it. We first thought of putting times and versions in the names, which needs no memory. But a frozen renderer
+writes an old version at a new time, and could have made the collector delete files that were in use. So the collector watches: once no index has listed a file for two minutes, it notes the
+catalog's version, and waits for the horizon to pass that. Writers use a file for at most 30 s without listing it in an index.
+
+## Wrong guesses
+
+- We tied a log's files to the epoch in the cut, expecting it to change only at an election. For the local log it is a mark that changes with every publish, so 20 rounds decoded
+  8,400 records and not 800. Every answer was right, so only the test that counts work noticed. A published record never changes, and the comparison was dropped. The exception is a catalog
+  and a log that are both restored, which could give cached positions to other records. So a restore empties the cache.
+- We expected at most a million rows to be copied after a hand-off. The first layout copied 1.3 million, because its files straddled the movers' blocks.
+
+## One thread
+
+The review suspected that `SELECT * ... WHERE` ran on one thread, and it did: in 40 s of sampling, no two threads were ever in the scan together. DuckDB keeps the order in which rows were read, and
+can do so for a Java table function only by reading with one thread. A table's rows have no order, so that setting is now off for a query that has no `ORDER BY` and no set operation.
