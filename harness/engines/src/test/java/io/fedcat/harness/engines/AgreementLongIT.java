@@ -9,9 +9,16 @@ import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Cut;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.Location;
+import io.fedcat.stores.cache.CachedFile;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.Values;
 import io.fedcat.workers.Running;
+import io.fedcat.workers.render.Renderer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -68,6 +75,34 @@ class AgreementLongIT {
                         .as("%s at version %d", engine, version)
                         .containsExactly(List.of("3"));
             }
+        }
+    }
+
+    @Test
+    void everyEngineReadsTheCacheAndReadsAroundItWhenItIsGone(Engines engines) throws IOException {
+        LiveTable table = engines.create("t.cached", List.of("id long"));
+        table.ingest(List.of(Map.of("id", 1), Map.of("id", 2)));
+        new Renderer(table.context(), Duration.ZERO).drain();
+        Table cut = table.cut().table();
+        Path log = new Location(cut.source(LiveTable.LOG).location()).path();
+        Path hidden = log.resolveSibling("hidden");
+
+        Files.move(log, hidden);
+        assertSumEverywhere(engines, "from the cache alone");
+
+        Files.move(hidden, log);
+        for (CachedFile file :
+                table.context().stores().cache(cut).available(cut).files()) {
+            Files.delete(Path.of(file.path()));
+        }
+        assertSumEverywhere(engines, "from the log");
+    }
+
+    private static void assertSumEverywhere(Engines engines, String how) {
+        for (Engine engine : engines.all()) {
+            assertThat(engine.query("SELECT sum(id) FROM [t.cached]"))
+                    .as("%s, %s", engine, how)
+                    .containsExactly(List.of("3"));
         }
     }
 
