@@ -21,7 +21,9 @@ import io.fedcat.model.report.PinList;
 import io.fedcat.model.report.RestoreList;
 import io.fedcat.model.report.SchemaHistory;
 import io.fedcat.model.report.TableList;
+import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.RequestId;
+import io.fedcat.model.request.RequestKind;
 import io.fedcat.model.retention.Pin;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.CatalogId;
@@ -30,7 +32,6 @@ import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,7 +70,7 @@ public final class Catalog {
             return new Step(new Catalog(now.with(now.tables().identified(identify.id()))), null, List.of());
         }
         if (command instanceof Command.Skip skip) {
-            return decideOnce(now, skip.id(), skip.fingerprint(), skip.sender(), () -> Decision.skipped(now));
+            return skip(now, skip);
         }
         Command.Submit submit = (Command.Submit) command;
         Rights rights;
@@ -78,27 +79,36 @@ public final class Catalog {
         } catch (CatalogException revoked) {
             return new Step(new Catalog(now), new Answer.Rejected(revoked.problem()), List.of());
         }
-        return decideOnce(
-                now,
-                submit.id(),
-                submit.fingerprint(),
-                submit.sender(),
-                () -> Decision.of(now, submit.request(), rights));
+        return decideOnce(now, submit, rights);
     }
 
-    private static Step decideOnce(State now, RequestId id, int ofRequest, Identity sender, Supplier<Decision> decide) {
-        // The same request from another principal is no retry, and must not learn the first one's outcome.
-        int fingerprint = ofRequest ^ sender.principal().hashCode();
-        Answer settled = now.outcomes().answerById(id, fingerprint, now.clockMs());
+    private static Step decideOnce(State now, Command.Submit submit, Rights rights) {
+        RequestKind kind = RequestKind.of(submit.request());
+        int fingerprint = fingerprintOf(submit.fingerprint(), submit.sender());
+        Answer settled = now.outcomes().answerById(kind, submit.id(), fingerprint, now.clockMs());
         if (settled != null) {
             return new Step(new Catalog(now), settled, List.of());
         }
-        Decision decision = decide.get();
-        Outcomes outcomes = now.outcomes().remember(id, fingerprint, decision.outcome());
+        Decision decision = Decision.of(now, submit.request(), rights);
+        Outcomes outcomes = now.outcomes().remember(kind, submit.id(), fingerprint, decision.outcome());
         return new Step(
                 new Catalog(decision.state().with(outcomes)),
                 new Answer.Decided(decision.outcome()),
                 decision.changed());
+    }
+
+    private static Step skip(State now, Command.Skip skip) {
+        int fingerprint = fingerprintOf(skip.fingerprint(), skip.sender());
+        Answer settled = now.outcomes().answerToSkipped(skip.id(), fingerprint, now.clockMs());
+        Outcome<?> refusal = Decision.skipped(now).outcome();
+        Outcomes outcomes = now.outcomes().rememberSkipped(skip.id(), fingerprint, refusal, now.clockMs());
+        return new Step(
+                new Catalog(now.with(outcomes)), settled == null ? new Answer.Decided(refusal) : settled, List.of());
+    }
+
+    /** The same request from another principal is no retry, and must not learn the first one's outcome. */
+    private static int fingerprintOf(int ofRequest, Identity sender) {
+        return ofRequest ^ sender.principal().hashCode();
     }
 
     public CatalogId id() {

@@ -158,6 +158,40 @@ class AccessTest {
     }
 
     @Test
+    void aRefusalDoesNotShowAnotherPrincipalsPin() {
+        Identity ana = principal("ana", READ, "tidewater");
+        Identity eve = principal("eve", READ, "other");
+        submit(ana, new TakePin("nightly", null, "payroll-export", TTL_MS)).orThrow();
+
+        Outcome<?> refusal = submit(eve, new TakePin("nightly", null, "job", TTL_MS));
+
+        assertRefused(refusal, ErrorCode.PIN_EXISTS);
+        assertThat(refusal.toString()).doesNotContain("payroll-export");
+    }
+
+    /** The receipt of each short renewal repeats the pin's long holder. Together they pass the memory for outcomes. */
+    @Test
+    void aReadersRequestsAboutPinsDoNotCrowdOutTheOutcomeOfACommit() {
+        Identity ana = principal("ana", ALTER, "tidewater");
+        Identity eve = principal("eve", READ, "other");
+        RequestId id = new RequestId(f.now(), "once");
+        Commit commit = Commit.of("ana", f.alter(Fixture.add("note")));
+        Answer first = send(ana, id, commit);
+        TakePin take = new TakePin("p", null, "一".repeat(Limits.TEXT_LENGTH), Limits.TTL_MS);
+        assertRejected(send(eve, id, take), ErrorCode.ID_REUSED);
+        RequestId idOfTake = new RequestId(f.now(), "take");
+        send(eve, idOfTake, take);
+
+        for (int i = 0; i < 25_000; i++) {
+            f.tick(1);
+            send(eve, new RequestId(f.now(), "renewal" + i), new RenewPin("p", TTL_MS));
+        }
+
+        assertThat(((Answer.Decided) send(eve, idOfTake, take)).outcome()).isInstanceOf(Outcome.Unknown.class);
+        assertThat(send(ana, id, commit)).isEqualTo(first);
+    }
+
+    @Test
     void pinsAreTheirTakersAndOnePrincipalCannotUseThemAllUp() {
         Identity ana = principal("ana", READ, "tidewater");
         Identity eve = principal("eve", READ, "tidewater");

@@ -2,6 +2,7 @@ package io.fedcat.catalog.collections;
 
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
+import java.security.SecureRandom;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -95,6 +96,12 @@ public final class PackedMap {
     private static final class Index {
         private static final int FREE = -1;
 
+        /**
+         * Clients choose the keys, and could otherwise choose thousands with neighbouring homes, so that every look-up passes
+         * them all. An index is never stored or sent, so it does not matter that each process has another secret.
+         */
+        private static final long SECRET = new SecureRandom().nextLong();
+
         private final int[] offsets;
         private int count;
 
@@ -117,7 +124,7 @@ public final class PackedMap {
         }
 
         int home(byte[] key) {
-            long hash = key.length;
+            long hash = SECRET + key.length;
             for (byte each : key) {
                 hash = Long.rotateLeft((hash ^ each) * 0x9E3779B97F4A7C15L, 29);
             }

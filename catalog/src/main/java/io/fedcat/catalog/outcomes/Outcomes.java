@@ -1,163 +1,78 @@
 package io.fedcat.catalog.outcomes;
 
-import io.fedcat.catalog.collections.PackedMap;
 import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
-import io.fedcat.model.codec.ByteReader;
-import io.fedcat.model.codec.ByteWriter;
-import io.fedcat.model.error.CatalogException;
-import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.RequestId;
+import io.fedcat.model.request.RequestKind;
 import java.io.IOException;
-import java.time.Duration;
-import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.pcollections.TreePMap;
 
 /**
  * Rule 8: the first outcome of each recent request, refusals included, so that a retry gets the same one.
  *
- * <p>The ids that were born in one quarter of a second make a cohort. Cohorts are forgotten whole, the oldest first. So
- * one number separates the ids that may have been decided before from those that surely were not.
+ * <p>Any reader may send requests about pins. Their outcomes are therefore kept apart, so that a flood of them cannot make
+ * the catalog forget the outcome of a commit. A retry has the kind of its first attempt, and so meets the same store.
  */
 public final class Outcomes {
-    public static final Outcomes EMPTY = new Outcomes(TreePMap.empty(), 0, 0, 0);
+    public static final Outcomes EMPTY = new Outcomes(OutcomeStore.EMPTY, OutcomeStore.EMPTY);
 
-    /** Room for the key of a usual id, or for the outcome of a saved commit. */
-    private static final int USUAL_BYTES = 32;
+    private final OutcomeStore ofPins;
+    private final OutcomeStore ofOthers;
 
-    private static final long COHORT_MS = 250;
-    private static final long MEMORY_MS = Duration.ofMinutes(15).toMillis();
-    private static final int ENOUGH_ENTRIES = 1_000_000;
-    private static final long MOST_BYTES = 64 << 20;
-
-    /** An id from far ahead would stay for as long, and forgetting it would make every honest id look forgotten. */
-    private static final long MOST_AHEAD_MS = Duration.ofMinutes(1).toMillis();
-
-    /** Nor may ids from ahead crowd out the present. No reading of the clock is ahead of it, so honest ids never are. */
-    private static final int MOST_BYTES_IN_COHORT_AHEAD = 32 << 10;
-
-    /** By the time at which each ends. */
-    private final TreePMap<Long, PackedMap> cohorts;
-
-    private final long entries;
-    private final long bytes;
-    private final long forgottenBelowMs;
-
-    private Outcomes(TreePMap<Long, PackedMap> cohorts, long entries, long bytes, long forgottenBelowMs) {
-        this.cohorts = cohorts;
-        this.entries = entries;
-        this.bytes = bytes;
-        this.forgottenBelowMs = forgottenBelowMs;
+    private Outcomes(OutcomeStore ofPins, OutcomeStore ofOthers) {
+        this.ofPins = ofPins;
+        this.ofOthers = ofOthers;
     }
 
     /** It has forgotten every id that was born before that time, and knows no other. */
     public static Outcomes forgottenBelow(long clockMs) {
-        return new Outcomes(TreePMap.empty(), 0, 0, clockMs);
+        return new Outcomes(OutcomeStore.forgottenBelow(clockMs), OutcomeStore.forgottenBelow(clockMs));
     }
 
     /** The answer that follows from the id alone, or null if the request is new and must be decided. */
-    public @Nullable Answer answerById(RequestId id, int fingerprint, long clockMs) {
-        if (id.bornMs() < forgottenBelowMs) {
-            return new Answer.Decided(
-                    new Outcome.Unknown<>(
-                            id,
-                            true,
-                            "the id is older than the outcomes that the catalog remembers; read a cut to see what took effect"));
-        }
-        if (id.bornMs() - clockMs > MOST_AHEAD_MS) {
-            return rejected(ErrorCode.MALFORMED.exception(
-                    "expected an id that starts with a reading of the catalog clock, now %d; found %s", clockMs, id));
-        }
-        PackedMap cohort = cohorts.get(cohortEnd(id));
-        byte[] remembered = cohort == null ? null : cohort.get(key(id));
-        if (remembered == null) {
-            return id.bornMs() > clockMs && cohort != null && cohort.length() > MOST_BYTES_IN_COHORT_AHEAD
-                    ? rejected(ErrorCode.OVERLOADED.exception(
-                            "too many ids are ahead of the catalog clock, now %d, as %s is", clockMs, id))
-                    : null;
-        }
-        ByteReader first = new ByteReader(remembered);
-        return first.signed() == fingerprint
-                ? new Answer.Decided(OutcomeCodec.read(first))
-                : rejected(ErrorCode.ID_REUSED.exception(
-                        "expected a new id for a new request; found %s, which was used for another", id));
+    public @Nullable Answer answerById(RequestKind kind, RequestId id, int fingerprint, long clockMs) {
+        Answer answer = (kind.isAboutPin() ? ofPins : ofOthers).answerById(id, fingerprint, clockMs);
+        OutcomeStore other = kind.isAboutPin() ? ofOthers : ofPins;
+        return answer == null && other.contains(id) ? other.answerById(id, fingerprint, clockMs) : answer;
+    }
+
+    /** Likewise for a request that an operator has skipped. Its kind is unknown, so it is new only if it is new to both stores. */
+    public @Nullable Answer answerToSkipped(RequestId id, int fingerprint, long clockMs) {
+        Answer asPin = ofPins.answerById(id, fingerprint, clockMs);
+        Answer asOther = ofOthers.answerById(id, fingerprint, clockMs);
+        return ofPins.contains(id) || asOther == null ? asPin : asOther;
     }
 
     public boolean contains(RequestId id) {
-        PackedMap cohort = cohorts.get(cohortEnd(id));
-        return cohort != null && cohort.get(key(id)) != null;
+        return ofOthers.contains(id) || ofPins.contains(id);
     }
 
-    public Outcomes remember(RequestId id, int fingerprint, Outcome<?> outcome) {
-        ByteWriter value = new ByteWriter(USUAL_BYTES).signed(fingerprint);
-        OutcomeCodec.write(value, outcome);
-        PackedMap before = Objects.requireNonNullElseGet(cohorts.get(cohortEnd(id)), PackedMap::empty);
-        PackedMap after = before.plus(key(id), value.toArray());
-        Outcomes kept = new Outcomes(
-                cohorts.plus(cohortEnd(id), after),
-                entries + 1,
-                bytes + after.length() - before.length(),
-                forgottenBelowMs);
-        while (kept.isTooLarge()) {
-            kept = kept.forgetOldest();
-        }
-        return kept;
+    public Outcomes remember(RequestKind kind, RequestId id, int fingerprint, Outcome<?> outcome) {
+        return kind.isAboutPin()
+                ? new Outcomes(ofPins.remember(id, fingerprint, outcome), ofOthers)
+                : new Outcomes(ofPins, ofOthers.remember(id, fingerprint, outcome));
+    }
+
+    /** Records the refusal of a skipped request in each store that would otherwise let a retry take effect. */
+    public Outcomes rememberSkipped(RequestId id, int fingerprint, Outcome<?> refusal, long clockMs) {
+        return contains(id)
+                ? this
+                : new Outcomes(
+                        ofPins.rememberIfNew(id, fingerprint, refusal, clockMs),
+                        ofOthers.rememberIfNew(id, fingerprint, refusal, clockMs));
     }
 
     public Outcomes forgetOld(long clockMs) {
-        Outcomes kept = this;
-        while (!kept.cohorts.isEmpty() && clockMs - kept.cohorts.firstKey() >= MEMORY_MS) {
-            kept = kept.forgetOldest();
-        }
-        return kept;
-    }
-
-    private boolean isTooLarge() {
-        return bytes > MOST_BYTES || (entries > ENOUGH_ENTRIES && entries - oldest().count() >= ENOUGH_ENTRIES);
-    }
-
-    private Outcomes forgetOldest() {
-        return new Outcomes(
-                cohorts.minusFirstEntry(), entries - oldest().count(), bytes - oldest().length(), cohorts.firstKey());
-    }
-
-    private PackedMap oldest() {
-        return cohorts.firstEntry().getValue();
-    }
-
-    private static long cohortEnd(RequestId id) {
-        return (id.bornMs() / COHORT_MS + 1) * COHORT_MS;
-    }
-
-    private static byte[] key(RequestId id) {
-        return new ByteWriter(USUAL_BYTES)
-                .number(id.bornMs() % COHORT_MS)
-                .text(id.nonce())
-                .toArray();
-    }
-
-    private static Answer rejected(CatalogException reason) {
-        return new Answer.Rejected(reason.problem());
+        return new Outcomes(ofPins.forgetOld(clockMs), ofOthers.forgetOld(clockMs));
     }
 
     public void write(FrameWriter out) throws IOException {
-        out.item().number(forgottenBelowMs);
-        out.items(cohorts.entrySet(), (item, cohort) -> cohort.getValue().write(item.number(cohort.getKey())));
+        ofPins.write(out);
+        ofOthers.write(out);
     }
 
     public static Outcomes read(FrameReader in) throws IOException {
-        Outcomes read = new Outcomes(TreePMap.empty(), 0, 0, in.item().number());
-        for (Map.Entry<Long, PackedMap> each : in.items(item -> Map.entry(item.number(), PackedMap.read(item)))) {
-            PackedMap cohort = each.getValue();
-            read = new Outcomes(
-                    read.cohorts.plus(each.getKey(), cohort),
-                    read.entries + cohort.count(),
-                    read.bytes + cohort.length(),
-                    read.forgottenBelowMs);
-        }
-        return read;
+        return new Outcomes(OutcomeStore.read(in), OutcomeStore.read(in));
     }
 }

@@ -9,6 +9,7 @@ import io.fedcat.model.retention.Pin;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.pcollections.TreePMap;
 import org.pcollections.TreePSet;
 
@@ -78,6 +79,11 @@ public final class Pins {
 
     public Pins take(Pin pin) {
         Pin held = byName.get(pin.name());
+        if (held != null && !Objects.equals(held.principal(), pin.principal())) {
+            // The list of pins hides another principal's, and so must a refusal.
+            throw ErrorCode.PIN_EXISTS.exception(
+                    "expected a name that no live pin has; found '%s', which another principal holds", held.name());
+        }
         if (held != null) {
             throw ErrorCode.PIN_EXISTS.exception(
                     "expected a name that no live pin has; found '%s', held by '%s' at version %d",

@@ -2,12 +2,16 @@ package io.fedcat.catalog.collections;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.pcollections.TreePMap;
@@ -38,6 +42,32 @@ class PackedMapTest {
                 assertThat(found == null ? null : new String(found, UTF_8)).isEqualTo(value.plain.get(key));
             }
         }
+    }
+
+    /** These keys had their homes side by side when the hash had no secret, so each addition passed all the earlier keys. */
+    @Example
+    void keysThatWereChosenToCollideCostNoMoreThanOthers() {
+        List<byte[]> chosen = IntStream.iterate(0, i -> i + 1)
+                .mapToObj(PackedMapTest::bytes)
+                .filter(key -> (hashWithoutSecret(key) & 0x7ffff) < 8192)
+                .limit(100_000)
+                .toList();
+
+        assertTimeoutPreemptively(Duration.ofSeconds(20), () -> {
+            PackedMap map = PackedMap.empty();
+            for (byte[] key : chosen) {
+                assertThat(map.get(key)).isNull();
+                map = map.plus(key, key);
+            }
+        });
+    }
+
+    private static long hashWithoutSecret(byte[] key) {
+        long hash = key.length;
+        for (byte each : key) {
+            hash = Long.rotateLeft((hash ^ each) * 0x9E3779B97F4A7C15L, 29);
+        }
+        return hash;
     }
 
     private static PackedMap restored(PackedMap map) {

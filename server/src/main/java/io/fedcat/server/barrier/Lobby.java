@@ -7,8 +7,7 @@ import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
 import io.fedcat.server.admission.QueueLimit;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import io.fedcat.server.barrier.ReadLines.Waiting;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -17,10 +16,13 @@ import java.util.function.Consumer;
  * Where one event loop's requests wait for the {@link Barrier}. It is woken once a round, however many they are.
  *
  * <p>It is also where reads queue when there are too many. They are served in slices, between which the loop gets to its
- * writes. A cut that would wait too long is refused as it arrives, by the rules of {@link QueueLimit}.
+ * writes, and principals take turns. A cut that would wait too long is refused as it arrives, by the rules of {@link QueueLimit}.
  */
 public final class Lobby {
-    private static final int MOST_WAITING = 50_000;
+    /** The line of the reads that this node makes for itself or its peers. No principal has this name. */
+    public static final String NODE = "";
+
+    private static final long FORGET_LINES_MS = 60_000;
     private static final long SWEEP_MS = 50;
     private static final long SLICE_NANOS = MILLISECONDS.toNanos(5);
     private static final long MAX_WAIT_IN_BURST_NANOS = MILLISECONDS.toNanos(500);
@@ -31,12 +33,10 @@ public final class Lobby {
 
     private static final int SLICES_AVERAGED = 8;
 
-    private record Waiting(long ticket, long sinceNanos, Consumer<Catalog> read, Consumer<Throwable> fail) {}
-
     private final ScheduledExecutorService loop;
     private final Barrier barrier;
 
-    private final Deque<Waiting> waiting = new ArrayDeque<>();
+    private final ReadLines waiting;
     private final AtomicBoolean needsWaking = new AtomicBoolean();
     private final QueueLimit limit =
             new QueueLimit(MAX_WAIT_IN_BURST_NANOS, MAX_WAIT_WHEN_LASTING_NANOS, System.nanoTime());
@@ -51,7 +51,9 @@ public final class Lobby {
 
     private double readsPerSlice;
 
-    public Lobby(ScheduledExecutorService loop, Barrier barrier) {
+    /** @param maxBytes the memory that the waiting reads may hold, by the sizes that they enter with */
+    public Lobby(ScheduledExecutorService loop, Barrier barrier, long maxBytes) {
+        this.waiting = new ReadLines(maxBytes);
         this.loop = loop;
         this.barrier = barrier;
         barrier.onPass(() -> {
@@ -60,6 +62,7 @@ public final class Lobby {
             }
         });
         loop.scheduleWithFixedDelay(this::sweep, SWEEP_MS, SWEEP_MS, MILLISECONDS);
+        loop.scheduleWithFixedDelay(waiting::forgetEmptyLines, FORGET_LINES_MS, FORGET_LINES_MS, MILLISECONDS);
     }
 
     /**
@@ -68,25 +71,28 @@ public final class Lobby {
      *
      * @throws CatalogException {@code overloaded}, with a hint
      */
-    public void requireRoom() {
+    public void requireRoom(String principal) {
         // A single full slice may have been a pause, and says nothing of the pace.
-        if (fullSlices >= SLICES_AVERAGED
-                && !limit.admits((long) (waiting.size() * nanosPerSlice / readsPerSlice), System.nanoTime())) {
+        if (fullSlices >= SLICES_AVERAGED && !limit.admits(expectedWaitNanos(principal), System.nanoTime())) {
             throw new CatalogException(new Problem(
                     ErrorCode.OVERLOADED, "this node is asked for more cuts than it can serve", limit.retryAfterMs()));
         }
     }
 
+    /** A principal whose line keeps up waits for at most one slice of each line, however long the other lines are. */
+    private long expectedWaitNanos(String principal) {
+        double slices = waiting.size() / readsPerSlice;
+        return (long) (nanosPerSlice * (waiting.isBehind(principal) ? slices : Math.min(slices, waiting.lineCount())));
+    }
+
     /** Calls {@code read} with a catalog that holds every commit saved before now; or, if that fails, {@code fail}. */
-    public void enter(Consumer<Catalog> read, Consumer<Throwable> fail) {
-        if (waiting.size() >= MOST_WAITING) {
+    public void enter(String principal, long bytes, Consumer<Catalog> read, Consumer<Throwable> fail) {
+        // Before the ticket, so that its round cannot pass unnoticed.
+        if (!needsWaking.get()) {
+            needsWaking.set(true);
+        }
+        if (!waiting.offer(principal, new Waiting(barrier.ticket(), System.nanoTime(), bytes, read, fail))) {
             fail.accept(overloaded());
-        } else {
-            // Before the ticket, so that its round cannot pass unnoticed.
-            if (!needsWaking.get()) {
-                needsWaking.set(true);
-            }
-            waiting.add(new Waiting(barrier.ticket(), System.nanoTime(), read, fail));
         }
     }
 
@@ -104,23 +110,45 @@ public final class Lobby {
         long sinceNanos = fullSlices > 0 ? sliceEndedAtNanos : startNanos;
         int served = 0;
         boolean behind = false;
-        while (!behind && !waiting.isEmpty() && waiting.getFirst().ticket <= passed) {
-            Waiting request = waiting.removeFirst();
-            served++;
-            try {
-                request.read.accept(fresh);
-            } catch (RuntimeException e) {
-                request.fail.accept(e);
+        // Each line gets at most one turn in a slice. A turn lasts while the line has reads that have passed the
+        // barrier.
+        int turnsLeft = waiting.lineCount();
+        boolean turnHasWholeSlice = true;
+        while (!behind && turnsLeft > 0) {
+            if (waiting.peek().ticket() > passed) {
+                waiting.markTurnBehind(false);
+                waiting.passTurn();
+                turnsLeft--;
+                turnHasWholeSlice = served == 0;
+                continue;
             }
+            boolean endsTurn = waiting.turnHasOneRead();
+            serve(waiting.remove(), fresh);
+            served++;
             behind = System.nanoTime() - startNanos > SLICE_NANOS;
+            if (endsTurn) {
+                turnsLeft--;
+                turnHasWholeSlice = false;
+            } else if (behind && turnHasWholeSlice) {
+                waiting.markTurnBehind(true);
+                waiting.passTurn();
+            }
         }
         fullSlices = behind ? fullSlices + 1 : 0;
         if (behind) {
             noteFullSlice(sinceNanos, served);
             // Unlike a task that is merely queued, this waits until the loop has read its sockets.
             loop.schedule(this::serveSlice, 0, MILLISECONDS);
-        } else if (waiting.isEmpty()) {
+        } else if (waiting.size() == 0) {
             needsWaking.set(false);
+        }
+    }
+
+    private static void serve(Waiting request, Catalog fresh) {
+        try {
+            request.read().accept(fresh);
+        } catch (RuntimeException e) {
+            request.fail().accept(e);
         }
     }
 
@@ -133,14 +161,22 @@ public final class Lobby {
 
     private void sweep() {
         long now = System.nanoTime();
-        while (!waiting.isEmpty() && now - waiting.getFirst().sinceNanos > Barrier.PATIENCE_NANOS) {
+        // This goes once round all the lines, so the turn ends up where it was.
+        int linesLeft = waiting.lineCount();
+        while (linesLeft > 0) {
+            if (now - waiting.peek().sinceNanos() <= Barrier.PATIENCE_NANOS) {
+                waiting.passTurn();
+                linesLeft--;
+                continue;
+            }
+            linesLeft -= waiting.turnHasOneRead() ? 1 : 0;
             // As in requireRoom, one full slice may have been a pause. Clients that hear of overload would back off for
             // nothing.
             CatalogException why = fullSlices >= SLICES_AVERAGED
                     ? overloaded()
                     : ErrorCode.UNAVAILABLE.exception(
                             "this node cannot reach a majority of the voters, or has fallen behind them");
-            waiting.removeFirst().fail.accept(why);
+            waiting.remove().fail().accept(why);
         }
     }
 

@@ -42,7 +42,7 @@ public final class Feed {
         this.machine = machine;
         this.tail = tail;
         this.requireServing = requireServing;
-        this.lobby = new Lobby(peers.loop(), barrier);
+        this.lobby = new Lobby(peers.loop(), barrier, Long.MAX_VALUE);
         this.copies = new Copies(peers.loop());
     }
 
@@ -80,7 +80,7 @@ public final class Feed {
         CompletableFuture<byte[]> reply = new CompletableFuture<>();
         try {
             requireServing.run();
-            lobby.enter(unused -> reply.complete(answer.get()), reply::completeExceptionally);
+            lobby.enter(Lobby.NODE, 0, unused -> reply.complete(answer.get()), reply::completeExceptionally);
         } catch (CatalogException e) {
             reply.completeExceptionally(e);
         }

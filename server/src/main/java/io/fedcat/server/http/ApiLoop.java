@@ -58,7 +58,7 @@ final class ApiLoop extends VerticleBase {
     @Override
     public Future<?> start() {
         EventLoop loop = ((ContextInternal) context).nettyEventLoop();
-        Lobby lobby = new Lobby(loop, services.barrier());
+        Lobby lobby = new Lobby(loop, services.barrier(), Runtime.getRuntime().maxMemory() / 8 / shared.loops);
         Reads reads = new Reads(context, lobby, services, shared.drain, shared.queries);
         Cuts cuts = new Cuts(reads, shared.metrics, new EncodedTables(shared.loops));
         Entrance entrance = shared.security == null
@@ -90,7 +90,7 @@ final class ApiLoop extends VerticleBase {
                 .exceptionHandler(unused -> {})
                 .connectionHandler(connection -> {
                     shared.doorway.connected(connection);
-                    Pipelining.limit(connection);
+                    Pipelining.limit(connection, shared.intake);
                     entrance.connected(connection.exceptionHandler(unused -> {}));
                 })
                 .listen(shared.config.member().httpPort(), shared.config.bindAddress())

@@ -42,6 +42,10 @@ final class CallStream extends ChannelInboundHandlerAdapter {
     private static final WriteBufferWaterMark MOST_UNSENT =
             new WriteBufferWaterMark(MOST_UNSENT_BYTES / 2, MOST_UNSENT_BYTES);
 
+    /** What the objects of a decoded {@link Wanted} take, beyond its text. */
+    private static final int BYTES_PER_WANTED = 160;
+
+    private final String principal;
     private final Channel channel;
     private final Visitor visitor;
     private final Endpoints endpoints;
@@ -66,6 +70,7 @@ final class CallStream extends ChannelInboundHandlerAdapter {
             Supplier<String> nodeUrls) {}
 
     private CallStream(ChannelHandlerContext end, Exchange upgraded, Endpoints endpoints) {
+        this.principal = upgraded.principal();
         this.visitor = upgraded.visitor();
         this.unfinished = endpoints.writes.shareFor(upgraded);
         this.channel = end.channel();
@@ -171,10 +176,12 @@ final class CallStream extends ChannelInboundHandlerAdapter {
     }
 
     private void cut(StreamRequest request) {
-        endpoints.reads.requireRoomForCut();
+        endpoints.reads.requireRoomForCut(principal);
         List<Wanted> tables = Wanted.decode(request.body());
         Cuts.requireDistinct(tables);
         endpoints.reads.whenFresh(
+                principal,
+                2L * request.body().length + (long) BYTES_PER_WANTED * tables.size(),
                 fresh -> {
                     if (!channel.isWritable()) {
                         throw ErrorCode.OVERLOADED.exception("this connection has not read its earlier cuts");

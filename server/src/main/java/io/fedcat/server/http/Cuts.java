@@ -33,7 +33,7 @@ final class Cuts {
     }
 
     void ofTable(Exchange exchange) {
-        reads.requireRoomForCut();
+        reads.requireRoomForCut(exchange.principal());
         List<TableName> name = List.of(exchange.table());
         String pin = exchange.parameters().get("pin");
         if (pin != null) {
@@ -44,7 +44,7 @@ final class Cuts {
     }
 
     void ofTables(Exchange exchange) {
-        reads.requireRoomForCut();
+        reads.requireRoomForCut(exchange.principal());
         List<Wanted> wanted = new ArrayList<>(1);
         for (String table :
                 Limits.some("table parameters", exchange.parameters().getAll("table"), Limits.TABLES_PER_CUT)) {
@@ -73,10 +73,13 @@ final class Cuts {
 
     void writeBinary(
             Catalog catalog, List<Wanted> wanted, Rights rights, ByteWriter out, ReplyMemory.Reservation memory) {
+        // All the grants come first, so that a forbidden cut costs no encoding.
+        for (int i = 0; i < wanted.size(); i++) {
+            rights.require(Privilege.READ, wanted.get(i).table());
+        }
         int start = out.size();
         out.number(catalog.version()).number(catalog.clock().retentionMs());
         for (Wanted each : wanted) {
-            rights.require(Privilege.READ, each.table());
             catalog.requireNotLost(each.held());
             encoded.writeBinary(catalog.find(each.table()), each.held(), out, memory);
         }

@@ -157,6 +157,8 @@ final class GuardedEntrance implements Entrance {
         }
         Promise<Void> confirmed = Promise.promise();
         reads.whenFresh(
+                exchange.principal(),
+                0,
                 fresh -> {
                     exchange.authorize(fresh);
                     confirmed.complete();
@@ -181,6 +183,7 @@ final class GuardedEntrance implements Entrance {
         if (channel.isActive() && (before == null || !before.principal().equals(who.principal()))) {
             security.quotas().entered(who);
             guest.counted = who;
+            HeadMemory.chargeTo(channel, who.principal());
             if (before != null) {
                 security.quotas().left(before);
             }

@@ -17,12 +17,20 @@ final class Intake {
     /** Less than a connection costs anyway. Most requests are smaller, and take no lock. */
     private static final int UNCOUNTED_BYTES = 4 << 10;
 
+    /** A usual request takes less for its head, even with the largest credential. */
+    private static final int UNCOUNTED_HEAD_BYTES = 10 << 10;
+
+    /** Whom the heads of a connection are charged to until it has shown a credential, and on a node without security. */
+    static final String UNIDENTIFIED = "";
+
+    private final Pool heads = new Pool(Runtime.getRuntime().maxMemory() / 12, UNCOUNTED_HEAD_BYTES);
+
     /** A request takes several times its bytes, as buffers double and it is parsed. */
     private final Pool writers =
-            new Pool(Math.max(8L * Limits.REQUEST_BYTES, Runtime.getRuntime().maxMemory() / 12));
+            new Pool(Math.max(8L * Limits.REQUEST_BYTES, Runtime.getRuntime().maxMemory() / 12), UNCOUNTED_BYTES);
 
     private final Pool readers =
-            new Pool(Math.max(Limits.REQUEST_BYTES, Runtime.getRuntime().maxMemory() / 100));
+            new Pool(Math.max(Limits.REQUEST_BYTES, Runtime.getRuntime().maxMemory() / 100), UNCOUNTED_BYTES);
 
     /** What one request or stream holds. One event loop uses it. */
     static final class Share {
@@ -37,7 +45,7 @@ final class Intake {
 
         /** @throws CatalogException {@code overloaded}, and then it holds what it held before */
         void hold(long bytes) {
-            long counted = bytes > UNCOUNTED_BYTES ? bytes : 0;
+            long counted = bytes > pool.uncountedBytes ? bytes : 0;
             if (counted != held) {
                 pool.add(principal, counted - held);
                 held = counted;
@@ -54,11 +62,18 @@ final class Intake {
                 sender.mayCommit() ? writers : readers, sender.identity().principal());
     }
 
+    /** Room for the request lines and headers of one connection. {@link HeadMemory} measures them. */
+    Share shareForHeads(String principal) {
+        return new Share(heads, principal);
+    }
+
     private static final class Pool {
+        private final int uncountedBytes;
         private final Map<String, Long> heldBy = new HashMap<>();
         private long freeBytes;
 
-        Pool(long bytes) {
+        Pool(long bytes, int uncountedBytes) {
+            this.uncountedBytes = uncountedBytes;
             freeBytes = bytes;
         }
 

@@ -19,14 +19,17 @@ import io.vertx.core.net.impl.ConnectionBase;
 final class Pipelining extends ChannelDuplexHandler {
     private static final int MOST_UNANSWERED = 32;
 
+    private final HeadMemory heads;
     private int unanswered;
     private boolean exceeded;
 
-    private Pipelining() {}
+    private Pipelining(HeadMemory heads) {
+        this.heads = heads;
+    }
 
-    static void limit(HttpConnection connection) {
+    static void limit(HttpConnection connection, Intake intake) {
         ChannelHandlerContext end = ((ConnectionBase) connection).channelHandlerContext();
-        end.pipeline().addBefore(end.name(), null, new Pipelining());
+        end.pipeline().addBefore(end.name(), null, new Pipelining(HeadMemory.install(end.channel(), intake)));
     }
 
     /** Closes a connection at once, from any thread. An orderly close would first wait for the client to read. */
@@ -48,6 +51,7 @@ final class Pipelining extends ChannelDuplexHandler {
         if (exceeded) {
             ReferenceCountUtil.release(message);
         } else {
+            heads.decoded(message, unanswered > 1);
             context.fireChannelRead(message);
         }
     }
@@ -58,8 +62,13 @@ final class Pipelining extends ChannelDuplexHandler {
         if (HttpResponseStatus.SWITCHING_PROTOCOLS.equals(status)) {
             context.write(message, promise);
             context.pipeline().remove(this); // A call stream regulates itself.
+            heads.uninstall();
         } else if (message instanceof LastHttpContent && !HttpResponseStatus.CONTINUE.equals(status)) {
-            context.write(message, promise.unvoid()).addListener(sent -> unanswered--);
+            context.write(message, promise.unvoid()).addListener(sent -> {
+                if (--unanswered == 0) {
+                    heads.allAnswered();
+                }
+            });
         } else {
             context.write(message, promise);
         }

@@ -1,11 +1,11 @@
 package io.fedcat.server.http;
 
+import io.fedcat.model.error.ErrorCode;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -14,14 +14,14 @@ import java.util.function.Supplier;
 /**
  * The threads that answer reads which are too slow for an event loop, such as walks through history. Principals take
  * turns, and each may use all the threads but one, so one principal's flood of slow queries delays only that principal.
- * The queue needs no limit, because a connection has only one request under way.
+ * The queue needs no limit, because a connection has only one request under way, and withdraws it when it closes.
  */
 final class QueryPool {
     private final int threads;
     private final Executor executor;
 
-    /** The principals that have queries waiting, in the order of their turns. */
-    private final Map<String, Queue<Runnable>> waiting = new LinkedHashMap<>();
+    /** The principals that have queries waiting, in the order of their turns. Each query is listed under its result. */
+    private final Map<String, Map<CompletableFuture<?>, Runnable>> waiting = new LinkedHashMap<>();
 
     private final Map<String, Integer> runningByPrincipal = new HashMap<>();
     private int running;
@@ -33,10 +33,29 @@ final class QueryPool {
     }
 
     synchronized <T> CompletableFuture<T> submit(String principal, Supplier<T> query) {
-        Queue<Runnable> queue = waiting.computeIfAbsent(principal, unused -> new ArrayDeque<>());
-        CompletableFuture<T> result = CompletableFuture.supplyAsync(query, queue::add);
+        Map<CompletableFuture<?>, Runnable> queue = waiting.computeIfAbsent(principal, first -> new LinkedHashMap<>());
+        CompletableFuture<T> result = new CompletableFuture<>();
+        var unused = result.completeAsync(query, task -> queue.put(result, task));
         startNext();
         return result;
+    }
+
+    /** Drops a query whose client has left, and fails its result. A query that has started runs to its end. */
+    void withdraw(String principal, CompletableFuture<?> result) {
+        if (removeWaiting(principal, result)) {
+            result.completeExceptionally(ErrorCode.UNAVAILABLE.exception("the client has left"));
+        }
+    }
+
+    private synchronized boolean removeWaiting(String principal, CompletableFuture<?> result) {
+        Map<CompletableFuture<?>, Runnable> queue = waiting.get(principal);
+        if (queue == null || queue.remove(result) == null) {
+            return false;
+        }
+        if (queue.isEmpty()) {
+            waiting.remove(principal);
+        }
+        return true;
     }
 
     private void startNext() {
@@ -48,8 +67,10 @@ final class QueryPool {
         }
     }
 
-    private void start(String principal, Queue<Runnable> queue) {
-        Runnable query = queue.remove();
+    private void start(String principal, Map<CompletableFuture<?>, Runnable> queue) {
+        Iterator<Runnable> oldest = queue.values().iterator();
+        Runnable query = oldest.next();
+        oldest.remove();
         waiting.remove(principal);
         if (!queue.isEmpty()) {
             waiting.put(principal, queue);

@@ -16,7 +16,8 @@ import io.fedcat.model.table.TableName;
 import io.fedcat.server.barrier.Lobby;
 import io.fedcat.server.state.Machine;
 import io.fedcat.server.watch.Watch;
-import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
@@ -56,6 +57,8 @@ final class Reads {
     /** Runs {@code reader} on the event loop, with a catalog that includes every commit saved before now. */
     void whenFresh(Exchange exchange, Consumer<Catalog> reader) {
         whenFresh(
+                exchange.principal(),
+                0,
                 fresh -> {
                     exchange.authorize(fresh);
                     reader.accept(fresh);
@@ -63,14 +66,20 @@ final class Reads {
                 exchange::fail);
     }
 
+    /** For the cheap reads that a write needs. They share one line, which no principal's cuts can hold up. */
     void whenFresh(Consumer<Catalog> reader, Consumer<Throwable> fail) {
+        whenFresh(Lobby.NODE, 0, reader, fail);
+    }
+
+    /** @param bytes the memory that the read holds while it waits, unless that is counted elsewhere */
+    void whenFresh(String principal, long bytes, Consumer<Catalog> reader, Consumer<Throwable> fail) {
         node.requireServing();
-        lobby.enter(reader, fail);
+        lobby.enter(principal, bytes, reader, fail);
     }
 
     /** @throws CatalogException {@code overloaded} */
-    void requireRoomForCut() {
-        lobby.requireRoom();
+    void requireRoomForCut(String principal) {
+        lobby.requireRoom(principal);
     }
 
     /** Answers with the JSON of a query on a fresh catalog. */
@@ -90,16 +99,13 @@ final class Reads {
     }
 
     private <T> Future<T> offLoop(Exchange exchange, Supplier<T> work) {
-        // Otherwise a client could queue work without limit, by hanging up after each request.
-        Channel channel = exchange.channel();
-        return Future.fromCompletionStage(
-                queries.submit(exchange.principal(), () -> {
-                    if (!channel.isActive()) {
-                        throw ErrorCode.UNAVAILABLE.exception("the client has left");
-                    }
-                    return work.get();
-                }),
-                loop);
+        // Otherwise a client could fill the node's memory with queued work, by hanging up after each request.
+        ChannelFuture closed = exchange.channel().closeFuture();
+        String principal = exchange.principal();
+        CompletableFuture<T> result = queries.submit(principal, work);
+        ChannelFutureListener withdraw = unused -> queries.withdraw(principal, result);
+        closed.addListener(withdraw);
+        return Future.fromCompletionStage(result, loop).andThen(unused -> closed.removeListener(withdraw));
     }
 
     void tables(Exchange exchange) {

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(120)
 class LobbyTest {
     private static final int READS = 3000;
+    private static final int MAX_BYTES = 1000;
 
     /** The loop's timers stand still, so that no read runs out of patience, however slow the machine. */
     private final MockTicker timers = Ticker.newMockTicker();
@@ -43,7 +44,8 @@ class LobbyTest {
             new Barrier(
                     peerLoop,
                     (troubled, reads) -> CompletableFuture.supplyAsync(() -> Checkpoint.NONE, peerLoop),
-                    machine));
+                    machine),
+            MAX_BYTES);
     private final AtomicInteger served = new AtomicInteger();
 
     @AfterEach
@@ -106,10 +108,24 @@ class LobbyTest {
                 await().pollDelay(Barrier.PATIENCE_NANOS, NANOSECONDS).until(() -> true);
                 timers.advanceMillis(1000);
             });
-            lobby.enter(catalog -> failure.cancel(false), failure::complete);
+            lobby.enter("mallory", 0, catalog -> failure.cancel(false), failure::complete);
         });
 
         assertThat(((CatalogException) failure.get()).code()).isEqualTo(ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void aPrincipalWhoseReadsHoldAllTheMemoryIsRefusedAndAnotherIsNot() throws Exception {
+        CompletableFuture<Object> mallorysSecond = new CompletableFuture<>();
+        CompletableFuture<Object> anas = new CompletableFuture<>();
+        forOneRound(() -> {
+            lobby.enter("mallory", MAX_BYTES + 1, catalog -> {}, failure -> {});
+            lobby.enter("mallory", 1, mallorysSecond::complete, mallorysSecond::complete);
+            lobby.enter("ana", 1, anas::complete, anas::complete);
+        });
+
+        assertThat(mallorysSecond.get()).isInstanceOf(CatalogException.class);
+        assertThat(anas.get()).isInstanceOf(Catalog.class);
     }
 
     /** The peer loop waits until all have entered. */
@@ -118,12 +134,12 @@ class LobbyTest {
     }
 
     private void enter(Consumer<Catalog> read) {
-        lobby.enter(read, failure -> {});
+        lobby.enter("mallory", 0, read, failure -> {});
     }
 
     private boolean isRefusedAtOnce() {
         try {
-            lobby.requireRoom();
+            lobby.requireRoom("mallory");
             return false;
         } catch (CatalogException e) {
             return e.code() == ErrorCode.OVERLOADED && e.problem().retryAfterMs() > 0;

@@ -10,6 +10,22 @@ import org.junit.jupiter.api.Test;
 
 class QueryPoolTest {
     @Test
+    void aWithdrawnQueryEndsWithoutWaitingForItsTurn() {
+        QueryPool pool = new QueryPool(1);
+        CompletableFuture<String> slow = new CompletableFuture<>();
+        CompletableFuture<String> running = pool.submit("mallory", slow::join);
+        CompletableFuture<String> queued = pool.submit("mallory", () -> "never");
+
+        pool.withdraw("mallory", running);
+        pool.withdraw("mallory", queued);
+
+        assertThat(queued).isCompletedExceptionally();
+        slow.complete("late");
+        assertThat(running).succeedsWithin(60, SECONDS);
+        assertThat(pool.submit("mallory", () -> "next")).succeedsWithin(60, SECONDS);
+    }
+
+    @Test
     void aFloodOfSlowQueriesDelaysOnlyItsOwnPrincipal() {
         QueryPool pool = new QueryPool(2);
         CompletableFuture<String> slow = new CompletableFuture<>();

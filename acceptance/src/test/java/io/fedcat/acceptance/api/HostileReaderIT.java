@@ -1,0 +1,150 @@
+package io.fedcat.acceptance.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fedcat.acceptance.support.Answer;
+import io.fedcat.acceptance.support.Call;
+import io.fedcat.acceptance.support.Checks;
+import io.fedcat.acceptance.support.Events;
+import io.fedcat.acceptance.support.Http;
+import io.fedcat.acceptance.support.Secured;
+import io.fedcat.acceptance.support.Testbed;
+import io.fedcat.local.LocalNode;
+import io.fedcat.model.Limits;
+import io.fedcat.model.access.Privilege;
+import io.fedcat.model.change.ColumnSpec;
+import io.fedcat.model.change.CreateTable;
+import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.request.Commit;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.stream.StreamRequest;
+import io.fedcat.model.stream.Wanted;
+import io.fedcat.model.table.TableName;
+import java.io.IOException;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A principal that may only read attacks a node with a small heap. An honest client that never retries must still be served. */
+class HostileReaderIT {
+    private static final String LONG_LINE = "/v1/clock?padding=" + "x".repeat(65_000);
+
+    @RegisterExtension
+    final Testbed testbed = new Testbed();
+
+    private Secured secured;
+    private LocalNode node;
+    private String mallory;
+    private String ana;
+
+    @BeforeEach
+    void start() throws IOException {
+        secured = Secured.start(testbed, builder -> builder.nodes(1).heap("96m"));
+        node = secured.cluster().node(0);
+        mallory = secured.key("mallory", Privilege.READ, "*");
+        ana = secured.key("ana", Privilege.READ, "*");
+    }
+
+    @Test
+    void requestsThatWaitBehindALongPoll() throws IOException {
+        String longPoll = get("/v1/tables/%s/history?after=1&wait_ms=60000".formatted(Events.NAME));
+
+        sendOnEach(100, longPoll + get(LONG_LINE).repeat(31));
+
+        assertAnaIsServed();
+    }
+
+    /** The first request shows the key. The decoder's buffer stays as large as the second, and the third never ends. */
+    @Test
+    void longRequestLinesOnConnectionsThatStayOpen() throws IOException {
+        sendOnEach(1200, get("/v1/clock") + get(LONG_LINE) + "GET " + LONG_LINE);
+
+        assertAnaIsServed();
+    }
+
+    /** Each cut takes the node milliseconds, and ends in a short {@code too_large}, so the sender has almost nothing to read. */
+    @Test
+    void costlyCutsWithShortReplies() throws Exception {
+        byte[] wanted = Wanted.encode(createWideTables());
+        ByteWriter burst = new ByteWriter();
+        for (int i = 0; i < 1000; i++) {
+            new StreamRequest(i, StreamRequest.Kind.CUT, false, wanted).write(burst);
+        }
+        AtomicBoolean over = new AtomicBoolean();
+        AtomicBoolean overloaded = new AtomicBoolean();
+        ExecutorService threads = Executors.newCachedThreadPool();
+        List<Future<?>> attackers = new ArrayList<>();
+        assertAnaIsServed();
+        // A node has at most eight event loops, which take connections in turn.
+        for (int i = 0; i < 8; i++) {
+            RawStream stream = testbed.closing(RawStream.open(node, mallory));
+            attackers.add(threads.submit(() -> {
+                while (!over.get()) {
+                    stream.send(burst.toArray());
+                    for (int reply = 0; reply < 1000; reply++) {
+                        overloaded.compareAndSet(false, stream.receive().status() == 503);
+                    }
+                }
+                return null;
+            }));
+        }
+        try {
+            Checks.eventually("the flood is more than the node can serve").untilTrue(overloaded);
+            Checks.throughout(this::assertAnaIsServed);
+        } finally {
+            over.set(true);
+            threads.shutdown();
+        }
+        for (Future<?> attacker : attackers) {
+            attacker.get();
+        }
+    }
+
+    private List<Wanted> createWideTables() {
+        List<ColumnSpec> columns = IntStream.range(0, 2000)
+                .mapToObj(i -> new ColumnSpec("a_column_with_a_long_name_" + i, ColumnType.parse("int"), i == 0))
+                .toList();
+        List<Wanted> tables = new ArrayList<>();
+        for (int i = 0; i < Limits.TABLES_PER_CUT / 2; i++) {
+            TableName name = new TableName("wide", "t" + i);
+            secured.save(Commit.of("ana", new CreateTable(name, columns, List.of(SourceSpec.rows("r", "/r" + i, 1)))));
+            tables.add(new Wanted(name, 0));
+        }
+        return tables;
+    }
+
+    private String get(String target) {
+        return "GET %s HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\n\r\n".formatted(target, mallory);
+    }
+
+    private void sendOnEach(int connections, String requests) throws IOException {
+        byte[] bytes = requests.getBytes(UTF_8);
+        for (int i = 0; i < connections; i++) {
+            Socket socket = testbed.closing(RawStream.connect(node));
+            try {
+                socket.getOutputStream().write(bytes);
+                // The JDK's TLS socket may wait for its timeout as it closes, if replies are unread.
+                socket.setSoTimeout(1);
+            } catch (IOException closedForLackOfRoom) {
+                socket.close();
+            }
+        }
+    }
+
+    private void assertAnaIsServed() {
+        Answer cut = new Http(node)
+                .send(Call.get("/v1/cut?table=" + Events.NAME).showing(ana))
+                .join();
+        assertThat(cut.status()).as("%s", cut).isEqualTo(200);
+    }
+}

@@ -1,0 +1,35 @@
+> **Question.** What can a key that may only read still do to the cluster, and how is that stopped?
+> **Choice.** Whatever a reader can fill is divided: request heads are charged to a principal, cuts wait in a line for each principal, and pins' outcomes have their own store. The index of outcomes has a secret seed.
+> **Deciding number.** With 0.6 s of its own CPU, a reader kept all four nodes' apply threads busy for 35 s.
+> **Status.** Built. The limits that remain are in docs/security.md.
+
+# Hostile readers
+
+An independent review attacked three voters and a read replica, with heaps of 1 GiB, through a key with `read` on one namespace. An honest writer and
+honest readers ran under other keys. The machine was shared, so trust the counts more than the times.
+
+| Attack | Before |
+|---|---|
+| Releases of a pin that does not exist, under ids chosen to collide | 32 to 40 s of CPU on each node in 35 s, and 13 of 412 honest cuts failed. With plain ids none failed. |
+| 31 requests of 64 KiB behind a long poll | Out of heap at 722 connections. |
+| One request of 64 KiB, and then nothing | Out of heap at about 12,000 connections. Netty's decoder keeps a buffer as large as the longest line. |
+| Cuts of 127 wide tables and one forbidden table | 28 of 30 honest cuts failed. The node spent 51 s of CPU, and the attacker 4. |
+| Renewals of a pin with a long holder | An honest outcome was forgotten within 10 s. |
+
+## The options
+
+Only the chosen options were built. The others were reasoned about.
+
+- **Colliding ids.** A tree needs no secret, but gives up the three objects to a cohort that keep collections short. A seed costs nothing, and
+  the index is in no snapshot, so replicas need not agree on it. The hash is not a cryptographic one.
+- **Request heads.** A shorter limit on the line would forbid a cut of 128 tables. Closing a connection after a long line would make such clients
+  shake hands for each cut. So heads are charged to the principal. Usual requests stay below the threshold, and take no lock.
+- **Costly cuts.** Checking all grants before encoding removes one short reply, but `too_large` is another. A quota of cuts cannot tell cheap ones
+  from costly ones, and turns by count would give an honest principal one cheap cut for each costly one. So a turn is a slice of time.
+- **Outcomes.** Charging the quota for the receipt's size would still let readers shorten the window to minutes. A store for each principal would let
+  many principals multiply the memory. Two stores bound the memory at twice the old limit, and readers cannot reach the commits' store.
+
+## Wrong guesses
+
+We expected a body of gigabytes behind a long poll to be buffered, but the node stopped reading it. We expected empty cuts to flood the queue, but 30 million
+in 8 s failed no honest call.

@@ -1,0 +1,144 @@
+package io.fedcat.server.http;
+
+import io.fedcat.model.error.CatalogException;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.util.AttributeKey;
+import io.netty.util.ReferenceCountUtil;
+import java.util.Iterator;
+import java.util.Map;
+
+/**
+ * Charges one HTTP connection's request lines and headers to its principal's share of the {@link Intake}, and closes the
+ * connection when the share is used up. Each head is within its limit, but thousands of connections that each hold long
+ * heads would fill the heap.
+ *
+ * <p>This handler sits before the HTTP decoder and counts the bytes that arrive. {@link Pipelining} sits behind the
+ * decoder, and reports what has been decoded and answered.
+ */
+final class HeadMemory extends ChannelInboundHandlerAdapter {
+    private static final AttributeKey<HeadMemory> OF_CHANNEL = AttributeKey.valueOf(HeadMemory.class, "heads");
+
+    /** What the objects of a decoded request take, beyond its text. */
+    private static final int BYTES_PER_REQUEST = 512;
+
+    /** Likewise for each header and each query parameter. */
+    private static final int BYTES_PER_FIELD = 96;
+
+    /** The two spaces and the version in a request line, and the two line ends that a head has besides its headers'. */
+    private static final int FRAMING_BYTES = "  HTTP/1.1\r\n\r\n".length();
+
+    private final Channel channel;
+    private final Intake intake;
+    private Intake.Share share;
+    private boolean exceeded;
+
+    /** The bytes that the decoder holds of a head that has not all arrived. */
+    private long undecoded;
+
+    private boolean decodedInThisRead;
+
+    /** The decoder keeps a buffer as large as the longest line that it has read, until the connection closes. */
+    private long longestLine;
+
+    /** The memory of the decoded requests. It is counted until all the connection's requests have been answered. */
+    private long unanswered;
+
+    private HeadMemory(Channel channel, Intake intake) {
+        this.channel = channel;
+        this.intake = intake;
+        this.share = intake.shareForHeads(Intake.UNIDENTIFIED);
+    }
+
+    static HeadMemory install(Channel channel, Intake intake) {
+        HeadMemory memory = new HeadMemory(channel, intake);
+        channel.pipeline().addBefore("httpDecoder", null, memory);
+        channel.attr(OF_CHANNEL).set(memory);
+        channel.closeFuture().addListener(closed -> memory.share.release());
+        return memory;
+    }
+
+    /** Moves the connection's charge to the principal that has shown its credential on it. */
+    static void chargeTo(Channel channel, String principal) {
+        HeadMemory memory = channel.attr(OF_CHANNEL).get();
+        memory.share.release();
+        memory.share = memory.intake.shareForHeads(principal);
+        memory.charge();
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        if (exceeded) {
+            ReferenceCountUtil.release(message);
+            return;
+        }
+        int arrived = message instanceof ByteBuf bytes ? bytes.readableBytes() : 0;
+        undecoded += arrived;
+        decodedInThisRead = false;
+        context.fireChannelRead(message);
+        if (decodedInThisRead) {
+            // The decoded sizes leave out optional spaces and the framing of chunks. That error must not add up.
+            undecoded = Math.max(0, Math.min(undecoded, arrived));
+        }
+        charge();
+    }
+
+    /** @param queued whether the message belongs to a request that waits behind another. Only then is a body counted here */
+    void decoded(Object message, boolean queued) {
+        decodedInThisRead = true;
+        if (message instanceof HttpRequest request) {
+            decodedHead(request);
+        }
+        if (message instanceof HttpContent chunk) {
+            int bytes = chunk.content().readableBytes();
+            undecoded -= bytes;
+            unanswered += queued ? bytes : 0;
+        }
+    }
+
+    void allAnswered() {
+        unanswered = 0;
+        charge();
+    }
+
+    /** The connection has become a call stream, which has no HTTP decoder. */
+    void uninstall() {
+        undecoded = 0;
+        longestLine = 0;
+        allAnswered();
+        channel.pipeline().remove(this);
+    }
+
+    private void decodedHead(HttpRequest request) {
+        String uri = request.uri();
+        long text = request.method().name().length() + uri.length() + FRAMING_BYTES;
+        int fields = 0;
+        for (int at = uri.indexOf('?') + 1; at > 0 && at < uri.length(); at++) {
+            fields += uri.charAt(at) == '&' || uri.charAt(at) == ';' ? 1 : 0;
+        }
+        for (Iterator<Map.Entry<CharSequence, CharSequence>> headers =
+                        request.headers().iteratorCharSequence();
+                headers.hasNext();
+                fields++) {
+            Map.Entry<CharSequence, CharSequence> header = headers.next();
+            text += header.getKey().length() + header.getValue().length() + ": \r\n".length();
+        }
+        undecoded -= text;
+        longestLine = Math.max(longestLine, uri.length());
+        // The parameters are a second copy of the query.
+        unanswered += BYTES_PER_REQUEST + text + uri.length() + (long) BYTES_PER_FIELD * fields;
+    }
+
+    private void charge() {
+        try {
+            share.hold(channel.isActive() ? Math.max(0, undecoded) + longestLine + unanswered : 0);
+        } catch (CatalogException noRoom) {
+            exceeded = true;
+            Pipelining.abort(channel);
+        }
+    }
+}
