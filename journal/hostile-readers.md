@@ -8,13 +8,14 @@
 An independent review attacked three voters and a read replica, with heaps of 1 GiB, through a key with `read` on one namespace. An honest writer and
 honest readers ran under other keys. The machine was shared, so trust the counts more than the times.
 
-| Attack | Before |
-|---|---|
-| Releases of a pin that does not exist, under ids chosen to collide | 32 to 40 s of CPU on each node in 35 s, and 13 of 412 honest cuts failed. With plain ids none failed. |
-| 31 requests of 64 KiB behind a long poll | Out of heap at 722 connections. |
-| One request of 64 KiB, and then nothing | Out of heap at about 12,000 connections. Netty's decoder keeps a buffer as large as the longest line. |
-| Cuts of 127 wide tables and one forbidden table | 28 of 30 honest cuts failed. The node spent 51 s of CPU, and the attacker 4. |
-| Renewals of a pin with a long holder | An honest outcome was forgotten within 10 s. |
+| Attack | Before | After |
+|---|---|---|
+| Releases of a pin that does not exist, under ids chosen to collide | 32 to 40 s of CPU on each node in 35 s, and 13 of 412 honest cuts failed. With plain ids none failed. | 4 to 16 s for four times as many requests. None of 1,536 failed. |
+| 31 requests of 64 KiB behind a long poll | Out of heap at 722 connections. | The attacker's connections are closed. No honest call failed. |
+| One request of 64 KiB, and then nothing | Out of heap at about 12,000 connections. Netty's decoder keeps a buffer as large as the longest line. | Likewise. |
+| Cuts of 127 wide tables and one forbidden table | 28 of 30 honest cuts failed. The node spent 51 s of CPU, and the attacker 4. | None of 50 failed, but the median cut took 162 ms and the median commit 142 ms, against 4 and 7 ms without the attack. |
+| Slow queries with long lines, each on a connection that then closes | The heap rose to 654 MiB, and no node stopped. | Not measured. |
+| Renewals of a pin with a long holder | An honest outcome was forgotten within 10 s. | A commit's outcome stays. A pin's is still forgotten. |
 
 ## The options
 

@@ -11,7 +11,6 @@ import io.fedcat.acceptance.support.Http;
 import io.fedcat.acceptance.support.Secured;
 import io.fedcat.acceptance.support.Testbed;
 import io.fedcat.local.LocalNode;
-import io.fedcat.model.Limits;
 import io.fedcat.model.access.Privilege;
 import io.fedcat.model.change.ColumnSpec;
 import io.fedcat.model.change.CreateTable;
@@ -31,7 +30,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -42,14 +40,17 @@ class HostileReaderIT {
     @RegisterExtension
     final Testbed testbed = new Testbed();
 
+    @SuppressWarnings("NullAway.Init")
     private Secured secured;
-    private LocalNode node;
-    private String mallory;
-    private String ana;
 
-    @BeforeEach
-    void start() throws IOException {
-        secured = Secured.start(testbed, builder -> builder.nodes(1).heap("96m"));
+    @SuppressWarnings("NullAway.Init")
+    private LocalNode node;
+
+    private String mallory = "";
+    private String ana = "";
+
+    private void start(String heap) throws IOException {
+        secured = Secured.start(testbed, builder -> builder.nodes(1).heap(heap));
         node = secured.cluster().node(0);
         mallory = secured.key("mallory", Privilege.READ, "*");
         ana = secured.key("ana", Privilege.READ, "*");
@@ -57,9 +58,10 @@ class HostileReaderIT {
 
     @Test
     void requestsThatWaitBehindALongPoll() throws IOException {
+        start("96m");
         String longPoll = get("/v1/tables/%s/history?after=1&wait_ms=60000".formatted(Events.NAME));
 
-        sendOnEach(100, longPoll + get(LONG_LINE).repeat(31));
+        sendOnEach(300, longPoll + get(LONG_LINE).repeat(31));
 
         assertAnaIsServed();
     }
@@ -67,6 +69,7 @@ class HostileReaderIT {
     /** The first request shows the key. The decoder's buffer stays as large as the second, and the third never ends. */
     @Test
     void longRequestLinesOnConnectionsThatStayOpen() throws IOException {
+        start("96m");
         sendOnEach(1200, get("/v1/clock") + get(LONG_LINE) + "GET " + LONG_LINE);
 
         assertAnaIsServed();
@@ -75,6 +78,7 @@ class HostileReaderIT {
     /** Each cut takes the node milliseconds, and ends in a short {@code too_large}, so the sender has almost nothing to read. */
     @Test
     void costlyCutsWithShortReplies() throws Exception {
+        start("256m");
         byte[] wanted = Wanted.encode(createWideTables());
         ByteWriter burst = new ByteWriter();
         for (int i = 0; i < 1000; i++) {
@@ -111,13 +115,16 @@ class HostileReaderIT {
     }
 
     private List<Wanted> createWideTables() {
-        List<ColumnSpec> columns = IntStream.range(0, 2000)
-                .mapToObj(i -> new ColumnSpec("a_column_with_a_long_name_" + i, ColumnType.parse("int"), i == 0))
+        List<ColumnSpec> columns = IntStream.range(0, 5000)
+                .mapToObj(i -> new ColumnSpec("c" + i, ColumnType.parse("int"), i == 0))
+                .toList();
+        List<SourceSpec> sources = IntStream.range(0, 16)
+                .mapToObj(i -> SourceSpec.rows("s" + i, "/s" + i, 1))
                 .toList();
         List<Wanted> tables = new ArrayList<>();
-        for (int i = 0; i < Limits.TABLES_PER_CUT / 2; i++) {
+        for (int i = 0; i < 48; i++) {
             TableName name = new TableName("wide", "t" + i);
-            secured.save(Commit.of("ana", new CreateTable(name, columns, List.of(SourceSpec.rows("r", "/r" + i, 1)))));
+            secured.save(Commit.of("ana", new CreateTable(name, columns, sources)));
             tables.add(new Wanted(name, 0));
         }
         return tables;
