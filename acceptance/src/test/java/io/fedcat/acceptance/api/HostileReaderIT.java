@@ -2,6 +2,7 @@ package io.fedcat.acceptance.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.fedcat.acceptance.support.Answer;
 import io.fedcat.acceptance.support.Call;
@@ -23,6 +24,7 @@ import io.fedcat.model.stream.Wanted;
 import io.fedcat.model.table.TableName;
 import java.io.IOException;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -66,12 +68,31 @@ class HostileReaderIT {
         assertAnaIsServed();
     }
 
-    /** The first request shows the key. The decoder's buffer stays as large as the second, and the third never ends. */
+    /** The decoder's buffer stays as large as the longest line that it has read. */
     @Test
     void longRequestLinesOnConnectionsThatStayOpen() throws IOException {
         start("96m");
-        sendOnEach(1200, get("/v1/clock") + get(LONG_LINE) + "GET " + LONG_LINE);
+        sendOnEach(1400, get(LONG_LINE));
 
+        assertAnaIsServed();
+    }
+
+    /** The first request shows the key. Once the principal's share is used up, the node hangs up on its next connection. */
+    @Test
+    void requestLinesThatNeverEnd() throws IOException {
+        start("96m");
+        String requests = get("/v1/clock") + "GET " + LONG_LINE;
+        sendOnEach(100, requests);
+
+        Socket last = testbed.closing(RawStream.connect(node));
+        Throwable ending = catchThrowable(() -> {
+            last.getOutputStream().write(requests.getBytes(UTF_8));
+            last.getInputStream().readAllBytes();
+        });
+
+        assertThat(ending instanceof SocketTimeoutException)
+                .as("the connection stayed open")
+                .isFalse();
         assertAnaIsServed();
     }
 
