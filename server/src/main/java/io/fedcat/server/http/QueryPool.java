@@ -47,6 +47,7 @@ final class QueryPool {
         }
     }
 
+    @SuppressWarnings("CollectionUndefinedEquality") // A result is equal only to itself, which is what is wanted.
     private synchronized boolean removeWaiting(String principal, CompletableFuture<?> result) {
         Map<CompletableFuture<?>, Runnable> queue = waiting.get(principal);
         if (queue == null || queue.remove(result) == null) {
