@@ -115,7 +115,7 @@ final class HeadMemory extends ChannelInboundHandlerAdapter {
 
     private void decodedHead(HttpRequest request) {
         String uri = request.uri();
-        long text = request.method().name().length() + uri.length() + FRAMING_BYTES;
+        long text = (long) request.method().name().length() + uri.length() + FRAMING_BYTES;
         int fields = 0;
         for (int at = uri.indexOf('?') + 1; at > 0 && at < uri.length(); at++) {
             fields += uri.charAt(at) == '&' || uri.charAt(at) == ';' ? 1 : 0;
@@ -125,7 +125,7 @@ final class HeadMemory extends ChannelInboundHandlerAdapter {
                 headers.hasNext();
                 fields++) {
             Map.Entry<CharSequence, CharSequence> header = headers.next();
-            text += header.getKey().length() + header.getValue().length() + ": \r\n".length();
+            text += (long) header.getKey().length() + header.getValue().length() + ": \r\n".length();
         }
         undecoded -= text;
         longestLine = Math.max(longestLine, uri.length());
