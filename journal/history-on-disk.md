@@ -44,6 +44,12 @@ We first meant to forward each query about the past to a voter. That needs a sec
 16 MiB of a peer's message. Instead the replica runs the query itself and fetches the entries, up to 512 of one table's commits at a time. A committed entry never
 changes, so any voter that has applied it may answer, with no quorum round. Voters keep a file for 30 seconds past the horizon, so that a walk which began earlier can finish.
 
+## What failed
+
+We read the library's code for copying many files, and saw that it lists unfinished files after a failure. So we had every attempt begin with an empty directory, and thought
+that was enough. An independent check then reset one connection during a copy. The library tried each of the 72 remaining files for two seconds, and since a second voter was
+dead, nothing was served for 145 s. With one file in a snapshot, that loop had never mattered. `raft/SnapshotDownload` now ends a failed attempt at once, and keeps the finished files for the next.
+
 ## What stays in the heap
 
 The unsealed history, which is 16 MiB at most, and the remembered outcomes. Those were already bounded, at a million ids or 64 MiB. At a high rate they are

@@ -3,6 +3,7 @@ package io.fedcat.acceptance.cluster;
 import static io.fedcat.acceptance.support.Checks.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fedcat.acceptance.support.Checks;
 import io.fedcat.acceptance.support.Events;
 import io.fedcat.acceptance.support.Testbed;
 import io.fedcat.client.FedcatClient;
@@ -18,7 +19,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -97,6 +100,41 @@ class HistoryOnDiskIT {
                 .isTrue();
     }
 
+    /** The library would try each remaining file for two seconds, and then begin again with nothing. */
+    @Test
+    void aCopyOfManyFilesThatIsInterruptedGoesOnPromptlyFromWhereItWas() throws IOException {
+        LocalCluster cluster =
+                testbed.cluster(builder -> builder.nodes(3).snapshotEvery(100).proxied());
+        Events events = Events.create(testbed.client(cluster), 1);
+        long token = events.claim(Events.LOG, ClaimKind.WRITE);
+        LocalNode copier = cluster.followers().get(0);
+        copier.kill();
+        copier.wipe();
+        eventually("there are many files").until(() -> {
+            commitNothing(events, token, 20);
+            return historyFiles(cluster.leader()).size() >= 50;
+        });
+        List<LocalNode> others =
+                cluster.nodes().stream().filter(node -> !node.equals(copier)).toList();
+        others.forEach(other -> cluster.network().delay(other, copier, Duration.ofMillis(100)));
+        Path unfinished = copier.dataDir().resolve("snapshots/temp");
+        copier.start();
+        eventually("a few files have arrived")
+                .ignoreExceptions()
+                .until(() -> historyFilesIn(unfinished).size() >= 3);
+
+        cluster.network().isolate(copier);
+        Path first = historyFilesIn(unfinished).get(0);
+        Path sameInode = Files.createLink(cluster.dir().resolve("kept"), first);
+        Checks.throughout(() -> assertThat(copier.isServing()).isFalse());
+        cluster.network().heal();
+
+        eventually("it serves").atMost(Duration.ofSeconds(60)).until(copier::isServing);
+        assertThat(Files.isSameFile(copier.dataDir().resolve("history").resolve(first.getFileName()), sameInode))
+                .as("a file that had arrived was not copied again")
+                .isTrue();
+    }
+
     @Test
     void aVoterWhoseHistoryIsDamagedStops() throws IOException {
         LocalCluster cluster = testbed.cluster(builder -> builder.nodes(1).snapshotEvery(100));
@@ -161,6 +199,15 @@ class HistoryOnDiskIT {
                 client.cutAtPin("old", List.of(events.name())).join().table(),
                 commits,
                 client.retention(events.name()).join());
+    }
+
+    /** Oldest first. */
+    private static List<Path> historyFilesIn(Path directory) throws IOException {
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.filter(file -> file.getFileName().toString().startsWith("history-"))
+                    .sorted(Comparator.comparingLong(file -> file.toFile().lastModified()))
+                    .toList();
+        }
     }
 
     /** The files of history in the node's finished snapshots. */

@@ -3,6 +3,8 @@ package io.fedcat.server.raft;
 import com.alipay.sofa.jraft.entity.LocalFileMetaOutter.LocalFileMeta;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.option.SnapshotCopierOptions;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotCopier;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
@@ -16,10 +18,18 @@ import org.jspecify.annotations.Nullable;
  * and a node would believe whatever a flipped bit made of them. The checksum travels with a snapshot that is copied.
  */
 final class SnapshotStore extends LocalSnapshotStorage {
+    private final String path;
     private final RaftOptions options;
+
+    /** The download that began last, unless this node has begun a snapshot of its own since. */
+    private volatile @Nullable SnapshotDownload download;
+
+    /** Whether this process has emptied the directory of the unfinished snapshot. What a crash left there is not trusted. */
+    private boolean emptiedOnce;
 
     SnapshotStore(String path, RaftOptions options) {
         super(path, null, options);
+        this.path = path;
         this.options = options;
     }
 
@@ -40,15 +50,33 @@ final class SnapshotStore extends LocalSnapshotStorage {
                 LocalFileMeta.newBuilder().setChecksum(Long.toString(checksum)).build());
     }
 
-    /** Never resumes an interrupted copy, because after one failure the library lists files that it did not finish. */
     @Override
-    public @Nullable SnapshotWriter create(boolean unusedFromEmpty) {
-        return super.create(true);
+    public @Nullable SnapshotCopier startToCopyFrom(String uri, SnapshotCopierOptions copierOptions) {
+        SnapshotDownload next = new SnapshotDownload(this, path, options);
+        if (!next.copier().init(uri, copierOptions)) {
+            return null;
+        }
+        download = next;
+        next.copier().start();
+        return next.copier();
     }
 
-    /** Only for snapshots that this node takes itself. The library makes its copies another way. */
+    /** The directory of the unfinished snapshot, with the files of earlier downloads. Null if it cannot be prepared. */
+    synchronized @Nullable String directoryFor(SnapshotDownload asker, boolean fromEmpty) {
+        boolean empty = isWrittenBy(asker) && (fromEmpty || !emptiedOnce);
+        emptiedOnce |= empty;
+        SnapshotWriter prepared = super.create(empty);
+        return prepared == null ? null : prepared.getPath();
+    }
+
+    boolean isWrittenBy(SnapshotDownload asker) {
+        return asker.equals(download);
+    }
+
+    /** Only for snapshots that this node takes itself. */
     @Override
-    public @Nullable SnapshotWriter create() {
+    public synchronized @Nullable SnapshotWriter create() {
+        download = null;
         SnapshotWriter emptied = super.create();
         return emptied == null
                 ? null
