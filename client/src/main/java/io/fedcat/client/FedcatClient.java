@@ -85,7 +85,7 @@ public final class FedcatClient implements AutoCloseable {
         long askedAt = System.nanoTime();
         Query query = new Query("/v1/cut").with("pin", pin);
         tables.stream().distinct().forEach(table -> query.with("table", table));
-        return caller.get(query, Cut.class).thenApply(cut -> new PinnedCut(cut, askedAt));
+        return caller.json(Call.readOfThePast(query), Cut.class).thenApply(cut -> new PinnedCut(cut, askedAt));
     }
 
     /** These tables at any version from the horizon on, under a new named pin that expires after {@code pinFor}. */
@@ -152,7 +152,10 @@ public final class FedcatClient implements AutoCloseable {
 
     /** A table's last commits: of all, or of those before a version. */
     public CompletableFuture<History> history(TableName table, @Nullable Long before, int limit) {
-        return caller.get(Query.of(table, "history").with("before", before).with("limit", limit), History.class);
+        return caller.json(
+                Call.readOfThePast(
+                        Query.of(table, "history").with("before", before).with("limit", limit)),
+                History.class);
     }
 
     /**
@@ -171,7 +174,8 @@ public final class FedcatClient implements AutoCloseable {
 
     /** What the collector must keep of a table. */
     public CompletableFuture<Retention> retention(TableName table) {
-        return caller.json(Call.read(Query.of(table, "retention")).taking(Duration.ofSeconds(5)), Retention.class);
+        return caller.json(
+                Call.readOfThePast(Query.of(table, "retention")).taking(Duration.ofSeconds(5)), Retention.class);
     }
 
     /** The access keys and grants that are this client's own, or that it may change with {@link ChangeAccess}. */

@@ -31,13 +31,20 @@ public record Call(
     record Streamed(StreamRequest.Kind kind, byte[] body) implements Message {}
 
     /** @param uri asked anew for each node that is tried */
-    record Http(HttpMethod method, Supplier<String> uri) implements Message {}
+    record Http(HttpMethod method, Supplier<String> uri, boolean walksHistory) implements Message {
+        Http(HttpMethod method, Supplier<String> uri) {
+            this(method, uri, false);
+        }
+    }
 
     /** A node answers within this time, even without a majority. */
     static final long ANSWER_MS = 2000;
 
     /** So a longer silence means that the connection is dead. */
     static final long SILENCE_MS = ANSWER_MS + 1000;
+
+    /** Otherwise a walk that takes longer than the usual silence would be given up and begun again, for ever. */
+    private static final long WALK_SILENCE_MS = 60_000;
 
     public static Call cut(Collection<Wanted> tables) {
         return new Call(new Streamed(StreamRequest.Kind.CUT, Wanted.encode(tables)), false, 0, null);
@@ -50,6 +57,11 @@ public record Call(
 
     public static Call read(Query query) {
         return new Call(new Http(HttpMethod.GET, query::toString), false, 0, null);
+    }
+
+    /** A read that takes time in proportion to a table's commits. Other nodes are asked as usual, but a silent node is left to finish. */
+    public static Call readOfThePast(Query query) {
+        return new Call(new Http(HttpMethod.GET, query::toString, true), false, 0, null);
     }
 
     /** A read that its node may hold for so long. A node that is asked later is given only the milliseconds that are left. */
@@ -79,6 +91,6 @@ public record Call(
 
     /** How long a node may stay silent before the connection is given up. */
     long silenceMs() {
-        return extraMs + SILENCE_MS;
+        return extraMs + (message instanceof Http http && http.walksHistory ? WALK_SILENCE_MS : SILENCE_MS);
     }
 }
