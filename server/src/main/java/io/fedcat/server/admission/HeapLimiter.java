@@ -6,6 +6,7 @@ import io.fedcat.model.change.AttachSource;
 import io.fedcat.model.change.Change;
 import io.fedcat.model.change.CreateTable;
 import io.fedcat.model.change.DropTable;
+import io.fedcat.model.change.Fenced;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.AcquireClaim;
@@ -30,6 +31,12 @@ public final class HeapLimiter {
     /** The rest is for the collector, snapshots, and requests under way. */
     private static final double MAX_IN_USE = 0.7;
 
+    /**
+     * The limit for commits that only move bounds. They leave little in the heap but garbage, and what is in use counts garbage
+     * too, so at the usual limit they would stall whenever the garbage collector is a few seconds behind.
+     */
+    private static final double MAX_IN_USE_FOR_BOUNDS = 0.9;
+
     private static final long COLLECT_EVERY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     /** Generous guesses at what a definition takes, for which the size of its request is no guide. */
@@ -40,7 +47,8 @@ public final class HeapLimiter {
     private static final int BYTES_PER_ALTER = 4 << 20;
 
     private final OldHeap heap;
-    private final long mostBytes;
+    private final long maxBytes;
+    private final long marginForBounds;
 
     /** What has been let in since the last collection. It is still among the new objects, which are mostly garbage. */
     private final AtomicLong unmeasuredBytes = new AtomicLong();
@@ -53,8 +61,9 @@ public final class HeapLimiter {
 
     public HeapLimiter(OldHeap heap) {
         this.heap = heap;
-        mostBytes = (long) (MAX_IN_USE * heap.mostBytes());
-        freeBytes = mostBytes;
+        maxBytes = (long) (MAX_IN_USE * heap.mostBytes());
+        marginForBounds = (long) (MAX_IN_USE_FOR_BOUNDS * heap.mostBytes()) - maxBytes;
+        freeBytes = maxBytes;
     }
 
     /** About how much the state can grow by a request, beyond the request's own bytes. */
@@ -81,12 +90,16 @@ public final class HeapLimiter {
         if (request instanceof AcquireClaim
                 || (request instanceof Commit commit
                         && !commit.changes().stream().allMatch(DropTable.class::isInstance))) {
-            if (unmeasuredBytes.get() >= freeBytes) {
+            if (unmeasuredBytes.get() >= freeBytes + (onlyMovesBounds(request) ? marginForBounds : 0)) {
                 throw ErrorCode.OVERLOADED.exception(
                         "the leader is short of memory. Give the nodes larger heaps, or drop tables.");
             }
             unmeasuredBytes.addAndGet(bytes);
         }
+    }
+
+    private static boolean onlyMovesBounds(Request<?> request) {
+        return request instanceof Commit commit && commit.changes().stream().allMatch(Fenced.class::isInstance);
     }
 
     /** Called several times a second, by one thread. */
@@ -97,7 +110,7 @@ public final class HeapLimiter {
                 .sum();
         long unmeasured = unmeasuredBytes.get();
         long measured = heap.usedBytes();
-        freeBytes = mostBytes - measured;
+        freeBytes = maxBytes - measured;
         // What was let in before the last check is measured if a collection has run since.
         if (collectionsNow != collections) {
             unmeasured = unmeasuredBytes.addAndGet(-unmeasuredAtLastCheck);
@@ -108,14 +121,14 @@ public final class HeapLimiter {
         // Much of it may be garbage, which a node that takes no commits would have no reason to collect.
         // The collection starts halfway to the limit, so that garbage alone does not get there while it runs.
         leastSinceCollection = Math.min(leastSinceCollection, inUse);
-        if (inUse >= (leastSinceCollection + mostBytes) / 2 && System.nanoTime() - collectAtNanos >= 0) {
-            if (inUse > 0.9 * mostBytes) {
+        if (inUse >= (leastSinceCollection + maxBytes) / 2 && System.nanoTime() - collectAtNanos >= 0) {
+            if (inUse > 0.9 * maxBytes) {
                 LOG.warn(
-                        "{} MiB of the heap are in use. At {} MiB a leader turns commits away.",
+                        "{} MiB of the heap are in use. At {} MiB a leader turns new tables, columns and claims away.",
                         inUse >> 20,
-                        mostBytes >> 20);
+                        maxBytes >> 20);
             }
-            leastSinceCollection = Math.min(inUse, mostBytes);
+            leastSinceCollection = Math.min(inUse, maxBytes);
             collectAtNanos = System.nanoTime() + COLLECT_EVERY_NANOS;
             System.gc();
         }

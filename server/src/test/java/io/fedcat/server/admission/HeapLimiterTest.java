@@ -3,10 +3,14 @@ package io.fedcat.server.admission;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.change.Publish;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.claim.LaneSet;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.request.AcquireClaim;
+import io.fedcat.model.request.Commit;
+import io.fedcat.model.request.Request;
 import io.fedcat.model.table.TableName;
 import io.fedcat.server.process.OldHeap;
 import java.lang.management.MemoryPoolMXBean;
@@ -36,10 +40,24 @@ class HeapLimiterTest {
         assertThatThrownBy(() -> admitWith(pool("Shenandoah", 900, 800))).isInstanceOf(CatalogException.class);
     }
 
+    @Test
+    void commitsThatOnlyMoveBoundsGoOnUntilTheHeapIsNearlyFull() {
+        Commit publish = Commit.of("w", new Publish(CLAIM.table(), "log", 1, 0, List.of(LaneRange.of(0, 0, 1))));
+
+        assertThatCode(() -> admit(publish, pool("G1 Eden Space", 0, 0), pool("G1 Old Gen", 800, 100)))
+                .doesNotThrowAnyException();
+        assertThatThrownBy(() -> admit(publish, pool("G1 Eden Space", 0, 0), pool("G1 Old Gen", 950, 100)))
+                .isInstanceOf(CatalogException.class);
+    }
+
     private static void admitWith(MemoryPoolMXBean... pools) {
-        HeapLimiter headroom = new HeapLimiter(new OldHeap(List.of(pools)));
-        headroom.check();
-        headroom.admit(CLAIM, 1);
+        admit(CLAIM, pools);
+    }
+
+    private static void admit(Request<?> request, MemoryPoolMXBean... pools) {
+        HeapLimiter limiter = new HeapLimiter(new OldHeap(List.of(pools)));
+        limiter.check();
+        limiter.admit(request, 1);
     }
 
     private static MemoryPoolMXBean pool(String name, long used, long usedAfterCollection) {
