@@ -126,6 +126,17 @@ class AttachedTableIT extends OnOneNode {
         assertThat(ids()).isEqualTo("3");
     }
 
+    @Test
+    void aColumnThatIsRemappedToAFieldOfAnotherTypeFailsQueriesThatOnlySelectIt() {
+        // The owner's field of ids becomes free for a column of strings.
+        int ids = theirs.schema().findField("id").fieldId();
+        run("schema remap-column port.calls id history 999").text();
+        run("schema remap-column port.calls port history " + ids).text();
+
+        run("sql --csv", "SELECT port FROM port.calls").assertFailed(ExitCode.FAILED, "history");
+        run("verify", CALLS).assertFailed(ExitCode.FAILED, "faults");
+    }
+
     private void rewriteAndExpire() throws IOException {
         RewriteFiles rewrite = theirs.newRewrite()
                 .validateFromSnapshot(theirs.currentSnapshot().snapshotId());

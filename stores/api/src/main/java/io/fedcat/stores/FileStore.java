@@ -32,8 +32,14 @@ public interface FileStore extends Store {
      * Lists the files within the bounds, lazily, and always in the same order. Close the stream.
      *
      * @param columns those whose {@link DataFile#ranges} are wanted
+     * @param read the columns that will be read. The listing fails if an attached table's fields cannot supply them.
      */
-    Stream<DataFile> list(FileBounds bounds, Projection columns);
+    Stream<DataFile> list(FileBounds bounds, Projection columns, Projection read);
+
+    /** Lists the files for a reader of exactly the columns whose ranges are wanted. */
+    default Stream<DataFile> list(FileBounds bounds, Projection columns) {
+        return list(bounds, columns, columns);
+    }
 
     /** Checks one file, and streams its rows. */
     RowReader read(DataFile file, Projection columns);

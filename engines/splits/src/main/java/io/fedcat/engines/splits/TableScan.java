@@ -220,7 +220,7 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
         Projection filtered =
                 Projection.of(table, source, filter.columns().distinct().toList());
         return stores.files(table, source)
-                .list(source.files(), filtered)
+                .list(source.files(), filtered, Projection.of(table, source, columns))
                 .filter(filter::mayMatch)
                 .map(file -> new Split.OfFile(source.name(), file));
     }

@@ -84,10 +84,11 @@ final class IcebergStore implements FileStore {
     }
 
     @Override
-    public Stream<io.fedcat.stores.DataFile> list(FileBounds bounds, Projection columns) {
+    public Stream<io.fedcat.stores.DataFile> list(FileBounds bounds, Projection columns, Projection read) {
         List<Supplier<List<io.fedcat.stores.DataFile>>> manifests = new ArrayList<>();
         if (bounds.snapshot() != null && bounds.snapshot().wasAttached()) {
-            attached(bounds.snapshot()).forEach(listing -> manifests.add(() -> describeAttached(listing, columns)));
+            attached(bounds.snapshot())
+                    .forEach(listing -> manifests.add(() -> describeAttached(listing, columns, read)));
         } else if (bounds.snapshot() != null) {
             StoredSnapshot stored = load(bounds.snapshot());
             Ranges ranges = new Ranges(columns, stored.table().schemas());
@@ -218,11 +219,19 @@ final class IcebergStore implements FileStore {
     }
 
     /** An attached table's manifests each say what schema they were written under. */
-    private List<io.fedcat.stores.DataFile> describeAttached(Listing listing, Projection columns) {
+    private List<io.fedcat.stores.DataFile> describeAttached(Listing listing, Projection ranged, Projection read) {
         Schema written = listing.schema();
-        List<io.fedcat.stores.DataFile> files = describe(listing, new Ranges(columns, List.of(written)));
+        List<io.fedcat.stores.DataFile> files = describe(listing, new Ranges(ranged, List.of(written)));
+        if (!files.isEmpty()) {
+            requireFields(written, ranged);
+            requireFields(written, read);
+        }
+        return files;
+    }
+
+    private void requireFields(Schema written, Projection columns) {
         List<FileField> fields = FileField.of(columns);
-        for (int i = 0; i < columns.size() && !files.isEmpty(); i++) {
+        for (int i = 0; i < columns.size(); i++) {
             // A reader would cast such a field, and so round or parse its values without an error.
             if (!Ranges.agrees(written, fields.get(i))) {
                 throw new StoreException(
@@ -246,7 +255,6 @@ final class IcebergStore implements FileStore {
                                         waysOut()));
             }
         }
-        return files;
     }
 
     private List<Listing> attached(Snapshot snapshot) {
