@@ -118,6 +118,16 @@ class LogSourceTest {
         assertThat(f.catalog.retention(EVENTS).departed()).isEmpty();
     }
 
+    /** Found by {@code RowByRowTest}. The first log was taken for the second at a former location. */
+    @Test
+    void aDetachedLogOfTheSameNameFreesNoLaneOfItsSuccessor() {
+        f.save(attach(SourceSpec.log("topic", "/first", 2).startingAt(LaneVector.of(0, 50))));
+        f.save(new DetachSource(EVENTS, f.schemaId(), "topic"));
+        f.save(attach(SourceSpec.log("topic", "/second", 1)));
+
+        assertThat(retained("/second").start()).isEqualTo(LaneVector.of(0));
+    }
+
     @Test
     void relocatingRefusesTheWorkThatWentToTheOldLocation() {
         f.publish("log", 0, 10);

@@ -41,12 +41,22 @@ public final class StoreUse {
                 // need.
                 newest.table()
                         .find(source.name())
-                        .filter(now ->
-                                now.kind() == source.kind() && !now.location().equals(source.location()))
+                        .filter(now -> mayHaveBeenRelocated(source, now))
                         .ifPresent(now -> uses.computeIfAbsent(new Place(now.kind(), now.location()), Use::new)
                                 .add(source));
             }
         }
+    }
+
+    /**
+     * A source of the same name may also be another store, attached after the first was detached. Counting that one's bounds only
+     * keeps more, unless it had more lanes: its bounds there would let a collector free lanes that the table never had.
+     */
+    private static boolean mayHaveBeenRelocated(Source earlier, Source now) {
+        return now.kind() == earlier.kind()
+                && !now.location().equals(earlier.location())
+                && (now.kind() == SourceKind.FILES
+                        || earlier.lanes().count() <= now.lanes().count());
     }
 
     public List<Retention.Store> stores() {
