@@ -50,6 +50,9 @@ We read the library's code for copying many files, and saw that it lists unfinis
 that was enough. An independent check then reset one connection during a copy. The library tried each of the 72 remaining files for two seconds, and since a second voter was
 dead, nothing was served for 145 s. With one file in a snapshot, that loop had never mattered. `raft/SnapshotDownload` now ends a failed attempt at once, and keeps the finished files for the next.
 
+The repeat of that check found a bug in this fix. When a resumed copy holds a file that the leader no longer has, the library removes it from a set over which it is iterating. The exception left the download
+registered for ever, so one empty voter of five never caught up. The library now gets a copy of the set, and any exception in its copier fails only that attempt.
+
 ## What stays in the heap
 
 The unsealed history, which is 16 MiB at most, and the remembered outcomes. Those were already bounded, at a million ids or 64 MiB. At a high rate they are

@@ -1,6 +1,7 @@
 package io.fedcat.server.raft;
 
 import com.alipay.sofa.jraft.entity.LocalFileMetaOutter.LocalFileMeta;
+import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
@@ -9,6 +10,7 @@ import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotWriter;
 import com.google.protobuf.Message;
 import java.io.IOException;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * deletes all that it has copied. Here a failed attempt ends at once, and keeps its complete files for the next attempt.
  */
 final class SnapshotDownload extends LocalSnapshotStorage {
-    private final LocalSnapshotCopier copier = new LocalSnapshotCopier();
+    private final LocalSnapshotCopier copier = new Copier();
     private final SnapshotStore store;
     private final RaftOptions options;
 
@@ -46,10 +48,28 @@ final class SnapshotDownload extends LocalSnapshotStorage {
         return writer != null && writer.init(null) ? writer : null;
     }
 
+    /** If the copier's thread throws, the library would regard the download as under way for ever, and refuse every later one. */
+    private static final class Copier extends LocalSnapshotCopier {
+        @Override
+        public void join() throws InterruptedException {
+            try {
+                super.join();
+            } catch (IllegalStateException e) {
+                setError(RaftError.EINTERNAL, "the copy failed: %s", e.getCause());
+            }
+        }
+    }
+
     /** The library does not wait for a cancelled attempt, so this writer leaves the directory alone once another has it. */
     private final class Writer extends LocalSnapshotWriter {
         Writer(String directory) {
             super(directory, store, options);
+        }
+
+        /** The copier removes files while it iterates over this set. */
+        @Override
+        public Set<String> listFiles() {
+            return Set.copyOf(super.listFiles());
         }
 
         /** The copier skips a file that the writer has. */
