@@ -23,6 +23,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -110,6 +111,7 @@ class ArchitectureTest {
                         IOException.class,
                         EOFException.class,
                         CRC32C.class,
+                        SecureRandom.class, // Only for one class, as the next test says.
                         Duration.class));
         DescribedPredicate<HasName> exceptions = nameMatching(
                 "java\\.lang\\.(Thread.*|Process.*|Runtime)|java\\.util\\.(.*Random|UUID|Date|.*Calendar|Timer.*)");
@@ -125,6 +127,19 @@ class ArchitectureTest {
                 .dependOnClassesThat(not(harmless).or(exceptions))
                 .orShould()
                 .callCodeUnitWhere(impure)
+                .check(CLASSES);
+    }
+
+    /** The seed of that hash index keeps clients from choosing keys that collide. It changes no answer and no snapshot. */
+    @Test
+    void onlyTheIndexOfAPackedMapDrawsASecret() {
+        noClasses()
+                .that(inModules(Stream.of("catalog")))
+                .and()
+                .doNotHaveFullyQualifiedName("io.fedcat.catalog.collections.PackedMap$Index")
+                .should()
+                .dependOnClassesThat()
+                .belongToAnyOf(SecureRandom.class)
                 .check(CLASSES);
     }
 
