@@ -34,7 +34,7 @@ class BrowsersIT {
                 .isEqualTo(403);
         assertThat(status(node, post, drop, own, "Origin: null")).isEqualTo(403);
         assertThat(status(node, post, drop, own, "Origin: http://127.0.0.1:1")).isEqualTo(403);
-        assertThat(status(node, post, drop, own, "Content-Type: text/plain;charset=UTF-8"))
+        assertThat(status(node, post, drop, own, "Content-Type: text/plain;charset=UTF-8", "User-Agent: Mozilla/5.0"))
                 .isEqualTo(403);
         assertThat(status(node, "POST /v1/node/vouch", "", own, "Origin: https://evil.example"))
                 .isEqualTo(403);

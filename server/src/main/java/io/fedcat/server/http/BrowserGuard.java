@@ -33,7 +33,7 @@ final class BrowserGuard {
         }
         // Old browsers submit forms without an Origin, and a form can spell JSON only as plain text.
         String type = request.method().equals(HttpMethod.POST) ? request.getHeader(HttpHeaders.CONTENT_TYPE) : null;
-        if (type != null && type.toLowerCase(Locale.ROOT).startsWith("text/plain")) {
+        if (type != null && type.toLowerCase(Locale.ROOT).startsWith("text/plain") && isFromBrowser(request)) {
             throw ErrorCode.FORBIDDEN.exception("expected Content-Type: application/json; found '%.200s'", type);
         }
         // DNS rebinding: a site makes its own name resolve to loopback, and then counts as the same origin. An operator
@@ -45,6 +45,12 @@ final class BrowserGuard {
                             + " To serve other names, configure 'security', or set 'unsecured: true'",
                     config.member().host(), authority.host());
         }
+    }
+
+    /** A form cannot change this header. Scripts often send JSON as plain text by default, and need not be refused. */
+    private static boolean isFromBrowser(HttpServerRequest request) {
+        String agent = request.getHeader(HttpHeaders.USER_AGENT);
+        return agent != null && agent.startsWith("Mozilla/");
     }
 
     /** A proxy may end TLS in front of the node, so the scheme is not compared. */
