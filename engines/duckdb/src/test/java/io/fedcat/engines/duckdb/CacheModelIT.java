@@ -41,7 +41,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * the newest or an older one, and several renderers write to the cache, some of them for older cuts.
  */
 class CacheModelIT {
-    private static final int STEPS = Integer.getInteger("steps", 50);
+    private static final int STEPS = Integer.getInteger("steps", 70);
 
     @RegisterExtension
     static final TestCatalog CATALOG = new TestCatalog();
