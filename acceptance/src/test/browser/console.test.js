@@ -26,7 +26,8 @@ const definition = (table, {lanes = 8, location = '/stores'} = {}) => ({
   columns: [{name: 'event_id', type: 'long', key: true}, {name: 'weight', type: 'int'}, {name: 'port', type: 'string'}],
   sources: [
     {name: 'log', kind: 'log', location: `${location}/log`, lanes},
-    {name: 'files', kind: 'files', location: `${location}/files`, snapshot: {id: '#9007199254740993', metadata: 'v1.json'}}],
+    {name: 'files', kind: 'files', location: `${location}/files`},
+    {name: 'attached', kind: 'files', location: `${location}/attached`, snapshot: {id: '#9007199254740993', metadata: 'v1.json'}}],
 });
 
 async function claim(table, kind, holder, more = {}) {
@@ -48,7 +49,7 @@ test('the lanes follow a takeover and a hand-off as they happen', async t => {
   const page = await visit(t, browser, cluster.url);
   await page.getByRole('link', {name: table}).click();
   await shows(page, 'Source log', `mover-1 #${stale}`, /[1-9]\d* shand-off lag/);
-  await shows(page, 'Source files', '9007199254740993');
+  await shows(page, 'Source attached', '9007199254740993');
 
   const token = await claim(table, 'move', 'mover-2', {lanes: '0-3', force: true});
   await commit('mover-2', handOff(table, token, version, 2, 1200));
