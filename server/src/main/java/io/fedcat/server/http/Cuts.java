@@ -66,7 +66,7 @@ final class Cuts {
             if (pin == null) {
                 json.send(exchange, catalog.cut(names), JsonCuts.Shape.LIST);
             } else {
-                reads.answerOffLoop(exchange, () -> catalog.cutAtPin(pin, names));
+                reads.answerFromLatest(exchange, latest -> latest.cutAtPin(pin, names));
             }
         });
     }

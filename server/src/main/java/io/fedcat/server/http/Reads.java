@@ -13,6 +13,7 @@ import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.report.PinList;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
+import io.fedcat.server.barrier.Barrier;
 import io.fedcat.server.barrier.Lobby;
 import io.fedcat.server.state.Machine;
 import io.fedcat.server.watch.Watch;
@@ -38,6 +39,7 @@ final class Reads {
 
     private final Context loop;
     private final Lobby lobby;
+    private final Barrier barrier;
     private final Machine machine;
     private final ThisNode node;
     private final Watch watch;
@@ -48,6 +50,7 @@ final class Reads {
         this.queries = queries;
         this.loop = loop;
         this.lobby = lobby;
+        this.barrier = services.barrier();
         this.machine = services.machine();
         this.node = services.node();
         this.watch = services.watch();
@@ -84,11 +87,25 @@ final class Reads {
 
     /** Answers with the JSON of a query on a fresh catalog. */
     void answer(Exchange exchange, Function<Catalog, Object> query) {
-        whenFresh(exchange, catalog -> answerOffLoop(exchange, () -> query.apply(catalog)));
+        whenFresh(exchange, confirmed -> answerFromLatest(exchange, query));
+    }
+
+    /** Likewise, for a request that has passed the barrier already. */
+    void answerFromLatest(Exchange exchange, Function<Catalog, Object> query) {
+        answerOffLoop(exchange, () -> query.apply(latestConfirmed()));
+    }
+
+    /**
+     * The catalog on which a query runs once its turn has come. A quorum has confirmed it, and it is no older than the one with
+     * which the request passed the barrier, so the read stays linearizable. If every waiting query kept its own catalog
+     * instead, a queue of them would keep every value that the tables had meanwhile in the heap.
+     */
+    private Catalog latestConfirmed() {
+        return barrier.fresh().catalog();
     }
 
     /** Runs the query and encodes its result on another thread, so that a long walk or a large reply delays no cut. */
-    void answerOffLoop(Exchange exchange, Supplier<Object> query) {
+    private void answerOffLoop(Exchange exchange, Supplier<Object> query) {
         encodeOffLoop(exchange, query).onSuccess(body -> exchange.send(200, Exchange.JSON, body));
     }
 
@@ -195,24 +212,25 @@ final class Reads {
     }
 
     private void awaitChanges(Exchange exchange, TableName table, long after, int limit, long deadlineNanos) {
-        whenFresh(
-                exchange,
-                catalog -> offLoop(exchange, () -> catalog.changesAfter(table, after, limit))
-                        .onFailure(exchange::fail)
-                        .onSuccess(changes -> {
-                            long leftMs = NANOSECONDS.toMillis(deadlineNanos - System.nanoTime());
-                            if (changes.entries().size() > 1) {
-                                answerOffLoop(exchange, () -> changes);
-                            } else if (!changes.entries().isEmpty() || leftMs <= 0 || exchange.isAbandoned()) {
-                                exchange.json(changes);
-                            } else {
-                                nextChange(table, catalog.find(table), Math.min(leftMs, RECHECK_MS))
-                                        .onComplete(unused -> exchange.handleWith(same -> {
-                                            drain.refuse();
-                                            awaitChanges(same, table, changes.through(), limit, deadlineNanos);
-                                        }));
-                            }
-                        }));
+        whenFresh(exchange, confirmed -> {
+            Table seen = confirmed.find(table);
+            offLoop(exchange, () -> latestConfirmed().changesAfter(table, after, limit))
+                    .onFailure(exchange::fail)
+                    .onSuccess(changes -> {
+                        long leftMs = NANOSECONDS.toMillis(deadlineNanos - System.nanoTime());
+                        if (changes.entries().size() > 1) {
+                            answerOffLoop(exchange, () -> changes);
+                        } else if (!changes.entries().isEmpty() || leftMs <= 0 || exchange.isAbandoned()) {
+                            exchange.json(changes);
+                        } else {
+                            nextChange(table, seen, Math.min(leftMs, RECHECK_MS))
+                                    .onComplete(unused -> exchange.handleWith(same -> {
+                                        drain.refuse();
+                                        awaitChanges(same, table, changes.through(), limit, deadlineNanos);
+                                    }));
+                        }
+                    });
+        });
     }
 
     /** Completes when the table is no longer {@code seen} on this node, or the time is up. */
