@@ -68,7 +68,7 @@ Each row is a single run, and each run is void by the benchmark's own rules. The
 | `4b3ba48` | 53 in the first minute, then 30 to 55 | The catalog stalled after 175 s, at 0 to 11,000 commits/s. |
 | `b225de25` | 41, 38, 43, 33, 36, 35, 27, then 2 to 30 | The generator's own heap of 5 GiB filled, so this run says little about the rate. The voters' heaps stayed between 340 and 620 MB for 25 minutes. |
 | `b225de25` | 38, 44, 45, 43, 41, 44, 37, 28, 26, 27, 35, 29, 27 | The generator had 25 GiB. In the eleventh minute, once retention had begun, the voters' heaps reached 1.7 GB. |
-| `bc61431e` | 41, 46, 46, 50, 41, 42 | These are the first six minutes. |
+| `bc61431e` | 41, 46, 46, 50, 41, 42, 48, 33, 36, 35, 36, 40, 50, 46, 39 | The run lasted 15 minutes and saved 41,746 commits/s. The longest write waited 287 ms, and no answer was wrong. No voter's heap held more than 569 MB after a mixed collection. |
 
 A heap histogram of the third run showed 725 versions of the catalog, each held by a query that waited for a thread. `bc61431e` lets a waiting query hold
 no catalog: the query takes the newest confirmed catalog when it starts to run. That fix has no regression test. The threads that answer queries used 0.5 to 0.7 of each voter's two cores.
