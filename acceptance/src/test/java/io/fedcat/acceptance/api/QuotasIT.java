@@ -38,8 +38,8 @@ class QuotasIT {
         LocalCluster cluster =
                 testbed.cluster(builder -> builder.nodes(1).secured(settings -> settings.withLimits(30, 3, 5)));
         LocalNode node = cluster.node(0);
-        String greedy = keyOf(cluster, "greedy");
-        String modest = keyOf(cluster, "modest");
+        String greedy = keyOf(cluster, "greedy", Privilege.READ);
+        String modest = keyOf(cluster, "modest", Privilege.READ);
 
         RawStream first = RawStream.open(node, greedy);
         RawStream second = testbed.closing(RawStream.open(node, greedy));
@@ -68,29 +68,42 @@ class QuotasIT {
 
     @Test
     void requestsThatAreNeverFinishedOrNeverReadDoNotFillANode() throws IOException {
+        // A request about a pin has a smaller limit than a commit, so the node refuses this size as too large.
+        assertNodeIsNotFilled(Privilege.READ, "/v1/pins", new byte[0], 413);
+    }
+
+    @Test
+    void commitsThatAreNeverFinishedDoNotFillANode() throws IOException {
+        assertNodeIsNotFilled(Privilege.WRITE, "/v1/commits", headOfCommit(), 400);
+    }
+
+    private void assertNodeIsNotFilled(Privilege privilege, String path, byte[] headOfFrame, int status)
+            throws IOException {
         LocalCluster cluster =
                 testbed.cluster(builder -> builder.nodes(1).heap("256m").secured());
         LocalNode node = cluster.node(0);
-        String greedy = keyOf(cluster, "greedy");
-        byte[] commit = headOfCommit();
+        String greedy = keyOf(cluster, "greedy", privilege);
         int bytes = Limits.REQUEST_BYTES;
 
         // Together they would take more than the whole heap.
         for (int i = 0; i < 32; i++) {
             Socket http = testbed.closing(RawStream.connect(node));
-            http.getOutputStream().write(post(greedy, bytes));
+            http.getOutputStream().write(post(path, greedy, bytes));
             http.getOutputStream().write(new byte[bytes - 1]);
             RawStream stream = testbed.closing(RawStream.open(node, greedy));
             try {
-                stream.send(ByteBuffer.allocate(bytes).putInt(bytes).put(commit).array());
+                stream.send(ByteBuffer.allocate(bytes)
+                        .putInt(bytes)
+                        .put(headOfFrame)
+                        .array());
             } catch (IOException closedForLackOfRoom) {
                 stream.close();
             }
         }
         Socket modest = testbed.closing(RawStream.connect(node));
-        modest.getOutputStream().write(post(keyOf(cluster, "modest"), bytes));
+        modest.getOutputStream().write(post(path, keyOf(cluster, "modest", privilege), bytes));
         modest.getOutputStream().write(new byte[bytes]);
-        assertThat(modest.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 400");
+        assertThat(modest.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 " + status);
 
         Socket stranger = testbed.closing(RawStream.connect(node));
         int asked = 200;
@@ -99,9 +112,9 @@ class QuotasIT {
         assertThat(repliesUntilClosed(stranger)).isLessThan(asked);
     }
 
-    private static byte[] post(String credential, int bytes) {
-        return "POST /v1/commits HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
-                .formatted(credential, bytes)
+    private static byte[] post(String path, String credential, int bytes) {
+        return "POST %s HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
+                .formatted(path, credential, bytes)
                 .getBytes(UTF_8);
     }
 
@@ -124,9 +137,9 @@ class QuotasIT {
         }
     }
 
-    private static String keyOf(LocalCluster cluster, String principal) {
+    private static String keyOf(LocalCluster cluster, String principal, Privilege privilege) {
         return requireNonNull(
-                cluster.addKey(new Grant(principal, Privilege.WRITE, Scope.ALL)).get(Credentials.CREDENTIAL));
+                cluster.addKey(new Grant(principal, privilege, Scope.ALL)).get(Credentials.CREDENTIAL));
     }
 
     private static List<Integer> statusesOfWrites(RawStream stream, int count) throws IOException {
