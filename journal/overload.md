@@ -46,7 +46,7 @@ What else we tried:
 ## Connected clients with many tables
 
 In `swamp.json` 6,000 clients ask for cold cuts of 2,000 tables, beside 700 commits a second. A gathered request is then as much work as its cuts.
-The `Lobby` served all that had passed the barrier in one go, which came to take seconds. Writes waited behind it. At 1.5 s every client sent
+The `ReadQueue` served all that had passed the barrier in one go, which came to take seconds. Writes waited behind it. At 1.5 s every client sent
 copies, and at 3 s it gave its stream up.
 
 Now it serves for 5 ms and lets the loop read its sockets. Once it is 500 ms behind, it refuses new reads as they arrive.

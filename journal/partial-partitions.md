@@ -33,7 +33,7 @@ The followers' questions to the leader, which start quick elections, are not rel
 
 ## Why it is safe
 
-A read is confirmed if a leader and a majority answered *after the round began* (`Tally`). The relay asks the callee only once it has the question,
+A read is confirmed if a leader and a majority answered *after the round began* (`ReadQuorum`). The relay asks the callee only once it has the question,
 and returns that callee's own answer to that question. It keeps no answers and adds none of its own. The asker counts the answer under the callee's name, so no
 voter counts twice. The relay's connection checks the callee's name and cluster, and with TLS its certificate, as the asker's own would.
 

@@ -18,7 +18,7 @@ The library's follower looks at the leader's silence only when its own timer fir
 |---|---|
 | A shorter election timeout | The random extra must stay well above an election's length, or votes split. And the leader steps down by the same timeout, so a busy one would resign. Not built. |
 | Reads that serve an entry which a majority holds, with a write-back | Helps cuts and not commits, and adds durable state to the barrier. Not built. |
-| **Followers agree that the leader is gone, and on who succeeds it** | Built, as `election/Lookout`. |
+| **Followers agree that the leader is gone, and on who succeeds it** | Built, as `LeaderFailureDetector`. |
 
 Raft needs randomness because its followers do not talk to each other. Ours do. Each asks the leader every 10 ms whether it
 is there. After five unanswered looks, or at once if the connection closes, it asks the others. If a majority doubts the
@@ -39,7 +39,7 @@ We expected 10 ms from standing to leading, and saw 120 to 200. Tidewater beside
 | Step | From standing to leading, ms | How we knew |
 |---|---|---|
 | As it was, on a busy disk | 207, 119, 36 | The library replaces a file for each term and vote: six commits of the file system's journal in a row. |
-| One sector, overwritten in place (`disk/TermFile`) | 100, 65, 16 | The three are one run's first, second and third election. Only the third was won by a node that had led before. |
+| One sector, overwritten in place (`TermFile`) | 100, 65, 16 | The three are one run's first, second and third election. Only the third was won by a node that had led before. |
 
 That pointed at cold code, and a log of class loading confirmed it: a first election loaded over 100 classes, and both
 protobuf and Jackson reflected on their types. `election/Understudy` now does that three seconds after a node starts.

@@ -32,7 +32,7 @@ We guessed that class loading was the whole story. It is 0.85 s of the start, an
 | A voter that must replay does not stand | Its log may be the longest, and then nobody else can win |
 | It hands over once elected | The library refuses until the entry that opens the term is applied, which is after the replay |
 | Followers confirm reads by equal logs meanwhile | A new rule in the barrier, where a mistake is a stale cut. Commits would still wait |
-| A follower that has applied the leader's whole log stands | Built, in `election/Lookout`. An election is safe at any time |
+| A follower that has applied the leader's whole log stands | Built, in `LeaderFailureDetector`. An election is safe at any time |
 | Record the classes (AppCDS) | Not tried for nodes. On JDK 17 the archive must be made for each class path and JDK |
 
 Our first version stood as soon as its log equalled the leader's. That could be just before the leader wrote the entry that

@@ -57,7 +57,7 @@ So the gap that [first-tuning.md](first-tuning.md) could not explain lies betwee
 ## Fewer rounds on a busy node
 
 A round costs the same whether it releases one request or a hundred, and the peer loop took 13% of the busy nodes' time.
-`barrier/Spacing` widens the gap between rounds from 0.25 ms to 1 ms as a node's use of its cores rises from 50% to 80%.
+`RoundSpacing` widens the gap between rounds from 0.25 ms to 1 ms as a node's use of its cores rises from 50% to 80%.
 
 On the shared Intel machine that gained nothing, and we removed it (`560ef4f`, `702f77d`). That was a wrong guess from the
 wrong machine. On the quiet AMD one, at 141,000 cuts/s on 2-core nodes († marks a void run):

@@ -10,11 +10,11 @@ give us. So neither the model nor torture said much about the code that ships.
 
 | Way | Verdict |
 |---|---|
-| Unit tests of `Gate` and `Tally` alone | Each clause can be shown, but not that the clauses together keep a promise |
+| Unit tests of `RejoinGate` and `ReadQuorum` alone | Each clause can be shown, but not that the clauses together keep a promise |
 | The real library under a simulated network | Not tried. It has its own threads and timers, so a seed would not fix a run |
 | A small Raft of our own around the real classes | Built |
 
-`Gate`, `Witness`, `Recovery`, `Survey`, `DiskState`, `Confirmer`, `Tally` and `Machine` run unchanged. The price in the
+`RejoinGate`, `Witness`, `Recovery`, `RecoveryRound`, `DiskState`, `ReadIndexProtocol`, `ReadQuorum` and `ReplicatedCatalog` run unchanged. The price in the
 server was one interface with two methods, `Network`. What the simulation cannot see is the library itself, and the
 code that joins it to the gate. That is left to the acceptance tests, to torture, and to `raft/Group`, which
 runs the library in one JVM and lets a test hold or lose single messages.

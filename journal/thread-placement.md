@@ -28,7 +28,7 @@ On a shared machine with Intel processors, at 200,000 cuts/s, pinning took the p
 At Tidewater's rate there, short slices took it from 1.20 to 1.03 ms. But pinning raised the p99.9 from 3 or 4 ms to over 15,
 in three variants of four. We take it that something else had a core, and the loop could not leave.
 
-So `cores/Placement` always gives short slices, and pins only while the node uses over 55% of its cores, and has as many of
+So `ThreadAffinity` always gives short slices, and pins only while the node uses over 55% of its cores, and has as many of
 them as loops. These kernels are set to pack threads on few virtual cores, so others may gain less. The ceiling and
 ZooKeeper get no such help in our comparisons.
 

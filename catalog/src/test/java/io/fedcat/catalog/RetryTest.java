@@ -98,7 +98,7 @@ class RetryTest {
     @Test
     void largeOutcomesAreForgottenSooner() {
         Request<?> request = new RenewClaims(
-                LongStream.range(-RenewClaims.MOST_TOKENS, 0).boxed().toList());
+                LongStream.range(-RenewClaims.MAX_TOKENS, 0).boxed().toList());
         f.send(ID, request);
         IntStream.range(0, 2000).forEach(i -> f.submit(request));
 
@@ -108,7 +108,7 @@ class RetryTest {
     @Test
     void aFloodOfIdsFromAheadDoesNotMakeThePresentForgotten() {
         Request<?> large = new RenewClaims(
-                LongStream.range(-RenewClaims.MOST_TOKENS, 0).boxed().toList());
+                LongStream.range(-RenewClaims.MAX_TOKENS, 0).boxed().toList());
         IntStream.range(0, 2000).forEach(i -> f.send(new RequestId(60_000, "flood" + i), large));
 
         assertThat(isForgotten(f.send(ID, pin("one")))).isFalse();

@@ -27,7 +27,7 @@ class WideTableTest {
     private static final int COLUMNS = 30_000;
 
     /** Less than it takes to build every item of one list. */
-    private static final long MOST_GARBAGE = 64L * COLUMNS;
+    private static final long MAX_GARBAGE = 64L * COLUMNS;
 
     private final Fixture f = new Fixture();
 
@@ -69,8 +69,8 @@ class WideTableTest {
         f.save(f.alter(add("first"), new SchemaEdit.Drop("col3"), new SchemaEdit.Rename("col4", "four")));
 
         assertThat(garbageOf(f.alter(add("second"), new SchemaEdit.Drop("col500"))))
-                .isLessThan(MOST_GARBAGE);
-        assertThat(garbageOf(inFlight)).isLessThan(MOST_GARBAGE);
+                .isLessThan(MAX_GARBAGE);
+        assertThat(garbageOf(inFlight)).isLessThan(MAX_GARBAGE);
     }
 
     /** Unlike time, it is the same on a busy machine. */

@@ -22,7 +22,7 @@ import picocli.CommandLine.Spec;
         name = "demo",
         description = "Run Tidewater's table on this machine, break it in four ways, and check every answer.")
 final class DemoCommand implements Callable<Integer> {
-    private static final int MOST_SECONDS = 1800;
+    private static final int MAX_SECONDS = 1800;
 
     @Spec
     CommandSpec spec;
@@ -48,7 +48,7 @@ final class DemoCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Limits.between("--seconds", seconds, 1, MOST_SECONDS);
+        Limits.between("--seconds", seconds, 1, MAX_SECONDS);
         if (reportFile != null) {
             // A bad path fails now instead of after the run, and an old report cannot pass for this run's.
             Files.writeString(reportFile, "");

@@ -48,7 +48,7 @@ final class ClaimKeeper {
             return;
         }
         due.add(held);
-        if (due.size() == RenewClaims.MOST_TOKENS) {
+        if (due.size() == RenewClaims.MAX_TOKENS) {
             renewDue();
         } else if (due.size() == 1) {
             loop.after(GATHER_MS, this::renewDue);

@@ -4,7 +4,7 @@ import io.fedcat.client.transport.Call;
 import io.fedcat.client.transport.Caller;
 import io.fedcat.client.transport.Dialler;
 import io.fedcat.client.transport.Loop;
-import io.fedcat.client.transport.Nodes;
+import io.fedcat.client.transport.NodeSelector;
 import io.fedcat.client.transport.Query;
 import io.fedcat.model.Limits;
 import io.fedcat.model.claim.Claim;
@@ -49,7 +49,9 @@ public final class FedcatClient implements AutoCloseable {
     FedcatClient(Loop loop, Dialler dialler, ClientOptions options, Runnable onClose) {
         this.loop = loop;
         this.caller = new Caller(
-                loop, new Nodes(loop, dialler, options.nodes(), options.discover(), options.zone()), options.timeout());
+                loop,
+                new NodeSelector(loop, dialler, options.nodes(), options.discover(), options.zone()),
+                options.timeout());
         this.cuts = new CutReader(loop, caller, options.heldTables());
         this.writer = new Writer(caller);
         this.keeper = new ClaimKeeper(loop, writer);

@@ -34,16 +34,16 @@ final class Writer {
      * Work piles up during an outage, and all of it would be sent to every node, over and over. This is also well below
      * where a node stops reading a stream, so that renewals, which never wait here, get through.
      */
-    private static final int MOST_UNDER_WAY = 1024;
+    private static final int MAX_UNDER_WAY = 1024;
 
     /** The leader holds back a burst of movers. In a window of their own, they keep no publish or fold waiting. */
-    private static final int MOST_MOVES_UNDER_WAY = 256;
+    private static final int MAX_MOVES_UNDER_WAY = 256;
 
     private record Reading(long clockMs, long takenAtNanos) {}
 
     private final Caller caller;
-    private final Window window = new Window(MOST_UNDER_WAY);
-    private final Window moversWindow = new Window(MOST_MOVES_UNDER_WAY);
+    private final InFlightLimiter window = new InFlightLimiter(MAX_UNDER_WAY);
+    private final InFlightLimiter moversWindow = new InFlightLimiter(MAX_MOVES_UNDER_WAY);
     private volatile Reading reading = new Reading(0, System.nanoTime() - READING_LIFE_NANOS);
     private @Nullable CompletableFuture<Long> refresh;
 

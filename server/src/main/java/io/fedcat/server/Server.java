@@ -4,36 +4,36 @@ import static java.util.Map.entry;
 
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.server.audit.Auditor;
-import io.fedcat.server.barrier.Barrier;
-import io.fedcat.server.barrier.Confirmer;
-import io.fedcat.server.barrier.VoterRounds;
-import io.fedcat.server.disk.DataDirectory;
-import io.fedcat.server.disk.DiskProbe;
-import io.fedcat.server.disk.DiskState;
-import io.fedcat.server.disk.GenerationStore;
-import io.fedcat.server.election.Lookout;
-import io.fedcat.server.election.Understudy;
-import io.fedcat.server.feed.Feed;
-import io.fedcat.server.feed.Tail;
-import io.fedcat.server.gate.Gate;
-import io.fedcat.server.gate.Witness;
+import io.fedcat.server.directory.NodeDirectory;
+import io.fedcat.server.election.ClassPreloader;
+import io.fedcat.server.election.LeaderFailureDetector;
 import io.fedcat.server.health.HealthMonitor;
 import io.fedcat.server.history.HistoryService;
 import io.fedcat.server.http.HttpApi;
 import io.fedcat.server.http.Services;
 import io.fedcat.server.http.ThisNode;
+import io.fedcat.server.monitor.NodeMonitor;
+import io.fedcat.server.peer.MessageType;
 import io.fedcat.server.peer.Peers;
 import io.fedcat.server.peer.Relay;
-import io.fedcat.server.peer.Verb;
-import io.fedcat.server.process.Usage;
 import io.fedcat.server.raft.RaftCandidacy;
 import io.fedcat.server.raft.RaftNode;
+import io.fedcat.server.read.ReadBarrier;
+import io.fedcat.server.read.ReadIndexProtocol;
+import io.fedcat.server.read.VoterRounds;
 import io.fedcat.server.recovery.Recovery;
-import io.fedcat.server.roster.Roster;
-import io.fedcat.server.watch.Watch;
+import io.fedcat.server.rejoin.RejoinGate;
+import io.fedcat.server.rejoin.Witness;
+import io.fedcat.server.replica.Feed;
+import io.fedcat.server.replica.RecentEntries;
+import io.fedcat.server.runtime.Usage;
+import io.fedcat.server.storage.DataDirectory;
+import io.fedcat.server.storage.DiskProbe;
+import io.fedcat.server.storage.DiskState;
+import io.fedcat.server.storage.GenerationStore;
 import io.fedcat.server.write.Forwarder;
+import io.fedcat.server.write.LeaderServices;
 import io.fedcat.server.write.Membership;
-import io.fedcat.server.write.Office;
 import io.fedcat.server.write.Proposer;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -61,10 +61,11 @@ final class Server {
     static Server start(NodeConfig config, Path configFile) throws IOException {
         DataDirectory directory = DataDirectory.open(config);
         Peers peers = new Peers(config);
-        Gate gate = new Gate(Witness.at(config.witnessFile()), GenerationStore.in(directory.subdirectory("gate")));
+        RejoinGate gate =
+                new RejoinGate(Witness.at(config.witnessFile()), GenerationStore.in(directory.subdirectory("gate")));
         DiskState disk = new DiskState(directory.founders(), gate);
 
-        Tail tail = new Tail();
+        RecentEntries tail = new RecentEntries();
         RaftNode raft = RaftNode.start(config, directory, disk, gate, peers, tail);
         Auditor auditor = new Auditor(
                 config.member(),
@@ -72,47 +73,48 @@ final class Server {
                 raft.machine(),
                 disk::voters,
                 disk.position().index());
-        Confirmer confirmer = new Confirmer(config.member(), peers, gate, disk, raft.machine());
-        Recovery recovery = new Recovery(config, peers, gate, disk, confirmer);
-        VoterRounds rounds = new VoterRounds(config.member(), confirmer, raft.machine(), raft.inbox()::learnCommit);
-        Barrier barrier = new Barrier(peers.loop(), rounds, raft.machine());
-        Roster roster = Roster.ofVoter(config, peers, disk::voters);
-        ThisNode node = new ThisVoter(config, gate, disk, recovery, raft, rounds, roster);
+        ReadIndexProtocol readIndex = new ReadIndexProtocol(config.member(), peers, gate, disk, raft.machine());
+        Recovery recovery = new Recovery(config, peers, gate, disk, readIndex);
+        VoterRounds rounds = new VoterRounds(config.member(), readIndex, raft.machine(), raft.inbox()::learnCommit);
+        ReadBarrier barrier = new ReadBarrier(peers.loop(), rounds, raft.machine());
+        NodeDirectory nodeDirectory = NodeDirectory.ofVoter(config, peers, disk::voters);
+        ThisNode node = new ThisVoter(config, gate, disk, recovery, raft, rounds, nodeDirectory);
         Feed feed = new Feed(peers, barrier, raft.machine(), tail, node::requireServing);
-        Lookout lookout = new Lookout(config, peers, disk, new RaftCandidacy(raft, gate, config.member()));
+        LeaderFailureDetector failureDetector =
+                new LeaderFailureDetector(config, peers, disk, new RaftCandidacy(raft, gate, config.member()));
         HealthMonitor health = new HealthMonitor(config.member(), peers, gate, disk);
         Proposer proposer = new Proposer(config, raft);
         Forwarder forwarder = new Forwarder(
                 config.member(),
                 peers,
                 raft.machine(),
-                new Office(proposer, new Membership(configFile, raft, proposer, recovery)));
-        Watch watch = Watch.start(config, peers, node::status, raft.machine());
+                new LeaderServices(proposer, new Membership(configFile, raft, proposer, recovery)));
+        NodeMonitor watch = NodeMonitor.start(config, peers, node::status, raft.machine());
 
         gate.start(disk.term(), disk.position(), disk.voters().isEmpty());
         peers.listen(Map.ofEntries(
-                entry(Verb.RAFT, raft.inbox()::receive),
-                entry(Verb.CONFIRM, confirmer::answer),
-                entry(Verb.AUDIT, auditor::answer),
-                entry(Verb.LOOK, lookout::answer),
-                entry(Verb.REPORT, recovery::answer),
-                entry(Verb.SUBMIT, forwarder::receiveSubmission),
-                entry(Verb.CHANGE_VOTERS, forwarder::receiveVoterChange),
-                entry(Verb.STATUS, watch.roll()::answer),
-                entry(Verb.ANNOUNCE, roster::answer),
-                entry(Verb.FEED, feed::answerPull),
-                entry(Verb.COPY, feed::answerCopy),
-                entry(Verb.HISTORY, new HistoryService(raft.machine()::catalog)::answer),
-                entry(Verb.HEALTH, health::answer),
-                entry(Verb.RELAY, new Relay(peers, disk::voters)::answer)));
+                entry(MessageType.RAFT, raft.inbox()::receive),
+                entry(MessageType.CONFIRM, readIndex::answer),
+                entry(MessageType.AUDIT, auditor::answer),
+                entry(MessageType.LOOK, failureDetector::answer),
+                entry(MessageType.REPORT, recovery::answer),
+                entry(MessageType.SUBMIT, forwarder::receiveSubmission),
+                entry(MessageType.CHANGE_VOTERS, forwarder::receiveVoterChange),
+                entry(MessageType.STATUS, watch.roll()::answer),
+                entry(MessageType.ANNOUNCE, nodeDirectory::answer),
+                entry(MessageType.FEED, feed::answerPull),
+                entry(MessageType.COPY, feed::answerCopy),
+                entry(MessageType.HISTORY, new HistoryService(raft.machine()::catalog)::answer),
+                entry(MessageType.HEALTH, health::answer),
+                entry(MessageType.RELAY, new Relay(peers, disk::voters)::answer)));
         recovery.start();
         auditor.start();
-        lookout.start();
+        failureDetector.start();
         DiskProbe.start(Path.of(config.dataDir()), disk.health());
         health.start();
         barrier.keepUpWhileIdle();
-        Understudy.start();
-        roster.start(node::status);
+        ClassPreloader.start();
+        nodeDirectory.start(node::status);
         proposer.startTicking();
         HttpApi api = HttpApi.start(
                 config,
@@ -121,7 +123,7 @@ final class Server {
                         barrier,
                         forwarder,
                         node,
-                        roster,
+                        nodeDirectory,
                         new Usage(Path.of(config.dataDir()), peers),
                         watch));
         LOG.info(

@@ -3,14 +3,14 @@ package io.fedcat.server;
 import io.fedcat.model.ProcessDefaults;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.error.CatalogException;
-import io.fedcat.server.cores.Placement;
-import io.fedcat.server.disk.DamagedDataException;
-import io.fedcat.server.process.BackgroundLog;
-import io.fedcat.server.process.ConfigFile;
-import io.fedcat.server.process.Halt;
-import io.fedcat.server.process.OldGarbage;
-import io.fedcat.server.process.OldPages;
-import io.fedcat.server.security.Exposure;
+import io.fedcat.server.runtime.BackgroundLog;
+import io.fedcat.server.runtime.ConfigFile;
+import io.fedcat.server.runtime.Halt;
+import io.fedcat.server.runtime.OldGarbage;
+import io.fedcat.server.runtime.OldPages;
+import io.fedcat.server.runtime.ThreadAffinity;
+import io.fedcat.server.security.ExposureCheck;
+import io.fedcat.server.storage.DamagedDataException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CountDownLatch;
@@ -43,7 +43,7 @@ public final class ServerMain {
         logging.start();
         NodeConfig config = ConfigFile.read(configFile);
         logging.join();
-        Exposure.check(config);
+        ExposureCheck.check(config);
         Runnable leave;
         try {
             leave = config.replica() ? ReadReplica.start(config)::leave : Server.start(config, configFile)::leave;
@@ -52,7 +52,7 @@ public final class ServerMain {
         }
         OldGarbage.keepSmall();
         OldPages.supplyAhead();
-        Placement.start();
+        ThreadAffinity.start();
         Runtime.getRuntime().addShutdownHook(new Thread(leave, "fedcat-shutdown"));
         new CountDownLatch(1).await();
     }

@@ -4,16 +4,17 @@ import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.cluster.NodeStatus;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
-import io.fedcat.server.disk.DiskHealth;
-import io.fedcat.server.feed.Subscription;
+import io.fedcat.server.directory.NodeDirectory;
 import io.fedcat.server.http.ThisNode;
-import io.fedcat.server.roster.Roster;
-import io.fedcat.server.state.Machine;
+import io.fedcat.server.replica.Subscription;
+import io.fedcat.server.state.ReplicatedCatalog;
+import io.fedcat.server.storage.DiskHealth;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** What a read replica can say and do by itself. */
-record ThisReplica(NodeConfig config, Machine machine, Subscription subscription, Roster roster) implements ThisNode {
+record ThisReplica(NodeConfig config, ReplicatedCatalog machine, Subscription subscription, NodeDirectory nodeDirectory)
+        implements ThisNode {
     @Override
     public NodeStatus status() {
         return new NodeStatus(
@@ -22,8 +23,8 @@ record ThisReplica(NodeConfig config, Machine machine, Subscription subscription
                 isCleared() ? NodeStatus.Role.REPLICA : NodeStatus.Role.CATCHING_UP,
                 0,
                 machine.leader(),
-                roster.voters(),
-                roster.replicas(),
+                nodeDirectory.voters(),
+                nodeDirectory.replicas(),
                 subscription.waitingFor(),
                 machine.catalog().version(),
                 0,

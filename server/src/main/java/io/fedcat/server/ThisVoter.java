@@ -3,14 +3,14 @@ package io.fedcat.server;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.cluster.NodeStatus;
 import io.fedcat.model.error.ErrorCode;
-import io.fedcat.server.barrier.VoterRounds;
-import io.fedcat.server.disk.DiskHealth;
-import io.fedcat.server.disk.DiskState;
-import io.fedcat.server.gate.Gate;
+import io.fedcat.server.directory.NodeDirectory;
 import io.fedcat.server.http.ThisNode;
 import io.fedcat.server.raft.RaftNode;
+import io.fedcat.server.read.VoterRounds;
 import io.fedcat.server.recovery.Recovery;
-import io.fedcat.server.roster.Roster;
+import io.fedcat.server.rejoin.RejoinGate;
+import io.fedcat.server.storage.DiskHealth;
+import io.fedcat.server.storage.DiskState;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -18,12 +18,12 @@ import org.jspecify.annotations.Nullable;
 /** What a voter can say and do by itself. */
 record ThisVoter(
         NodeConfig config,
-        Gate gate,
+        RejoinGate gate,
         DiskState disk,
         Recovery recovery,
         RaftNode raft,
         VoterRounds rounds,
-        Roster roster)
+        NodeDirectory nodeDirectory)
         implements ThisNode {
     @Override
     public NodeStatus status() {
@@ -34,7 +34,7 @@ record ThisVoter(
                 disk.term(),
                 raft.machine().leader(),
                 disk.voters(),
-                roster.replicas(),
+                nodeDirectory.replicas(),
                 waitingFor(),
                 raft.machine().catalog().version(),
                 disk.firstIndex(),

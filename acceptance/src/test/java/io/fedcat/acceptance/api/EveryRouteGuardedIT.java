@@ -46,7 +46,7 @@ import io.fedcat.model.stream.StreamRequest;
 import io.fedcat.model.stream.Wanted;
 import io.fedcat.model.table.TableName;
 import io.fedcat.server.http.Route;
-import io.fedcat.server.security.Need;
+import io.fedcat.server.security.RouteAccess;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.EnumSet;
@@ -191,7 +191,8 @@ class EveryRouteGuardedIT {
 
     @Test
     void withAGrantToReadOrToMonitorOnly() throws IOException {
-        assertOnly(secured.key("reader", Privilege.READ, "*"), EnumSet.of(Need.ANY_GRANT, Need.READ_TABLE));
+        assertOnly(
+                secured.key("reader", Privilege.READ, "*"), EnumSet.of(RouteAccess.ANY_GRANT, RouteAccess.READ_TABLE));
         String monitor = secured.key("prometheus", Privilege.MONITOR, "*");
         assertStreamRefusesAll(monitor);
         assertThat(nodes.get(0).ask(Call.get("/metrics").showing(monitor)).status())
@@ -204,7 +205,7 @@ class EveryRouteGuardedIT {
 
     @Test
     void anAdminMayDoAllButWhatIsTheOperators() {
-        assertOnly(provider.sign(provider.claims("root")), EnumSet.complementOf(EnumSet.of(Need.OPERATOR)));
+        assertOnly(provider.sign(provider.claims("root")), EnumSet.complementOf(EnumSet.of(RouteAccess.OPERATOR)));
     }
 
     @Test
@@ -235,9 +236,9 @@ class EveryRouteGuardedIT {
     }
 
     /** Routes that change something are only tried where they must fail. */
-    private static void assertOnly(String credential, Set<Need> met) {
+    private static void assertOnly(String credential, Set<RouteAccess> met) {
         for (Route route : Route.values()) {
-            boolean allowed = route.need() == Need.NOTHING || met.contains(route.need());
+            boolean allowed = route.need() == RouteAccess.NOTHING || met.contains(route.need());
             if (!allowed || route.method().equals("GET")) {
                 Answer answer = nodes.get(0)
                         .ask(call(new Contract.Operation(route.method(), route.path()))

@@ -9,7 +9,7 @@ import io.fedcat.model.cluster.NodeStatus;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.RequestKind;
 import io.fedcat.server.http.Route;
-import io.fedcat.server.security.Need;
+import io.fedcat.server.security.RouteAccess;
 import io.swagger.v3.parser.OpenAPIV3Parser;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -52,7 +52,7 @@ class OpenApiTest {
         assertThat(contract.operations().stream().filter(contract::isOpen).map(Contract.Operation::path))
                 .containsExactlyInAnyOrder("/", "/console/{file}", "/healthz", "/readyz")
                 .containsExactlyInAnyOrderElementsOf(Stream.of(Route.values())
-                        .filter(route -> route.need() == Need.NOTHING)
+                        .filter(route -> route.need() == RouteAccess.NOTHING)
                         .map(Route::path)
                         .toList());
     }

@@ -19,7 +19,7 @@ import io.fedcat.local.net.PeerFrames;
 import io.fedcat.local.security.Keyring;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.SecurityConfig;
-import io.fedcat.server.peer.Verb;
+import io.fedcat.server.peer.MessageType;
 import io.fedcat.server.tls.Pem;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -172,7 +172,7 @@ class CertificatesIT {
                 .connect(new InetSocketAddress(
                         node.member().host(), node.member().peerPort()));
         socket.setSoTimeout((int) Checks.PATIENCE.toMillis());
-        byte[] hello = PeerFrames.hello(id, member(from), node.name(), Verb.STATUS);
+        byte[] hello = PeerFrames.hello(id, member(from), node.name(), MessageType.STATUS);
         try {
             socket.getOutputStream().write(frame(hello));
             socket.getOutputStream().write(frame(new byte[0]));

@@ -24,9 +24,9 @@ import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.RequestId;
 import io.fedcat.model.request.Submission;
 import io.fedcat.model.table.TableName;
-import io.fedcat.server.disk.SegmentLog;
+import io.fedcat.server.state.AttributedRequest;
 import io.fedcat.server.state.Entries;
-import io.fedcat.server.state.Sent;
+import io.fedcat.server.storage.SegmentLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -61,9 +61,9 @@ class UnappliableEntryIT {
         FedcatClient client = testbed.client(cluster);
         Events.create(client, TableName.parse("t.earlier"), 1);
         long clockMs = client.clock().join().clockMs();
-        Sent unreadable = create(clockMs, "test", "t.unreadable");
-        Sent throwing = create(clockMs, PlantedBug.AUTHOR, "t.throwing");
-        List<Sent> batch =
+        AttributedRequest unreadable = create(clockMs, "test", "t.unreadable");
+        AttributedRequest throwing = create(clockMs, PlantedBug.AUTHOR, "t.throwing");
+        List<AttributedRequest> batch =
                 List.of(create(clockMs, "test", "t.first"), unreadable, throwing, create(clockMs, "test", "t.last"));
         byte[] bytes = unreadable.submission().bytes();
         bytes[bytes.length - 1] = '!';
@@ -158,9 +158,9 @@ class UnappliableEntryIT {
         }
     }
 
-    private static Sent create(long clockMs, String author, String table) {
+    private static AttributedRequest create(long clockMs, String author, String table) {
         Commit commit = Commit.of(author, Events.definition(TableName.parse(table), 1));
-        return new Sent(Identity.ANYONE, Submission.of(RequestId.random(clockMs), commit));
+        return new AttributedRequest(Identity.ANYONE, Submission.of(RequestId.random(clockMs), commit));
     }
 
     private static Stream<String> tablesOf(LocalNode node) {

@@ -20,10 +20,8 @@ public final class Forgetting {
 
     /** Returns once a request, which must have been decided under that id, is answered as forgotten. */
     public static void force(FedcatClient client, RequestId id, Request<?> request) {
-        RenewClaims neverGranted = new RenewClaims(LongStream.range(0, RenewClaims.MOST_TOKENS)
-                .map(i -> -i)
-                .boxed()
-                .toList());
+        RenewClaims neverGranted = new RenewClaims(
+                LongStream.range(0, RenewClaims.MAX_TOKENS).map(i -> -i).boxed().toList());
         Outcome<?> first = client.submit(id, request).join();
         Outcome<?> last = eventually("the outcome is forgotten")
                 .until(

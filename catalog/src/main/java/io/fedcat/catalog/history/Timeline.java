@@ -38,7 +38,7 @@ public record Timeline(TableName name, @Nullable Table current, long lastChange,
     public SchemaHistory schemasOf(long tableId) {
         Map<Long, Schema> schemas = new LinkedHashMap<>();
         forEachRetained(table -> {
-            if (table.id() == tableId && schemas.size() < SchemaHistory.MOST_ENTRIES) {
+            if (table.id() == tableId && schemas.size() < SchemaHistory.MAX_ENTRIES) {
                 schemas.putIfAbsent(table.schema().id(), table.schema());
             }
         });

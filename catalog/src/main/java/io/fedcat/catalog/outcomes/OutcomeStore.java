@@ -31,13 +31,13 @@ final class OutcomeStore {
     private static final long COHORT_MS = 250;
     private static final long MEMORY_MS = Duration.ofMinutes(15).toMillis();
     private static final int ENOUGH_ENTRIES = 1_000_000;
-    private static final long MOST_BYTES = 64 << 20;
+    private static final long MAX_BYTES = 64 << 20;
 
     /** An id from far ahead would stay for as long, and forgetting it would make every honest id look forgotten. */
-    private static final long MOST_AHEAD_MS = Duration.ofMinutes(1).toMillis();
+    private static final long MAX_AHEAD_MS = Duration.ofMinutes(1).toMillis();
 
     /** Nor may ids from ahead crowd out the present. No reading of the clock is ahead of it, so honest ids never are. */
-    private static final int MOST_BYTES_IN_COHORT_AHEAD = 32 << 10;
+    private static final int MAX_BYTES_IN_COHORT_AHEAD = 32 << 10;
 
     /** By the time at which each ends. */
     private final TreePMap<Long, PackedMap> cohorts;
@@ -68,14 +68,14 @@ final class OutcomeStore {
                             true,
                             "the id is older than the outcomes that the catalog remembers; read a cut to see what took effect"));
         }
-        if (id.bornMs() - clockMs > MOST_AHEAD_MS) {
+        if (id.bornMs() - clockMs > MAX_AHEAD_MS) {
             return rejected(ErrorCode.MALFORMED.exception(
                     "expected an id that starts with a reading of the catalog clock, now %d; found %s", clockMs, id));
         }
         PackedMap cohort = cohorts.get(cohortEnd(id));
         byte[] remembered = cohort == null ? null : cohort.get(key(id));
         if (remembered == null) {
-            return id.bornMs() > clockMs && cohort != null && cohort.length() > MOST_BYTES_IN_COHORT_AHEAD
+            return id.bornMs() > clockMs && cohort != null && cohort.length() > MAX_BYTES_IN_COHORT_AHEAD
                     ? rejected(ErrorCode.OVERLOADED.exception(
                             "too many ids are ahead of the catalog clock, now %d, as %s is", clockMs, id))
                     : null;
@@ -121,7 +121,7 @@ final class OutcomeStore {
     }
 
     private boolean isTooLarge() {
-        return bytes > MOST_BYTES || (entries > ENOUGH_ENTRIES && entries - oldest().count() >= ENOUGH_ENTRIES);
+        return bytes > MAX_BYTES || (entries > ENOUGH_ENTRIES && entries - oldest().count() >= ENOUGH_ENTRIES);
     }
 
     private OutcomeStore forgetOldest() {

@@ -20,7 +20,7 @@ import org.pcollections.TreePMap;
 public record Horizon(long version, long retentionMs, TreePMap<Long, Long> marks) {
     public static final Horizon START = at(0);
 
-    private static final long LEAST_MARGIN_MS = 1000;
+    private static final long MIN_MARGIN_MS = 1000;
     private static final int MARGINS_IN_RETENTION = 20;
 
     /** That of a catalog which has had no version but this. */
@@ -51,7 +51,7 @@ public record Horizon(long version, long retentionMs, TreePMap<Long, Long> marks
 
     public Horizon advance(long clockMs, long oldestPinned) {
         // The margin is for clocks that run at slightly different rates, and for replies under way.
-        long marginMs = Math.max(LEAST_MARGIN_MS, retentionMs / MARGINS_IN_RETENTION);
+        long marginMs = Math.max(MIN_MARGIN_MS, retentionMs / MARGINS_IN_RETENTION);
         long oldEnough = marks.firstKey();
         for (Map.Entry<Long, Long> mark : marks.entrySet()) {
             if (clockMs - mark.getValue() - marginMs < retentionMs) {

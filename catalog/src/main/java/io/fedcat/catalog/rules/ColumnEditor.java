@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** A table's columns while they are being changed. An edit costs the same however many there are. */
 final class ColumnEditor {
     /** With the highest field offset, this keeps a file store's field ids well within an int. */
-    private static final int MOST_IDS = 1 << 29;
+    private static final int MAX_IDS = 1 << 29;
 
     private final ListEditor<Column> byId;
     private final List<Column> before;
@@ -38,7 +38,7 @@ final class ColumnEditor {
 
     Column add(String name, ColumnType type, boolean key) {
         requireFree(name);
-        Limits.atMost("columns in the life of a table", lastId + 1L, MOST_IDS);
+        Limits.atMost("columns in the life of a table", lastId + 1L, MAX_IDS);
         Column column = new Column(++lastId, name, type, key);
         byId.put(column);
         return column;

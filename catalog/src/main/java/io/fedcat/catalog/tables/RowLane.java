@@ -17,7 +17,7 @@ import java.util.List;
 public record RowLane(List<Stair> stairs, long sealToken, long sealedTo) {
     public static final RowLane UNTOUCHED = new RowLane(List.of(), 0, 0);
 
-    private static final int MOST_STAIRS = 128;
+    private static final int MAX_STAIRS = 128;
 
     /** These are never merged, so a copy that no more writes than this have followed is judged exactly. */
     private static final int EXACT_STAIRS = 64;
@@ -43,7 +43,7 @@ public record RowLane(List<Stair> stairs, long sealToken, long sealedTo) {
         List<Stair> kept = new ArrayList<>(stairs);
         kept.removeIf(stair -> stair.position >= lowestPosition);
         kept.add(new Stair(lowestPosition, revision));
-        if (kept.size() > MOST_STAIRS) {
+        if (kept.size() > MAX_STAIRS) {
             mergeClosest(kept);
         }
         return new RowLane(kept, sealToken, sealedTo);

@@ -30,7 +30,7 @@ import java.util.stream.Stream;
 final class Simulation {
     private static final List<TableName> TABLES = List.of(TableName.parse("sim.busy"), TableName.parse("sim.quiet"));
     private static final List<Long> PAUSES_MS = List.of(250L, 250L, 1_000L, 2_000L, 2_000L, 31_000L, 64_000L, 500_000L);
-    private static final int MOST_WAITING = 5;
+    private static final int MAX_WAITING = 5;
 
     private final World world = new World();
     private final Replicas replicas = world.replicas;
@@ -97,13 +97,13 @@ final class Simulation {
             return;
         }
         waiting.add(work);
-        if (waiting.size() > MOST_WAITING) {
+        if (waiting.size() > MAX_WAITING) {
             commit(List.of(waiting.remove(0)));
         }
     }
 
     private void commitWaiting(Dice dice) {
-        if (waiting.size() >= MOST_WAITING - 2) {
+        if (waiting.size() >= MAX_WAITING - 2) {
             commit(Stream.generate(() -> waiting.remove(dice.below(waiting.size())))
                     .limit(dice.oneIn(4) ? 2 : 1)
                     .toList());

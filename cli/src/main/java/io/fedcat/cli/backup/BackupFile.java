@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.fedcat.catalog.Backup;
 import io.fedcat.cli.support.ExitCode;
-import io.fedcat.server.disk.DataDirectory;
+import io.fedcat.server.storage.DataDirectory;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;

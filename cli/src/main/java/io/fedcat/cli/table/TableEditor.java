@@ -13,14 +13,14 @@ import java.util.function.Function;
 /** Commits a change that must name the current schema, and makes it afresh if someone else changed that first. */
 record TableEditor(FedcatClient catalog, String author) {
     /** Each lost attempt is one that another editor won, so this many editors can start at once. */
-    private static final int MOST_ATTEMPTS = 100;
+    private static final int MAX_ATTEMPTS = 100;
 
     Outcome<Receipt.Committed> edit(TableName name, Function<Table, Change> change) {
         Table table = newest(name);
         for (int attempt = 1; ; attempt++) {
             Outcome<Receipt.Committed> outcome =
                     catalog.submit(Commit.of(author, change.apply(table))).join();
-            if (attempt == MOST_ATTEMPTS
+            if (attempt == MAX_ATTEMPTS
                     || !(outcome instanceof Outcome.Refused<?> refused && refused.code() == ErrorCode.SCHEMA_CHANGED)) {
                 return outcome;
             }

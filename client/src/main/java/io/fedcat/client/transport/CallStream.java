@@ -34,12 +34,12 @@ import java.util.Map;
  */
 final class CallStream extends ChannelInboundHandlerAdapter {
     private static final int TRUSTED_BYTES = 8 << 20;
-    private static final int MOST_READ_BYTES = 64 << 10;
-    private static final ThreadLocal<byte[]> SCRATCH = ThreadLocal.withInitial(() -> new byte[MOST_READ_BYTES]);
+    private static final int MAX_READ_BYTES = 64 << 10;
+    private static final ThreadLocal<byte[]> SCRATCH = ThreadLocal.withInitial(() -> new byte[MAX_READ_BYTES]);
 
     /** Left to itself, it shrinks to fit the deltas, and then a whole table takes three system calls to read. */
     private static final RecvByteBufAllocator READS =
-            new AdaptiveRecvByteBufAllocator(16 << 10, 16 << 10, MOST_READ_BYTES);
+            new AdaptiveRecvByteBufAllocator(16 << 10, 16 << 10, MAX_READ_BYTES);
 
     private record Pending(Promise<Reply> reply, long sentAtNanos) {}
 
@@ -48,7 +48,7 @@ final class CallStream extends ChannelInboundHandlerAdapter {
     private final Future<ChannelHandlerContext> socket;
 
     private final Outbox outbox;
-    private final Frames frames = new Frames(StreamReply.MOST_BYTES, TRUSTED_BYTES);
+    private final Frames frames = new Frames(StreamReply.MAX_BYTES, TRUSTED_BYTES);
 
     /** Oldest first. */
     private final Map<Long, Pending> pending = new LinkedHashMap<>(4);

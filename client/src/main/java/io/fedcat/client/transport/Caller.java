@@ -12,15 +12,15 @@ import java.util.concurrent.CompletableFuture;
 /** Makes a client's calls. Any thread may start one; all else happens on the loop. */
 public final class Caller {
     private final Loop loop;
-    private final Nodes nodes;
-    private final Patience patience = new Patience();
+    private final NodeSelector nodes;
+    private final HedgeDelay patience = new HedgeDelay();
     private final RetryBudget readRetries = RetryBudget.forReads(System.nanoTime());
     private final RetryBudget writeRetries = RetryBudget.forWrites(System.nanoTime());
     private final long timeoutNanos;
-    private final Set<Exchange> underWay = new HashSet<>(4);
+    private final Set<HedgedCall> underWay = new HashSet<>(4);
     private boolean closed;
 
-    public Caller(Loop loop, Nodes nodes, Duration timeout) {
+    public Caller(Loop loop, NodeSelector nodes, Duration timeout) {
         this.loop = loop;
         this.nodes = nodes;
         this.timeoutNanos = timeout.toNanos();
@@ -47,7 +47,7 @@ public final class Caller {
                 return;
             }
             long deadline = startedAtNanos + timeoutNanos + MILLISECONDS.toNanos(call.extraMs());
-            Exchange exchange = new Exchange(
+            HedgedCall exchange = new HedgedCall(
                     loop,
                     nodes,
                     patience,

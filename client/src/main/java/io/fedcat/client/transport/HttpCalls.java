@@ -19,7 +19,7 @@ import java.util.function.Supplier;
 
 /** Keep-alive HTTP connections to one node. Each carries a request at a time, since some wait long for their answers. */
 final class HttpCalls {
-    private static final int MOST_IDLE = 16;
+    private static final int MAX_IDLE = 16;
 
     private final Loop loop;
     private final Dialler dialler;
@@ -64,7 +64,7 @@ final class HttpCalls {
                 .onComplete(reply::tryComplete, reply::tryFail);
         return reply.future().andThen(outcome -> {
             silence.cancel(false);
-            if (outcome.succeeded() && open.contains(connection) && idle.size() < MOST_IDLE) {
+            if (outcome.succeeded() && open.contains(connection) && idle.size() < MAX_IDLE) {
                 idle.add(connection);
             } else {
                 discard(connection);

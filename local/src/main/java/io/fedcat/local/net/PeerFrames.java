@@ -2,7 +2,7 @@ package io.fedcat.local.net;
 
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.codec.ByteWriter;
-import io.fedcat.server.peer.Verb;
+import io.fedcat.server.peer.MessageType;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -11,13 +11,13 @@ public final class PeerFrames {
     private PeerFrames() {}
 
     /** The payload of a connection's first frame. */
-    public static byte[] hello(String cluster, Member from, String to, Verb verb) {
+    public static byte[] hello(String cluster, Member from, String to, MessageType verb) {
         return new ByteWriter()
                 .text("fedcat-peer-1")
                 .text(cluster)
                 .text(from.toString())
                 .text(to)
-                .number(List.of(Verb.values()).indexOf(verb))
+                .number(List.of(MessageType.values()).indexOf(verb))
                 .toArray();
     }
 

@@ -10,9 +10,9 @@ import java.util.List;
  * @param schemaId the current schema
  */
 public record Alter(TableName table, long schemaId, List<SchemaEdit> edits) implements Change {
-    private static final int MOST_EDITS = 256;
+    private static final int MAX_EDITS = 256;
 
     public Alter {
-        edits = Limits.some("edits", edits, MOST_EDITS);
+        edits = Limits.some("edits", edits, MAX_EDITS);
     }
 }

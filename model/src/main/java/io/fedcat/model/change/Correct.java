@@ -24,12 +24,12 @@ public record Correct(
         long revision,
         List<Long> positions)
         implements Change, Fenced {
-    private static final int MOST_POSITIONS = 100_000;
+    private static final int MAX_POSITIONS = 100_000;
 
     public Correct {
         Limits.identifier("a source name", source);
         Limits.notNegative("a lane", lane);
-        positions = Limits.some("positions", positions, MOST_POSITIONS);
+        positions = Limits.some("positions", positions, MAX_POSITIONS);
         positions.forEach(position -> Limits.notNegative("a position", position));
     }
 }

@@ -35,7 +35,7 @@ public record SourceSpec(
         @Omittable int fieldOffset,
         @Omittable Map<String, String> mapping,
         @Omittable @Nullable String identity) {
-    private static final int MOST_FIELD_OFFSET = 1 << 30;
+    private static final int MAX_FIELD_OFFSET = 1 << 30;
 
     /** The look-ahead finds a parameter's {@code =} once, and not for each keyword in its name, so matching is linear. */
     private static final Pattern CREDENTIAL = Pattern.compile(
@@ -68,7 +68,7 @@ public record SourceSpec(
                 throw ErrorCode.MALFORMED.exception("expected an identity only on a log; found one on %s", kind);
             }
         }
-        Limits.between("a field offset", fieldOffset, 0, MOST_FIELD_OFFSET);
+        Limits.between("a field offset", fieldOffset, 0, MAX_FIELD_OFFSET);
         Limits.atMost("fields in a mapping", mapping.size(), Limits.COLUMNS_PER_TABLE);
         mapping.keySet().forEach(column -> Limits.identifier("a column name", column));
         mapping.values().forEach(field -> Limits.text("a field", field));

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The last schemas that a table has had from the horizon on, newest first. */
 public record SchemaHistory(List<Entry> entries) {
-    public static final int MOST_ENTRIES = 20;
+    public static final int MAX_ENTRIES = 20;
 
     public SchemaHistory {
         entries = List.copyOf(entries);

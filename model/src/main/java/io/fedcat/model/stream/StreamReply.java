@@ -11,7 +11,7 @@ import io.fedcat.model.codec.ByteWriter;
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 public record StreamReply(long id, int status, Hints hints, byte[] body) {
-    public static final int MOST_BYTES = 1 << 29;
+    public static final int MAX_BYTES = 1 << 29;
 
     /** The values of the {@link Headers} of the same names; 0 or empty where there is none. */
     public record Hints(long clockMs, String leader, String nodes) {

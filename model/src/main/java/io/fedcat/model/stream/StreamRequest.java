@@ -19,7 +19,7 @@ public record StreamRequest(long id, Kind kind, boolean wantsNodes, byte[] body)
         WRITE
     }
 
-    public static final int MOST_BYTES = Limits.REQUEST_BYTES + 1024;
+    public static final int MAX_BYTES = Limits.REQUEST_BYTES + 1024;
 
     private static final List<Kind> KINDS = List.of(Kind.values());
 

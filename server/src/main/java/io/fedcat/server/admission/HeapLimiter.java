@@ -12,7 +12,7 @@ import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.AcquireClaim;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.Request;
-import io.fedcat.server.process.OldHeap;
+import io.fedcat.server.runtime.OldHeap;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;

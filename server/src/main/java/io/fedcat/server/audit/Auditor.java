@@ -6,11 +6,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.server.peer.MessageType;
 import io.fedcat.server.peer.Network;
-import io.fedcat.server.peer.Verb;
-import io.fedcat.server.process.Halt;
+import io.fedcat.server.runtime.Halt;
 import io.fedcat.server.state.Checkpoint;
-import io.fedcat.server.state.Machine;
+import io.fedcat.server.state.ReplicatedCatalog;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -40,7 +40,7 @@ public final class Auditor {
 
     private final Member self;
     private final Network peers;
-    private final Machine machine;
+    private final ReplicatedCatalog machine;
     private final Supplier<List<Member>> voters;
     private final Map<Member, Comparison> latest = new HashMap<>();
     private final Set<Member> asking = new HashSet<>();
@@ -51,7 +51,8 @@ public final class Auditor {
     private boolean disputed;
 
     /** @param loadedIndex the last entry on this node's disk when it started; 0 if it has none */
-    public Auditor(Member self, Network peers, Machine machine, Supplier<List<Member>> voters, long loadedIndex) {
+    public Auditor(
+            Member self, Network peers, ReplicatedCatalog machine, Supplier<List<Member>> voters, long loadedIndex) {
         this.self = self;
         this.peers = peers;
         this.machine = machine;
@@ -82,7 +83,7 @@ public final class Auditor {
         byte[] question = new ByteWriter().number(machine.appliedIndex()).toArray();
         for (Member voter : voters.get()) {
             if (!voter.equals(self) && asking.add(voter)) {
-                peers.call(voter, Verb.AUDIT, question, TIMEOUT_MS).whenComplete((answer, failure) -> {
+                peers.call(voter, MessageType.AUDIT, question, TIMEOUT_MS).whenComplete((answer, failure) -> {
                     asking.remove(voter);
                     compare(voter, failure == null ? Checkpoint.read(new ByteReader(answer)) : Checkpoint.NONE);
                 });

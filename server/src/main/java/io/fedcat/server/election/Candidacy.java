@@ -3,7 +3,7 @@ package io.fedcat.server.election;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeStatus;
 
-/** What the {@link Lookout} needs of this node's part in the Raft group. None of it may block. */
+/** What the {@link LeaderFailureDetector} needs of this node's part in the Raft group. None of it may block. */
 public interface Candidacy {
     /** This many entries take a JVM that has just started longer to apply than an election takes. */
     int LONG_REPLAY = 1000;

@@ -5,11 +5,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
-import io.fedcat.server.disk.DiskHealth;
-import io.fedcat.server.disk.DiskState;
-import io.fedcat.server.gate.Gate;
+import io.fedcat.server.peer.MessageType;
 import io.fedcat.server.peer.Peers;
-import io.fedcat.server.peer.Verb;
+import io.fedcat.server.rejoin.RejoinGate;
+import io.fedcat.server.storage.DiskHealth;
+import io.fedcat.server.storage.DiskState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -49,7 +49,7 @@ public final class HealthMonitor {
 
     private final Member self;
     private final Peers peers;
-    private final Gate gate;
+    private final RejoinGate gate;
     private final DiskState disk;
     private final StallDetector detector = new StallDetector();
 
@@ -58,7 +58,7 @@ public final class HealthMonitor {
 
     private long checks;
 
-    public HealthMonitor(Member self, Peers peers, Gate gate, DiskState disk) {
+    public HealthMonitor(Member self, Peers peers, RejoinGate gate, DiskState disk) {
         this.self = self;
         this.peers = peers;
         this.gate = gate;
@@ -93,7 +93,7 @@ public final class HealthMonitor {
     }
 
     private void ask(Member voter) {
-        peers.call(voter, Verb.HEALTH, QUESTION, TIMEOUT_MS).thenAccept(bytes -> {
+        peers.call(voter, MessageType.HEALTH, QUESTION, TIMEOUT_MS).thenAccept(bytes -> {
             ByteReader in = new ByteReader(bytes);
             answers.put(voter, new Answer(VoterHealth.read(in), in.list(VoterHealth::read), checks));
         });

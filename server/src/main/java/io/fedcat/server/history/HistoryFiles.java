@@ -9,7 +9,7 @@ import io.fedcat.catalog.history.Versions;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.table.TableName;
-import io.fedcat.server.process.Halt;
+import io.fedcat.server.runtime.Halt;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.channels.FileChannel;

@@ -8,8 +8,8 @@ import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
 import io.fedcat.model.table.TableName;
+import io.fedcat.server.peer.MessageType;
 import io.fedcat.server.peer.Network;
-import io.fedcat.server.peer.Verb;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -79,8 +79,8 @@ public final class RemoteHistory implements HistoryArchive {
         String trouble = "no voter is within reach";
         for (Member voter : candidates) {
             try {
-                byte[] reply =
-                        peers.call(voter, Verb.HISTORY, request, TIMEOUT_MS).join();
+                byte[] reply = peers.call(voter, MessageType.HISTORY, request, TIMEOUT_MS)
+                        .join();
                 lastAnswered = voter;
                 return new ByteReader(reply);
             } catch (CompletionException e) {

@@ -2,8 +2,8 @@ package io.fedcat.server.history;
 
 import io.fedcat.catalog.history.Segment;
 import io.fedcat.catalog.history.Versions;
-import io.fedcat.server.disk.DataDirectory;
-import io.fedcat.server.disk.PacedOutput;
+import io.fedcat.server.storage.DataDirectory;
+import io.fedcat.server.storage.PacedOutput;
 import java.io.BufferedOutputStream;
 import java.io.EOFException;
 import java.io.IOException;

@@ -7,8 +7,8 @@ import io.fedcat.model.Headers;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.RequestKind;
-import io.fedcat.server.barrier.Lobby;
-import io.fedcat.server.security.Need;
+import io.fedcat.server.read.ReadQueue;
+import io.fedcat.server.security.RouteAccess;
 import io.fedcat.server.security.Security;
 import io.netty.channel.EventLoop;
 import io.vertx.core.Future;
@@ -39,9 +39,9 @@ final class ApiLoop extends VerticleBase {
             Services services,
             Metrics metrics,
             Drain drain,
-            Backups backups,
-            Intake intake,
-            Doorway doorway,
+            BackupEndpoint backups,
+            RequestMemoryLimiter requestMemory,
+            ConnectionLimiter connectionLimiter,
             ReplyMemory replies,
             QueryPool queries,
             int loops) {}
@@ -58,40 +58,42 @@ final class ApiLoop extends VerticleBase {
     @Override
     public Future<?> start() {
         EventLoop loop = ((ContextInternal) context).nettyEventLoop();
-        Lobby lobby = new Lobby(loop, services.barrier(), Runtime.getRuntime().maxMemory() / 8 / shared.loops);
-        Reads reads = new Reads(context, lobby, services, shared.drain, shared.queries);
-        Cuts cuts = new Cuts(reads, shared.metrics, new EncodedTables(shared.loops));
-        Entrance entrance = shared.security == null
-                ? new OpenEntrance(new BrowserGuard(shared.config))
-                : new GuardedEntrance(context, shared.security, services.machine(), reads);
-        Writes writes = new Writes(
+        ReadQueue readQueue =
+                new ReadQueue(loop, services.barrier(), Runtime.getRuntime().maxMemory() / 8 / shared.loops);
+        ReadEndpoints reads = new ReadEndpoints(context, readQueue, services, shared.drain, shared.queries);
+        CutEndpoints cuts = new CutEndpoints(reads, shared.metrics, new EncodedTables(shared.loops));
+        AuthFilter authFilter = shared.security == null
+                ? new UnsecuredAuthFilter(new BrowserGuard(shared.config))
+                : new SecuredAuthFilter(context, shared.security, services.machine(), reads);
+        WriteEndpoints writes = new WriteEndpoints(
                 context,
                 shared.config,
-                entrance,
+                authFilter,
                 new GrantCheck(services.machine(), reads),
-                shared.intake,
+                shared.requestMemory,
                 services,
                 reads,
                 shared.metrics);
         Router router = router(
-                entrance,
+                authFilter,
                 new CallStream.Endpoints(
-                        loop, reads, cuts, writes, shared.drain, shared.metrics, services.roster()::listings));
+                        loop, reads, cuts, writes, shared.drain, shared.metrics, services.nodeDirectory()::listings));
         HttpServerOptions options = new HttpServerOptions()
                 .setMaxInitialLineLength(LONGEST_REQUEST_LINE)
                 .setAcceptBacklog(BACKLOG)
                 .setTcpKeepAlive(true)
                 .setHttp2ClearTextEnabled(false)
                 .setHandle100ContinueAutomatically(true);
-        return entrance.server(vertx, options)
+        return authFilter
+                .server(vertx, options)
                 .requestHandler(router)
-                .invalidRequestHandler(request -> Exchange.rejectInvalid(request, shared.replies))
+                .invalidRequestHandler(request -> HttpExchange.rejectInvalid(request, shared.replies))
                 // Clients hang up all the time, and their retries are the remedy.
                 .exceptionHandler(unused -> {})
                 .connectionHandler(connection -> {
-                    shared.doorway.connected(connection);
-                    Pipelining.limit(connection, shared.intake);
-                    entrance.connected(connection.exceptionHandler(unused -> {}));
+                    shared.connectionLimiter.connected(connection);
+                    PipeliningLimiter.limit(connection, shared.requestMemory);
+                    authFilter.connected(connection.exceptionHandler(unused -> {}));
                 })
                 .listen(shared.config.member().httpPort(), shared.config.bindAddress())
                 .onSuccess(listening -> server = listening);
@@ -102,29 +104,29 @@ final class ApiLoop extends VerticleBase {
         return requireNonNull(server).shutdown(Drain.GRACE.toMillis(), MILLISECONDS);
     }
 
-    private Router router(Entrance entrance, CallStream.Endpoints endpoints) {
+    private Router router(AuthFilter authFilter, CallStream.Endpoints endpoints) {
         Router router = Router.router(vertx);
         for (Route route : Route.values()) {
-            add(router, entrance, route.method(), route.path(), route.need(), endpoint(route, endpoints));
+            add(router, authFilter, route.method(), route.path(), route.need(), endpoint(route, endpoints));
         }
         for (RequestKind kind : RequestKind.values()) {
             add(
                     router,
-                    entrance,
+                    authFilter,
                     "POST",
                     kind.path(),
-                    Need.of(kind),
+                    RouteAccess.of(kind),
                     exchange -> endpoints.writes().submit(exchange, kind));
         }
         router.route()
-                .handler(routing -> Exchange.of(routing, shared.replies)
+                .handler(routing -> HttpExchange.of(routing, shared.replies)
                         .fail(ErrorCode.UNKNOWN_ROUTE.exception(
                                 "expected a route of docs/openapi.yaml; found %s %.200s",
                                 routing.request().method(), routing.request().path())));
         for (int status : List.of(400, 404, 500)) {
             router.errorHandler(
                     status,
-                    routing -> new Exchange(routing.request(), Map.of(), shared.replies)
+                    routing -> new HttpExchange(routing.request(), Map.of(), shared.replies)
                             .fail(ErrorCode.MALFORMED.exception(
                                     "expected a well-formed path and host; found '%.200s'",
                                     routing.request().uri())));
@@ -132,10 +134,10 @@ final class ApiLoop extends VerticleBase {
         return router;
     }
 
-    private Consumer<Exchange> endpoint(Route route, CallStream.Endpoints endpoints) {
-        Reads reads = endpoints.reads();
-        Cuts cuts = endpoints.cuts();
-        Writes writes = endpoints.writes();
+    private Consumer<HttpExchange> endpoint(Route route, CallStream.Endpoints endpoints) {
+        ReadEndpoints reads = endpoints.reads();
+        CutEndpoints cuts = endpoints.cuts();
+        WriteEndpoints writes = endpoints.writes();
         ThisNode node = services.node();
         return switch (route) {
             case CUT -> cuts::ofTables;
@@ -170,12 +172,17 @@ final class ApiLoop extends VerticleBase {
     }
 
     private void add(
-            Router router, Entrance entrance, String method, String path, Need need, Consumer<Exchange> endpoint) {
-        Consumer<Exchange> admitted = exchange -> {
+            Router router,
+            AuthFilter authFilter,
+            String method,
+            String path,
+            RouteAccess need,
+            Consumer<HttpExchange> endpoint) {
+        Consumer<HttpExchange> admitted = exchange -> {
             if (exchange.request().headers().contains(Headers.NODES) && !exchange.isFromStranger()) {
                 exchange.request()
                         .response()
-                        .putHeader(Headers.NODES, services.roster().listings());
+                        .putHeader(Headers.NODES, services.nodeDirectory().listings());
             }
             if (shared.drain.hasBegun()) {
                 exchange.request().response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
@@ -183,6 +190,6 @@ final class ApiLoop extends VerticleBase {
             endpoint.accept(exchange);
         };
         router.route(HttpMethod.valueOf(method), path.replaceAll("\\{(\\w+)}", ":$1"))
-                .handler(routing -> entrance.admit(Exchange.of(routing, shared.replies), need, admitted));
+                .handler(routing -> authFilter.admit(HttpExchange.of(routing, shared.replies), need, admitted));
     }
 }

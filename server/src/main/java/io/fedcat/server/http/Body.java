@@ -15,20 +15,20 @@ import io.vertx.core.http.HttpServerRequest;
  */
 final class Body {
     private final int maxBytes;
-    private final Intake.Share share;
+    private final RequestMemoryLimiter.Share share;
     private final Promise<byte[]> whole = Promise.promise();
     private Buffer soFar = Buffer.buffer();
 
-    private Body(int maxBytes, Intake.Share share) {
+    private Body(int maxBytes, RequestMemoryLimiter.Share share) {
         this.maxBytes = maxBytes;
         this.share = share;
     }
 
-    static Future<byte[]> of(HttpServerRequest request, int maxBytes, Intake.Share share) {
+    static Future<byte[]> of(HttpServerRequest request, int maxBytes, RequestMemoryLimiter.Share share) {
         Body body = new Body(maxBytes, share);
         String announced = request.getHeader(HttpHeaders.CONTENT_LENGTH);
         if (announced != null) {
-            body.checkSize(Exchange.parseNumber("a length", announced));
+            body.checkSize(HttpExchange.parseNumber("a length", announced));
         }
         request.handler(body::append)
                 .end()

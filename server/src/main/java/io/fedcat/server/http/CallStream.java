@@ -13,8 +13,8 @@ import io.fedcat.model.stream.StreamReply;
 import io.fedcat.model.stream.StreamReply.Hints;
 import io.fedcat.model.stream.StreamRequest;
 import io.fedcat.model.stream.Wanted;
-import io.fedcat.server.security.Visitor;
-import io.fedcat.server.write.Verdict;
+import io.fedcat.server.security.Requester;
+import io.fedcat.server.write.EncodedOutcome;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
@@ -37,21 +37,21 @@ import java.util.function.Supplier;
  * <p>It takes the connection over from Vert.x, whose queues and buffers would cost more than finding the cut does.
  */
 final class CallStream extends ChannelInboundHandlerAdapter {
-    private static final int MOST_UNANSWERED = 4096;
-    private static final int MOST_UNSENT_BYTES = 1 << 20;
-    private static final WriteBufferWaterMark MOST_UNSENT =
-            new WriteBufferWaterMark(MOST_UNSENT_BYTES / 2, MOST_UNSENT_BYTES);
+    private static final int MAX_UNANSWERED = 4096;
+    private static final int MAX_UNSENT_BYTES = 1 << 20;
+    private static final WriteBufferWaterMark MAX_UNSENT =
+            new WriteBufferWaterMark(MAX_UNSENT_BYTES / 2, MAX_UNSENT_BYTES);
 
     /** What the objects of a decoded {@link Wanted} take, beyond its text. */
     private static final int BYTES_PER_WANTED = 160;
 
     private final String principal;
     private final Channel channel;
-    private final Visitor visitor;
+    private final Requester requester;
     private final Endpoints endpoints;
     private final Outbox outbox;
-    private final Frames frames = new Frames(StreamRequest.MOST_BYTES);
-    private final Intake.Share unfinished;
+    private final Frames frames = new Frames(StreamRequest.MAX_BYTES);
+    private final RequestMemoryLimiter.Share unfinished;
     private final ReplyMemory.Reservation encoding;
     private final ReplyMemory.Reservation unsent;
     private final RejectionPause pause;
@@ -62,27 +62,27 @@ final class CallStream extends ChannelInboundHandlerAdapter {
     /** What the streams of one event loop are served by. */
     record Endpoints(
             Executor loop,
-            Reads reads,
-            Cuts cuts,
-            Writes writes,
+            ReadEndpoints reads,
+            CutEndpoints cuts,
+            WriteEndpoints writes,
             Drain drain,
             Metrics metrics,
             Supplier<String> nodeUrls) {}
 
-    private CallStream(ChannelHandlerContext end, Exchange upgraded, Endpoints endpoints) {
+    private CallStream(ChannelHandlerContext end, HttpExchange upgraded, Endpoints endpoints) {
         this.principal = upgraded.principal();
-        this.visitor = upgraded.visitor();
+        this.requester = upgraded.requester();
         this.unfinished = endpoints.writes.shareFor(upgraded);
         this.channel = end.channel();
         this.endpoints = endpoints;
         this.pause = new RejectionPause(channel.eventLoop(), this::regulate);
-        this.writes = new StreamWrites(endpoints.writes, visitor, pause);
+        this.writes = new StreamWrites(endpoints.writes, requester, pause);
         this.outbox = new Outbox(endpoints.loop, out -> send(end, out));
         this.encoding = upgraded.newReservation();
         this.unsent = upgraded.newReservation();
     }
 
-    static void upgrade(Exchange exchange, Endpoints endpoints) {
+    static void upgrade(HttpExchange exchange, Endpoints endpoints) {
         endpoints.drain.refuse();
         HttpServerRequest request = exchange.request();
         if (!Frames.PROTOCOL.equals(request.getHeader(HttpHeaders.UPGRADE))
@@ -98,11 +98,11 @@ final class CallStream extends ChannelInboundHandlerAdapter {
                 .onFailure(exchange::fail);
     }
 
-    private static void takeOver(NetSocketInternal socket, Exchange upgraded, Endpoints endpoints) {
+    private static void takeOver(NetSocketInternal socket, HttpExchange upgraded, Endpoints endpoints) {
         ChannelHandlerContext end = socket.channelHandlerContext();
         CallStream stream = new CallStream(end, upgraded, endpoints);
         end.channel().closeFuture().addListener(closed -> stream.unfinished.release());
-        end.channel().config().setWriteBufferWaterMark(MOST_UNSENT);
+        end.channel().config().setWriteBufferWaterMark(MAX_UNSENT);
         end.pipeline().addBefore(end.name(), null, stream);
         // Vert.x holds what came in the same packet as the upgrade.
         socket.handler(early -> stream.receive(early.getBytes()));
@@ -151,7 +151,7 @@ final class CallStream extends ChannelInboundHandlerAdapter {
         }
         ByteReader frame = frames.peekUnfinished();
         StreamRequest head = StreamRequest.readHead(frame);
-        Future<Verdict> rejection = writes.screen(head.kind(), frame, frames.unfinishedLength());
+        Future<EncodedOutcome> rejection = writes.screen(head.kind(), frame, frames.unfinishedLength());
         if (rejection != null) {
             frames.discardUnfinished();
             unanswered++;
@@ -170,7 +170,7 @@ final class CallStream extends ChannelInboundHandlerAdapter {
         } catch (RuntimeException e) {
             refuse(request, e);
         }
-        if (unanswered >= MOST_UNANSWERED) {
+        if (unanswered >= MAX_UNANSWERED) {
             regulate();
         }
     }
@@ -178,7 +178,7 @@ final class CallStream extends ChannelInboundHandlerAdapter {
     private void cut(StreamRequest request) {
         endpoints.reads.requireRoomForCut(principal);
         List<Wanted> tables = Wanted.decode(request.body());
-        Cuts.requireDistinct(tables);
+        CutEndpoints.requireDistinct(tables);
         endpoints.reads.whenFresh(
                 principal,
                 2L * request.body().length + (long) BYTES_PER_WANTED * tables.size(),
@@ -186,7 +186,7 @@ final class CallStream extends ChannelInboundHandlerAdapter {
                     if (!channel.isWritable()) {
                         throw ErrorCode.OVERLOADED.exception("this connection has not read its earlier cuts");
                     }
-                    Rights rights = visitor.rightsIn(fresh);
+                    Rights rights = requester.rightsIn(fresh);
                     try {
                         reply(
                                 request,
@@ -214,7 +214,7 @@ final class CallStream extends ChannelInboundHandlerAdapter {
     }
 
     private void refuse(StreamRequest request, Throwable failure) {
-        Problem problem = Exchange.problemOf(failure);
+        Problem problem = HttpExchange.problemOf(failure);
         if (problem.code() == ErrorCode.UNAUTHENTICATED) {
             // Its credential has expired or was revoked. The client shows a new one on a new stream, or hears why not.
             channel.close();
@@ -254,7 +254,7 @@ final class CallStream extends ChannelInboundHandlerAdapter {
     }
 
     private void regulate() {
-        boolean hasRoom = unanswered < MOST_UNANSWERED && channel.isWritable() && !pause.isPaused();
+        boolean hasRoom = unanswered < MAX_UNANSWERED && channel.isWritable() && !pause.isPaused();
         if (hasRoom != channel.config().isAutoRead()) {
             channel.config().setAutoRead(hasRoom);
         }

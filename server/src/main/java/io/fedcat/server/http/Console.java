@@ -35,7 +35,7 @@ final class Console {
 
     private Console() {}
 
-    static void serve(Exchange exchange, String name) {
+    static void serve(HttpExchange exchange, String name) {
         File file = FILES.computeIfAbsent(name, Console::load);
         if (file == null) {
             throw ErrorCode.UNKNOWN_ROUTE.exception("expected a file of the console; found '%.200s'", name);

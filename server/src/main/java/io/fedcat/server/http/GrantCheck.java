@@ -3,8 +3,8 @@ package io.fedcat.server.http;
 import io.fedcat.catalog.access.Rights;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
-import io.fedcat.server.security.Visitor;
-import io.fedcat.server.state.Machine;
+import io.fedcat.server.security.Requester;
+import io.fedcat.server.state.ReplicatedCatalog;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import java.util.function.Consumer;
@@ -19,23 +19,23 @@ final class GrantCheck {
     /** Forbidden writes may take only a small part of the queue in which cuts wait for the barrier. */
     private static final int MAX_WAITING = 2048;
 
-    private final Machine machine;
-    private final Reads reads;
+    private final ReplicatedCatalog machine;
+    private final ReadEndpoints reads;
     private int waiting;
 
-    GrantCheck(Machine machine, Reads reads) {
+    GrantCheck(ReplicatedCatalog machine, ReadEndpoints reads) {
         this.machine = machine;
         this.reads = reads;
     }
 
     /** @param check throws unless the rights are enough */
-    Future<Void> require(Visitor visitor, Consumer<Rights> check) {
-        return passesLocally(visitor, check) ? Future.succeededFuture() : behindBarrier(visitor, check);
+    Future<Void> require(Requester requester, Consumer<Rights> check) {
+        return passesLocally(requester, check) ? Future.succeededFuture() : behindBarrier(requester, check);
     }
 
-    boolean passesLocally(Visitor visitor, Consumer<Rights> check) {
+    boolean passesLocally(Requester requester, Consumer<Rights> check) {
         try {
-            check.accept(visitor.rightsIn(machine.catalog()));
+            check.accept(requester.rightsIn(machine.catalog()));
             return true;
         } catch (CatalogException perhapsStale) {
             return false;
@@ -46,13 +46,13 @@ final class GrantCheck {
      * Answers a write that was dropped by grants that may have been stale. The future always fails: as {@code forbidden}
      * if the newest grants agree, and otherwise as {@code unavailable}, which makes the client send the write again.
      */
-    <T> Future<T> confirmDenial(Visitor visitor, Consumer<Rights> check) {
-        return behindBarrier(visitor, check)
+    <T> Future<T> confirmDenial(Requester requester, Consumer<Rights> check) {
+        return behindBarrier(requester, check)
                 .compose(granted -> Future.failedFuture(ErrorCode.UNAVAILABLE.exception(
                         "the grant had not reached every node yet; send the write again")));
     }
 
-    private Future<Void> behindBarrier(Visitor visitor, Consumer<Rights> check) {
+    private Future<Void> behindBarrier(Requester requester, Consumer<Rights> check) {
         if (waiting >= MAX_WAITING) {
             return Future.failedFuture(
                     ErrorCode.OVERLOADED.exception("too many writes that seem to lack a grant are waiting"));
@@ -62,7 +62,7 @@ final class GrantCheck {
         try {
             reads.whenFresh(
                     fresh -> {
-                        check.accept(visitor.rightsIn(fresh));
+                        check.accept(requester.rightsIn(fresh));
                         confirmed.complete();
                     },
                     confirmed::tryFail);

@@ -13,11 +13,11 @@ import java.util.Iterator;
 import java.util.Map;
 
 /**
- * Charges one HTTP connection's request lines and headers to its principal's share of the {@link Intake}, and closes the
+ * Charges one HTTP connection's request lines and headers to its principal's share of the {@link RequestMemoryLimiter}, and closes the
  * connection when the share is used up. Each head is within its limit, but thousands of connections that each hold long
  * heads would fill the heap.
  *
- * <p>This handler sits before the HTTP decoder and counts the bytes that arrive. {@link Pipelining} sits behind the
+ * <p>This handler sits before the HTTP decoder and counts the bytes that arrive. {@link PipeliningLimiter} sits behind the
  * decoder, and reports what has been decoded and answered.
  */
 final class HeadMemory extends ChannelInboundHandlerAdapter {
@@ -33,8 +33,8 @@ final class HeadMemory extends ChannelInboundHandlerAdapter {
     private static final int FRAMING_BYTES = "  HTTP/1.1\r\n\r\n".length();
 
     private final Channel channel;
-    private final Intake intake;
-    private Intake.Share share;
+    private final RequestMemoryLimiter requestMemory;
+    private RequestMemoryLimiter.Share share;
     private boolean exceeded;
 
     /** The bytes that the decoder holds of a head that has not all arrived. */
@@ -48,14 +48,14 @@ final class HeadMemory extends ChannelInboundHandlerAdapter {
     /** The memory of the decoded requests. It is counted until all the connection's requests have been answered. */
     private long unanswered;
 
-    private HeadMemory(Channel channel, Intake intake) {
+    private HeadMemory(Channel channel, RequestMemoryLimiter requestMemory) {
         this.channel = channel;
-        this.intake = intake;
-        this.share = intake.shareForHeads(Intake.UNIDENTIFIED);
+        this.requestMemory = requestMemory;
+        this.share = requestMemory.shareForHeads(RequestMemoryLimiter.UNIDENTIFIED);
     }
 
-    static HeadMemory install(Channel channel, Intake intake) {
-        HeadMemory memory = new HeadMemory(channel, intake);
+    static HeadMemory install(Channel channel, RequestMemoryLimiter requestMemory) {
+        HeadMemory memory = new HeadMemory(channel, requestMemory);
         channel.pipeline().addBefore("httpDecoder", null, memory);
         channel.attr(OF_CHANNEL).set(memory);
         channel.closeFuture().addListener(closed -> memory.share.release());
@@ -66,7 +66,7 @@ final class HeadMemory extends ChannelInboundHandlerAdapter {
     static void chargeTo(Channel channel, String principal) {
         HeadMemory memory = channel.attr(OF_CHANNEL).get();
         memory.share.release();
-        memory.share = memory.intake.shareForHeads(principal);
+        memory.share = memory.requestMemory.shareForHeads(principal);
         memory.charge();
     }
 
@@ -138,7 +138,7 @@ final class HeadMemory extends ChannelInboundHandlerAdapter {
             share.hold(channel.isActive() ? Math.max(0, undecoded) + longestLine + unanswered : 0);
         } catch (CatalogException noRoom) {
             exceeded = true;
-            Pipelining.abort(channel);
+            PipeliningLimiter.abort(channel);
         }
     }
 }

@@ -29,8 +29,8 @@ public final class HttpApi {
                 .setPreferNativeTransport(true)
                 .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
         Security security = Security.of(config);
-        Doorway doorway = new Doorway(loops, security != null);
-        Metrics metrics = new Metrics(services, security, doorway);
+        ConnectionLimiter connectionLimiter = new ConnectionLimiter(loops, security != null);
+        Metrics metrics = new Metrics(services, security, connectionLimiter);
         Drain drain = new Drain();
         ApiLoop.Shared shared = new ApiLoop.Shared(
                 config,
@@ -38,9 +38,9 @@ public final class HttpApi {
                 services,
                 metrics,
                 drain,
-                new Backups(config.cluster()),
-                new Intake(),
-                doorway,
+                new BackupEndpoint(config.cluster()),
+                new RequestMemoryLimiter(),
+                connectionLimiter,
                 ReplyMemory.forThisProcess(),
                 new QueryPool(Math.max(1, loops / 2)),
                 loops);

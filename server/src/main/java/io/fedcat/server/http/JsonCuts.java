@@ -48,17 +48,17 @@ final class JsonCuts {
     record FlatCut(
             long version, long pinnedForMs, @JsonUnwrapped Table table) {}
 
-    private final Reads reads;
+    private final ReadEndpoints reads;
     private final Metrics metrics;
     private final EncodedTables cache;
 
-    JsonCuts(Reads reads, Metrics metrics, EncodedTables cache) {
+    JsonCuts(ReadEndpoints reads, Metrics metrics, EncodedTables cache) {
         this.reads = reads;
         this.metrics = metrics;
         this.cache = cache;
     }
 
-    void send(Exchange exchange, Cut cut, Shape shape) {
+    void send(HttpExchange exchange, Cut cut, Shape shape) {
         HttpServerRequest request = exchange.request();
         String tag = entityTag(cut);
         String held = request.getHeader(HttpHeaders.IF_NONE_MATCH);
@@ -74,10 +74,10 @@ final class JsonCuts {
         }
     }
 
-    private void reply(Exchange exchange, int status, String tag, Buffer body) {
+    private void reply(HttpExchange exchange, int status, String tag, Buffer body) {
         metrics.cutServed(body.length());
         exchange.request().response().putHeader(HttpHeaders.ETAG, "W/" + tag);
-        exchange.send(status, Exchange.JSON, body);
+        exchange.send(status, HttpExchange.JSON, body);
     }
 
     /** A commit to any of the tables raises their highest {@code changed_at}, so that number stands for them all. */

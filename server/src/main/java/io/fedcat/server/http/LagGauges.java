@@ -1,8 +1,8 @@
 package io.fedcat.server.http;
 
 import io.fedcat.model.table.SourceKind;
-import io.fedcat.server.watch.HandOffLags;
-import io.fedcat.server.watch.SourceLag;
+import io.fedcat.server.monitor.HandOffLags;
+import io.fedcat.server.monitor.SourceLag;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.MultiGauge;

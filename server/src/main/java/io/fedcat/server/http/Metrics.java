@@ -6,10 +6,10 @@ import io.fedcat.catalog.Catalog;
 import io.fedcat.model.report.Clock;
 import io.fedcat.model.report.PinList;
 import io.fedcat.model.request.RequestKind;
-import io.fedcat.server.disk.DiskHealth;
-import io.fedcat.server.process.Usage;
+import io.fedcat.server.runtime.Usage;
 import io.fedcat.server.security.Security;
-import io.fedcat.server.state.Machine;
+import io.fedcat.server.state.ReplicatedCatalog;
+import io.fedcat.server.storage.DiskHealth;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -46,17 +46,17 @@ final class Metrics {
             .serviceLevelObjectives(WAIT_BUCKETS)
             .register(registry);
     private final Map<RequestKind, Map<Integer, Counter>> requests = new EnumMap<>(RequestKind.class);
-    private final Machine machine;
+    private final ReplicatedCatalog machine;
     private final LagGauges lags;
 
-    Metrics(Services services, @Nullable Security security, Doorway doorway) {
+    Metrics(Services services, @Nullable Security security, ConnectionLimiter connectionLimiter) {
         machine = services.machine();
         lags = new LagGauges(services.watch().lags(), registry);
         ofTheCatalog();
         ofReplication(services);
         ofTheProcess(services.usage());
         services.node().diskHealth().ifPresent(this::ofTheDisk);
-        total("fedcat.turned.away", "Refused for want of room", doorway::turnedAway, "what", "connections");
+        total("fedcat.turned.away", "Refused for want of room", connectionLimiter::turnedAway, "what", "connections");
         gauge(
                 "fedcat.certificate.left.seconds",
                 "Until this node's certificate expires",
@@ -119,7 +119,7 @@ final class Metrics {
         gauge(
                 "fedcat.voters",
                 "The voters that this node knows of",
-                () -> services.roster().voters().size());
+                () -> services.nodeDirectory().voters().size());
         gauge("fedcat.leading", "1 while this node leads", () -> machine.leadership() == null ? 0 : 1);
         gauge("fedcat.leader.known", "1 while it knows of a leader", () -> machine.leader() == null ? 0 : 1);
         gauge(

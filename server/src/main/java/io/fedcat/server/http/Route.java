@@ -2,42 +2,42 @@ package io.fedcat.server.http;
 
 import io.fedcat.model.request.RequestKind;
 import io.fedcat.model.stream.Frames;
-import io.fedcat.server.security.Need;
+import io.fedcat.server.security.RouteAccess;
 
 /** The routes of the API, besides the writes of {@link RequestKind}. */
 public enum Route {
-    CUT("GET", "/v1/cut", Need.ANY_GRANT),
-    TABLE_CUT("GET", "/v1/tables/{table}/cut", Need.READ_TABLE),
-    STREAM("GET", Frames.PATH, Need.ANY_GRANT),
-    TABLES("GET", "/v1/tables", Need.ANY_GRANT),
-    CLAIMS("GET", "/v1/tables/{table}/claims", Need.READ_TABLE),
-    HISTORY("GET", "/v1/tables/{table}/history", Need.READ_TABLE),
-    RETENTION("GET", "/v1/tables/{table}/retention", Need.READ_TABLE),
-    SCHEMAS("GET", "/v1/tables/{table}/schemas", Need.READ_TABLE),
-    ACTIVITY("GET", "/v1/tables/{table}/activity", Need.READ_TABLE),
-    PINS("GET", "/v1/pins", Need.ANY_GRANT),
-    CLOCK("GET", "/v1/clock", Need.ANY_GRANT),
-    ACCESS("GET", "/v1/access", Need.ANY_GRANT),
-    BACKUP("GET", "/v1/backup", Need.ADMIN),
-    RESTORES("GET", "/v1/restores", Need.ADMIN),
-    VOTERS("GET", "/v1/voters", Need.MONITOR),
-    ADD_VOTER("PUT", "/v1/voters/{voter}", Need.ADMIN),
-    REMOVE_VOTER("DELETE", "/v1/voters/{voter}", Need.ADMIN),
-    NODES("GET", "/v1/nodes", Need.MONITOR),
-    NODE("GET", "/v1/node", Need.MONITOR),
-    VOUCH("POST", "/v1/node/vouch", Need.OPERATOR),
-    SNAPSHOT("POST", "/v1/node/snapshot", Need.ADMIN),
-    CONSOLE("GET", "/", Need.NOTHING),
-    CONSOLE_FILE("GET", "/console/{file}", Need.NOTHING),
-    HEALTH("GET", "/healthz", Need.NOTHING),
-    READY("GET", "/readyz", Need.NOTHING),
-    METRICS("GET", "/metrics", Need.MONITOR);
+    CUT("GET", "/v1/cut", RouteAccess.ANY_GRANT),
+    TABLE_CUT("GET", "/v1/tables/{table}/cut", RouteAccess.READ_TABLE),
+    STREAM("GET", Frames.PATH, RouteAccess.ANY_GRANT),
+    TABLES("GET", "/v1/tables", RouteAccess.ANY_GRANT),
+    CLAIMS("GET", "/v1/tables/{table}/claims", RouteAccess.READ_TABLE),
+    HISTORY("GET", "/v1/tables/{table}/history", RouteAccess.READ_TABLE),
+    RETENTION("GET", "/v1/tables/{table}/retention", RouteAccess.READ_TABLE),
+    SCHEMAS("GET", "/v1/tables/{table}/schemas", RouteAccess.READ_TABLE),
+    ACTIVITY("GET", "/v1/tables/{table}/activity", RouteAccess.READ_TABLE),
+    PINS("GET", "/v1/pins", RouteAccess.ANY_GRANT),
+    CLOCK("GET", "/v1/clock", RouteAccess.ANY_GRANT),
+    ACCESS("GET", "/v1/access", RouteAccess.ANY_GRANT),
+    BACKUP("GET", "/v1/backup", RouteAccess.ADMIN),
+    RESTORES("GET", "/v1/restores", RouteAccess.ADMIN),
+    VOTERS("GET", "/v1/voters", RouteAccess.MONITOR),
+    ADD_VOTER("PUT", "/v1/voters/{voter}", RouteAccess.ADMIN),
+    REMOVE_VOTER("DELETE", "/v1/voters/{voter}", RouteAccess.ADMIN),
+    NODES("GET", "/v1/nodes", RouteAccess.MONITOR),
+    NODE("GET", "/v1/node", RouteAccess.MONITOR),
+    VOUCH("POST", "/v1/node/vouch", RouteAccess.OPERATOR),
+    SNAPSHOT("POST", "/v1/node/snapshot", RouteAccess.ADMIN),
+    CONSOLE("GET", "/", RouteAccess.NOTHING),
+    CONSOLE_FILE("GET", "/console/{file}", RouteAccess.NOTHING),
+    HEALTH("GET", "/healthz", RouteAccess.NOTHING),
+    READY("GET", "/readyz", RouteAccess.NOTHING),
+    METRICS("GET", "/metrics", RouteAccess.MONITOR);
 
     private final String method;
     private final String path;
-    private final Need need;
+    private final RouteAccess need;
 
-    Route(String method, String path, Need need) {
+    Route(String method, String path, RouteAccess need) {
         this.method = method;
         this.path = path;
         this.need = need;
@@ -53,7 +53,7 @@ public enum Route {
     }
 
     /** What it asks of its caller, on a node with security. */
-    public Need need() {
+    public RouteAccess need() {
         return need;
     }
 }

@@ -1,18 +1,18 @@
 package io.fedcat.server.http;
 
-import io.fedcat.server.barrier.Barrier;
-import io.fedcat.server.process.Usage;
-import io.fedcat.server.roster.Roster;
-import io.fedcat.server.state.Machine;
-import io.fedcat.server.watch.Watch;
+import io.fedcat.server.directory.NodeDirectory;
+import io.fedcat.server.monitor.NodeMonitor;
+import io.fedcat.server.read.ReadBarrier;
+import io.fedcat.server.runtime.Usage;
+import io.fedcat.server.state.ReplicatedCatalog;
 import io.fedcat.server.write.Forwarder;
 
 /** The parts of a node that the API is served from. */
 public record Services(
-        Machine machine,
-        Barrier barrier,
+        ReplicatedCatalog machine,
+        ReadBarrier barrier,
         Forwarder forwarder,
         ThisNode node,
-        Roster roster,
+        NodeDirectory nodeDirectory,
         Usage usage,
-        Watch watch) {}
+        NodeMonitor watch) {}

@@ -8,8 +8,8 @@ import io.fedcat.model.error.Problem;
 import io.fedcat.model.request.RequestKind;
 import io.fedcat.model.request.Submission;
 import io.fedcat.model.stream.StreamRequest;
-import io.fedcat.server.security.Visitor;
-import io.fedcat.server.write.Verdict;
+import io.fedcat.server.security.Requester;
+import io.fedcat.server.write.EncodedOutcome;
 import io.vertx.core.Future;
 import org.jspecify.annotations.Nullable;
 
@@ -21,18 +21,18 @@ final class StreamWrites {
     /** More than a cut of the most tables, with the longest names, needs. */
     private static final int MAX_CUT_BYTES = 64 << 10;
 
-    private final Writes writes;
-    private final Visitor visitor;
+    private final WriteEndpoints writes;
+    private final Requester requester;
     private final RejectionPause pause;
 
-    StreamWrites(Writes writes, Visitor visitor, RejectionPause pause) {
+    StreamWrites(WriteEndpoints writes, Requester requester, RejectionPause pause) {
         this.writes = writes;
-        this.visitor = visitor;
+        this.requester = requester;
         this.pause = pause;
     }
 
-    Future<Verdict> submit(byte[] submission) {
-        Future<Verdict> answer = start(submission);
+    Future<EncodedOutcome> submit(byte[] submission) {
+        Future<EncodedOutcome> answer = start(submission);
         // An overload that is reported at once is a quota or a share that the sender has used up. A later one is not.
         boolean atOnce = answer.isComplete();
         return answer.onFailure(failure -> {
@@ -50,13 +50,13 @@ final class StreamWrites {
      * @return null if the rest is worth waiting for. Otherwise the frame is to be dropped, and this fails with the reason
      */
     @Nullable
-    Future<Verdict> screen(StreamRequest.Kind frameKind, ByteReader body, int frameBytes) {
-        Future<Verdict> rejection;
+    Future<EncodedOutcome> screen(StreamRequest.Kind frameKind, ByteReader body, int frameBytes) {
+        Future<EncodedOutcome> rejection;
         try {
             RequestKind kind = frameKind == StreamRequest.Kind.WRITE ? Submission.readKind(body) : null;
             Limits.atMost(
                     "bytes in a frame", frameBytes, kind == null ? MAX_CUT_BYTES : kind.maxBytes() + MAX_HEAD_BYTES);
-            rejection = kind == null ? null : writes.denialOf(visitor, kind);
+            rejection = kind == null ? null : writes.denialOf(requester, kind);
         } catch (CatalogException malformed) {
             rejection = Future.failedFuture(malformed);
         }
@@ -66,10 +66,10 @@ final class StreamWrites {
         return rejection;
     }
 
-    private Future<Verdict> start(byte[] submission) {
+    private Future<EncodedOutcome> start(byte[] submission) {
         try {
             RequestKind kind = Submission.readKind(new ByteReader(submission));
-            return writes.submit(visitor, kind, submission.length, () -> Submission.decode(submission));
+            return writes.submit(requester, kind, submission.length, () -> Submission.decode(submission));
         } catch (CatalogException rejected) {
             return Future.failedFuture(rejected);
         }

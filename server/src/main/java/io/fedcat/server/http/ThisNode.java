@@ -1,7 +1,7 @@
 package io.fedcat.server.http;
 
 import io.fedcat.model.cluster.NodeStatus;
-import io.fedcat.server.disk.DiskHealth;
+import io.fedcat.server.storage.DiskHealth;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 

@@ -23,15 +23,15 @@ record Frame(long id, boolean failed, byte[] payload) {
     private static final int HEADER_BYTES = Integer.BYTES + Long.BYTES + 1;
 
     /** Room for a batch of entries that ends in one of the largest size. */
-    private static final int MOST_BYTES = 4 * Limits.REQUEST_BYTES;
+    private static final int MAX_BYTES = 4 * Limits.REQUEST_BYTES;
 
     static ChannelPipeline addCodec(Channel channel, LongAdder sentBytes) {
         return channel.pipeline().addLast(new FlushConsolidationHandler(), new Codec(sentBytes));
     }
 
     /** Forwarded writes come by the thousand, so those of one turn of the loop share a system call. Others never wait. */
-    static void suit(Channel channel, Verb verb) {
-        if (verb == Verb.SUBMIT) {
+    static void suit(Channel channel, MessageType verb) {
+        if (verb == MessageType.SUBMIT) {
             channel.pipeline()
                     .replace(
                             FlushConsolidationHandler.class,
@@ -64,10 +64,10 @@ record Frame(long id, boolean failed, byte[] payload) {
                 return;
             }
             int length = in.getInt(in.readerIndex());
-            if (length < 0 || length > MOST_BYTES) {
+            if (length < 0 || length > MAX_BYTES) {
                 in.skipBytes(in.readableBytes());
                 throw new CorruptedFrameException(
-                        "expected a frame of at most " + MOST_BYTES + " bytes; found " + length);
+                        "expected a frame of at most " + MAX_BYTES + " bytes; found " + length);
             }
             if (in.readableBytes() >= HEADER_BYTES + length) {
                 Frame frame = new Frame(in.skipBytes(Integer.BYTES).readLong(), in.readBoolean(), new byte[length]);

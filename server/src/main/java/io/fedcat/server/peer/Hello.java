@@ -7,9 +7,9 @@ import io.fedcat.model.error.ErrorCode;
 import java.util.List;
 
 /** The first frame on a connection. It keeps strangers out, and nodes that were dialled by mistake. */
-record Hello(String cluster, Member from, String to, Verb verb) {
+record Hello(String cluster, Member from, String to, MessageType verb) {
     private static final String PROTOCOL = "fedcat-peer-1";
-    private static final List<Verb> VERBS = List.of(Verb.values());
+    private static final List<MessageType> VERBS = List.of(MessageType.values());
 
     static Hello decode(byte[] bytes) {
         ByteReader in = new ByteReader(bytes);

@@ -42,7 +42,7 @@ final class Link {
 
     private final EventLoop loop;
     private final Bootstrap dialler;
-    private final Guard guard;
+    private final PeerSecurity guard;
     private final InetSocketAddress address;
     private final Hello hello;
     private final LongAdder sentBytes;
@@ -55,7 +55,13 @@ final class Link {
     private long quietSinceNanos;
     private String lastFailure = "";
 
-    Link(EventLoop loop, Bootstrap dialler, Guard guard, InetSocketAddress address, Hello hello, LongAdder sentBytes) {
+    Link(
+            EventLoop loop,
+            Bootstrap dialler,
+            PeerSecurity guard,
+            InetSocketAddress address,
+            Hello hello,
+            LongAdder sentBytes) {
         this.loop = loop;
         this.dialler = dialler;
         this.guard = guard;

@@ -1,8 +1,8 @@
 package io.fedcat.server.peer;
 
 import io.fedcat.model.cluster.SecurityConfig;
-import io.fedcat.server.tls.Material;
-import io.fedcat.server.tls.Reloaded;
+import io.fedcat.server.tls.ReloadingValue;
+import io.fedcat.server.tls.TlsMaterial;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
@@ -19,11 +19,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** TLS 1.3, in which both ends show a certificate that names them as nodes of this cluster. */
-final class MutualTls implements Guard {
+final class MutualTls implements PeerSecurity {
     private static final Logger LOG = LoggerFactory.getLogger(MutualTls.class);
 
     private record Contexts(SslContext accepting, SslContext dialling) {
-        static Contexts of(Material material) {
+        static Contexts of(TlsMaterial material) {
             try {
                 return new Contexts(
                         finish(SslContextBuilder.forServer(material.own()).clientAuth(ClientAuth.REQUIRE), material),
@@ -38,7 +38,7 @@ final class MutualTls implements Guard {
             }
         }
 
-        private static SslContext finish(SslContextBuilder builder, Material material) throws SSLException {
+        private static SslContext finish(SslContextBuilder builder, TlsMaterial material) throws SSLException {
             return builder.trustManager(material.authority())
                     .protocols("TLSv1.3")
                     .build();
@@ -46,11 +46,11 @@ final class MutualTls implements Guard {
     }
 
     private final String cluster;
-    private final Reloaded<Material> material;
+    private final ReloadingValue<TlsMaterial> material;
     private final Map<Channel, String> proved = new ConcurrentHashMap<>();
     private volatile Contexts contexts;
 
-    MutualTls(String cluster, Reloaded<Material> material) {
+    MutualTls(String cluster, ReloadingValue<TlsMaterial> material) {
         this.cluster = cluster;
         this.material = material;
         this.contexts = Contexts.of(material.get());

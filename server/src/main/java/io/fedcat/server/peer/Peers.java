@@ -43,12 +43,12 @@ public final class Peers implements Network {
 
     private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
     private static final int CONNECT_TIMEOUT_MS = 1000;
-    private static final WriteBufferWaterMark MOST_UNSENT = new WriteBufferWaterMark(16 << 20, 32 << 20);
+    private static final WriteBufferWaterMark MAX_UNSENT = new WriteBufferWaterMark(16 << 20, 32 << 20);
 
-    private record Key(String name, String host, int port, Verb verb) {}
+    private record Key(String name, String host, int port, MessageType verb) {}
 
     private final NodeConfig config;
-    private final Guard guard;
+    private final PeerSecurity guard;
     private final boolean epoll = Epoll.isAvailable();
     private final EventLoop loop;
     private final Map<String, InetSocketAddress> routes = new HashMap<>();
@@ -58,7 +58,7 @@ public final class Peers implements Network {
 
     public Peers(NodeConfig config) throws IOException {
         this.config = config;
-        this.guard = Guard.of(config);
+        this.guard = PeerSecurity.of(config);
         this.loop = new MultiThreadIoEventLoopGroup(
                         1,
                         new DefaultThreadFactory("fedcat-peers", true),
@@ -76,7 +76,7 @@ public final class Peers implements Network {
         return sentBytes.sum();
     }
 
-    public void listen(Map<Verb, Handler> handlers) throws IOException {
+    public void listen(Map<MessageType, Handler> handlers) throws IOException {
         InetSocketAddress address =
                 new InetSocketAddress(config.bindAddress(), config.member().peerPort());
         ChannelFuture bound = new ServerBootstrap()
@@ -84,7 +84,7 @@ public final class Peers implements Network {
                 .channel(epoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
-                .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, MOST_UNSENT)
+                .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, MAX_UNSENT)
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
@@ -103,15 +103,15 @@ public final class Peers implements Network {
     }
 
     @Override
-    public CompletableFuture<byte[]> call(Member peer, Verb verb, byte[] request, long timeoutMs) {
+    public CompletableFuture<byte[]> call(Member peer, MessageType verb, byte[] request, long timeoutMs) {
         return call(peer.name(), peer.host(), peer.peerPort(), verb, request, timeoutMs);
     }
 
     public CompletableFuture<byte[]> call(
-            String name, String host, int port, Verb verb, byte[] request, long timeoutMs) {
+            String name, String host, int port, MessageType verb, byte[] request, long timeoutMs) {
         Member relay = relays.get(name);
         if (relay != null && Relay.VERBS.contains(verb)) {
-            return linkTo(relay, Verb.RELAY).call(Relay.wrap(name, verb, request, timeoutMs), timeoutMs);
+            return linkTo(relay, MessageType.RELAY).call(Relay.wrap(name, verb, request, timeoutMs), timeoutMs);
         }
         return links.computeIfAbsent(new Key(name, host, port, verb), this::link)
                 .call(request, timeoutMs);
@@ -135,17 +135,17 @@ public final class Peers implements Network {
         });
         old.forEach((name, relay) -> {
             if (!relay.equals(newRelays.get(name))) {
-                linkTo(relay, Verb.RELAY).reset("it is no longer the relay");
+                linkTo(relay, MessageType.RELAY).reset("it is no longer the relay");
             }
         });
     }
 
-    Link linkTo(Member peer, Verb verb) {
+    Link linkTo(Member peer, MessageType verb) {
         return links.computeIfAbsent(new Key(peer.name(), peer.host(), peer.peerPort(), verb), this::link);
     }
 
     /** Fails the calls that are waiting for this peer, when its answer is no longer worth waiting for. */
-    public void abandon(Member peer, Verb verb, String why) {
+    public void abandon(Member peer, MessageType verb, String why) {
         Link link = links.get(new Key(peer.name(), peer.host(), peer.peerPort(), verb));
         if (link != null) {
             loop.execute(() -> link.reset(why));
@@ -162,7 +162,7 @@ public final class Peers implements Network {
                 .group(loop)
                 .channel(epoll ? EpollSocketChannel.class : NioSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
-                .option(ChannelOption.WRITE_BUFFER_WATER_MARK, MOST_UNSENT);
+                .option(ChannelOption.WRITE_BUFFER_WATER_MARK, MAX_UNSENT);
         InetSocketAddress address =
                 routes.getOrDefault(key.name, InetSocketAddress.createUnresolved(key.host, key.port));
         return new Link(

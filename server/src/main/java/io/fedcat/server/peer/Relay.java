@@ -17,7 +17,8 @@ public final class Relay {
      * The verbs that a voter needs in order to serve. The others stay direct. In particular, followers still notice a leader
      * that most of them reach only through a relay, and replace it.
      */
-    static final List<Verb> VERBS = List.of(Verb.RAFT, Verb.CONFIRM, Verb.SUBMIT, Verb.CHANGE_VOTERS);
+    static final List<MessageType> VERBS =
+            List.of(MessageType.RAFT, MessageType.CONFIRM, MessageType.SUBMIT, MessageType.CHANGE_VOTERS);
 
     private final Peers peers;
     private final Supplier<List<Member>> voters;
@@ -27,7 +28,7 @@ public final class Relay {
         this.voters = voters;
     }
 
-    static byte[] wrap(String callee, Verb verb, byte[] request, long timeoutMs) {
+    static byte[] wrap(String callee, MessageType verb, byte[] request, long timeoutMs) {
         return new ByteWriter(request.length + 64)
                 .text(callee)
                 .number(VERBS.indexOf(verb))
@@ -40,7 +41,7 @@ public final class Relay {
     public CompletableFuture<byte[]> answer(Member caller, byte[] wrapped) {
         ByteReader in = new ByteReader(wrapped);
         String name = in.text();
-        Verb verb = in.oneOf(VERBS);
+        MessageType verb = in.oneOf(VERBS);
         long timeoutMs = in.number();
         List<Member> known = voters.get();
         return known.stream()

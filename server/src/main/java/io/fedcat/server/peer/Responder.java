@@ -27,11 +27,11 @@ final class Responder extends SimpleChannelInboundHandler<Frame> {
     private static final AtomicLong WARN_AT_NANOS = new AtomicLong(System.nanoTime());
 
     private final NodeConfig config;
-    private final Guard guard;
-    private final Map<Verb, Peers.Handler> handlers;
+    private final PeerSecurity guard;
+    private final Map<MessageType, Peers.Handler> handlers;
     private @Nullable Hello hello;
 
-    Responder(NodeConfig config, Guard guard, Map<Verb, Peers.Handler> handlers) {
+    Responder(NodeConfig config, PeerSecurity guard, Map<MessageType, Peers.Handler> handlers) {
         this.config = config;
         this.guard = guard;
         this.handlers = handlers;

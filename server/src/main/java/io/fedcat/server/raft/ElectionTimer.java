@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.alipay.sofa.jraft.util.timer.Timeout;
 import com.alipay.sofa.jraft.util.timer.Timer;
 import com.alipay.sofa.jraft.util.timer.TimerTask;
-import io.fedcat.server.disk.DiskHealth;
+import io.fedcat.server.storage.DiskHealth;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 

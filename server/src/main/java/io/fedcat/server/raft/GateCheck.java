@@ -6,14 +6,14 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.google.protobuf.Message;
-import io.fedcat.server.disk.Position;
-import io.fedcat.server.gate.Gate;
+import io.fedcat.server.rejoin.RejoinGate;
+import io.fedcat.server.storage.Position;
 
 /** Holds the library's messages to the gate's rules, the same in both directions. */
 final class GateCheck {
     private GateCheck() {}
 
-    static boolean passes(Gate gate, Message request) {
+    static boolean passes(RejoinGate gate, Message request) {
         if (request instanceof AppendEntriesRequest append) {
             return gate.passesLeader(append.getTerm());
         }

@@ -11,12 +11,12 @@ import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
 import com.alipay.sofa.jraft.entity.codec.v2.LogEntryV2CodecFactory;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
-import io.fedcat.server.disk.DiskHealth;
-import io.fedcat.server.disk.DiskState;
-import io.fedcat.server.disk.Lineup;
-import io.fedcat.server.disk.Position;
-import io.fedcat.server.disk.SegmentLog;
-import io.fedcat.server.process.Halt;
+import io.fedcat.server.runtime.Halt;
+import io.fedcat.server.storage.DiskHealth;
+import io.fedcat.server.storage.DiskState;
+import io.fedcat.server.storage.Position;
+import io.fedcat.server.storage.SegmentLog;
+import io.fedcat.server.storage.VoterSet;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -137,7 +137,7 @@ final class LogStore implements LogStorage {
         ConfigurationEntry configuration = configurationOf(entry);
         disk.configurationStored(
                 entry.getId().getIndex(),
-                new Lineup(
+                new VoterSet(
                         PeerIds.members(configuration.getConf().getPeers().stream()),
                         PeerIds.members(configuration.getOldConf().getPeers().stream())));
     }

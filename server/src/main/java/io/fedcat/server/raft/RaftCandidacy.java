@@ -3,12 +3,12 @@ package io.fedcat.server.raft;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeStatus;
-import io.fedcat.server.disk.Generations;
 import io.fedcat.server.election.Candidacy;
-import io.fedcat.server.gate.Gate;
+import io.fedcat.server.rejoin.RejoinGate;
+import io.fedcat.server.storage.Generations;
 
-/** Lets the lookout start an election, by handing the library what a leader sends to its chosen successor. */
-public record RaftCandidacy(RaftNode raft, Gate gate, Member self) implements Candidacy {
+/** Lets the failure detector start an election, by handing the library what a leader sends to its chosen successor. */
+public record RaftCandidacy(RaftNode raft, RejoinGate gate, Member self) implements Candidacy {
     @Override
     public NodeStatus.Role role() {
         return raft.role();

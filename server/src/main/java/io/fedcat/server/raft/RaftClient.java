@@ -11,7 +11,7 @@ import com.alipay.sofa.jraft.rpc.InvokeContext;
 import com.alipay.sofa.jraft.rpc.RpcClient;
 import com.alipay.sofa.jraft.util.Endpoint;
 import com.google.protobuf.Message;
-import io.fedcat.server.disk.DiskHealth;
+import io.fedcat.server.storage.DiskHealth;
 import org.jspecify.annotations.Nullable;
 
 /** The library's view of the network. It creates this itself, so the outbox comes in with its options. */

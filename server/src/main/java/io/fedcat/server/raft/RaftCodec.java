@@ -17,7 +17,7 @@ import com.google.protobuf.Message;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.error.ErrorCode;
-import io.fedcat.server.disk.Generations;
+import io.fedcat.server.storage.Generations;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;

@@ -17,12 +17,12 @@ import com.alipay.sofa.jraft.storage.FileService;
 import com.google.protobuf.Message;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.error.ErrorCode;
-import io.fedcat.server.disk.DiskHealth;
-import io.fedcat.server.disk.DiskState;
-import io.fedcat.server.disk.GenerationStore;
-import io.fedcat.server.disk.Position;
-import io.fedcat.server.gate.Gate;
-import io.fedcat.server.state.Machine;
+import io.fedcat.server.rejoin.RejoinGate;
+import io.fedcat.server.state.ReplicatedCatalog;
+import io.fedcat.server.storage.DiskHealth;
+import io.fedcat.server.storage.DiskState;
+import io.fedcat.server.storage.GenerationStore;
+import io.fedcat.server.storage.Position;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -42,9 +42,9 @@ public final class RaftInbox {
             Executors.newCachedThreadPool(new DefaultThreadFactory("fedcat-snapshot-copy", true));
 
     private final RaftServerService library;
-    private final Gate gate;
+    private final RejoinGate gate;
     private final DiskState disk;
-    private final Machine machine;
+    private final ReplicatedCatalog machine;
     private final Member self;
     private final AtomicInteger installsUnderWay = new AtomicInteger();
 
@@ -57,7 +57,7 @@ public final class RaftInbox {
     /** An entry that is known to be committed, but had not reached this log when that became known. */
     private @Nullable Position earlyNews;
 
-    RaftInbox(RaftServerService library, Gate gate, DiskState disk, Machine machine, Member self) {
+    RaftInbox(RaftServerService library, RejoinGate gate, DiskState disk, ReplicatedCatalog machine, Member self) {
         this.library = library;
         this.gate = gate;
         this.disk = disk;

@@ -18,17 +18,17 @@ import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.cluster.NodeStatus;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.Submission;
-import io.fedcat.server.disk.DamagedDataException;
-import io.fedcat.server.disk.DataDirectory;
-import io.fedcat.server.disk.DiskState;
-import io.fedcat.server.feed.Tail;
-import io.fedcat.server.gate.Gate;
 import io.fedcat.server.history.HistoryFiles;
 import io.fedcat.server.peer.Peers;
+import io.fedcat.server.rejoin.RejoinGate;
+import io.fedcat.server.replica.RecentEntries;
 import io.fedcat.server.state.Leadership;
-import io.fedcat.server.state.Machine;
+import io.fedcat.server.state.ReplicatedCatalog;
 import io.fedcat.server.state.Result;
 import io.fedcat.server.state.SkipList;
+import io.fedcat.server.storage.DamagedDataException;
+import io.fedcat.server.storage.DataDirectory;
+import io.fedcat.server.storage.DiskState;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -50,10 +50,10 @@ public final class RaftNode {
     static final int BYTES_PER_MESSAGE = 1 << 20;
 
     private final Node node;
-    private final Machine machine;
+    private final ReplicatedCatalog machine;
     private final RaftInbox inbox;
 
-    private RaftNode(Node node, Machine machine, RaftInbox inbox) {
+    private RaftNode(Node node, ReplicatedCatalog machine, RaftInbox inbox) {
         this.node = node;
         this.machine = machine;
         this.inbox = inbox;
@@ -61,7 +61,12 @@ public final class RaftNode {
 
     /** Loads the disk. No message passes until the gate opens. */
     public static RaftNode start(
-            NodeConfig config, DataDirectory directory, DiskState disk, Gate gate, Peers peers, Tail tail)
+            NodeConfig config,
+            DataDirectory directory,
+            DiskState disk,
+            RejoinGate gate,
+            Peers peers,
+            RecentEntries tail)
             throws IOException {
         System.setProperty("jraft.available_processors", Integer.toString(LIBRARY_THREADS));
         // It reads a snapshot into a buffer that grows by this much. At its default of 1 KiB that sent 6 MB a second.
@@ -69,11 +74,12 @@ public final class RaftNode {
         PeerId self = PeerIds.of(config.member());
         Node node = RaftServiceFactory.createRaftNode(GROUP, self);
         HistoryFiles history = new HistoryFiles(directory.subdirectory("history"));
-        Machine machine = new Machine(config.member(), System::nanoTime, history::offload);
+        ReplicatedCatalog machine = new ReplicatedCatalog(config.member(), System::nanoTime, history::offload);
         RaftOutbox outbox = new RaftOutbox(config.member(), peers, gate, disk);
         NodeOptions options = new RaftClient.Options(outbox, disk.health());
         SkipList skipList = new SkipList(Path.of(config.dataDir()));
-        options.setFsm(new MachineDriver(machine, skipList, history, tail, node, disk, outbox, config.snapshotEvery()));
+        options.setFsm(
+                new StateMachineDriver(machine, skipList, history, tail, node, disk, outbox, config.snapshotEvery()));
         options.setServiceFactory(new Stores(config.member(), disk, gate));
         options.setInitialConf(PeerIds.configuration(directory.founders()));
         options.setLogUri(directory.subdirectory(LOG).toString());
@@ -106,7 +112,7 @@ public final class RaftNode {
         tuning.setMaxLogsInMemoryBytes(Math.max(128 << 20, Runtime.getRuntime().maxMemory() / 4));
     }
 
-    public Machine machine() {
+    public ReplicatedCatalog machine() {
         return machine;
     }
 

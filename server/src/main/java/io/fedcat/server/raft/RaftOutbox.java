@@ -6,25 +6,25 @@ import com.alipay.sofa.jraft.util.Endpoint;
 import com.google.protobuf.Message;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.error.ErrorCode;
-import io.fedcat.server.disk.DiskHealth;
-import io.fedcat.server.disk.DiskState;
-import io.fedcat.server.disk.Position;
-import io.fedcat.server.gate.Gate;
+import io.fedcat.server.peer.MessageType;
 import io.fedcat.server.peer.Peers;
-import io.fedcat.server.peer.Verb;
 import io.fedcat.server.recovery.Recount;
+import io.fedcat.server.rejoin.RejoinGate;
+import io.fedcat.server.storage.DiskHealth;
+import io.fedcat.server.storage.DiskState;
+import io.fedcat.server.storage.Position;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Sends the library's requests that the gate lets through, and notes what they give away. */
 final class RaftOutbox {
     private final Peers peers;
-    private final Gate gate;
+    private final RejoinGate gate;
     private final DiskState disk;
     private final Recount recount;
     private final SnapshotSends snapshots = new SnapshotSends();
 
-    RaftOutbox(Member self, Peers peers, Gate gate, DiskState disk) {
+    RaftOutbox(Member self, Peers peers, RejoinGate gate, DiskState disk) {
         this.peers = peers;
         this.gate = gate;
         this.disk = disk;
@@ -43,7 +43,7 @@ final class RaftOutbox {
         }
         byte[] bytes = RaftCodec.encode(request, gate.generations().stored());
         Supplier<CompletableFuture<Message>> call =
-                () -> peers.call(PeerIds.name(to), PeerIds.host(to), to.getPort(), Verb.RAFT, bytes, timeoutMs)
+                () -> peers.call(PeerIds.name(to), PeerIds.host(to), to.getPort(), MessageType.RAFT, bytes, timeoutMs)
                         .thenApply(RaftCodec::decode)
                         .thenCompose(reply ->
                                 gate.generations().record(reply.generations()).thenApply(unused -> reply.message()));

@@ -7,11 +7,11 @@ import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import com.alipay.sofa.jraft.storage.SnapshotStorage;
 import io.fedcat.model.cluster.Member;
-import io.fedcat.server.disk.DiskState;
-import io.fedcat.server.disk.SegmentLog;
-import io.fedcat.server.disk.TermFile;
-import io.fedcat.server.gate.Gate;
-import io.fedcat.server.process.Halt;
+import io.fedcat.server.rejoin.RejoinGate;
+import io.fedcat.server.runtime.Halt;
+import io.fedcat.server.storage.DiskState;
+import io.fedcat.server.storage.SegmentLog;
+import io.fedcat.server.storage.TermFile;
 import java.io.IOException;
 import java.nio.file.Path;
 
@@ -21,9 +21,9 @@ final class Stores extends DefaultJRaftServiceFactory {
 
     private final Member self;
     private final DiskState disk;
-    private final Gate gate;
+    private final RejoinGate gate;
 
-    Stores(Member self, DiskState disk, Gate gate) {
+    Stores(Member self, DiskState disk, RejoinGate gate) {
         this.self = self;
         this.disk = disk;
         this.gate = gate;

@@ -3,10 +3,10 @@ package io.fedcat.server.raft;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.option.RaftMetaStorageOptions;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
-import io.fedcat.server.disk.DiskState;
-import io.fedcat.server.disk.TermFile;
-import io.fedcat.server.gate.Gate;
-import io.fedcat.server.process.Halt;
+import io.fedcat.server.rejoin.RejoinGate;
+import io.fedcat.server.runtime.Halt;
+import io.fedcat.server.storage.DiskState;
+import io.fedcat.server.storage.TermFile;
 import java.io.IOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,9 +18,9 @@ final class TermStore implements RaftMetaStorage {
     private final TermFile file;
     private final PeerId self;
     private final DiskState disk;
-    private final Gate gate;
+    private final RejoinGate gate;
 
-    TermStore(TermFile file, PeerId self, DiskState disk, Gate gate) {
+    TermStore(TermFile file, PeerId self, DiskState disk, RejoinGate gate) {
         this.file = file;
         this.self = self;
         this.disk = disk;

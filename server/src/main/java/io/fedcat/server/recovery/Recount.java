@@ -2,8 +2,8 @@ package io.fedcat.server.recovery;
 
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.error.ErrorCode;
-import io.fedcat.server.disk.DiskState;
 import io.fedcat.server.peer.Network;
+import io.fedcat.server.storage.DiskState;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +31,7 @@ public final class Recount {
     }
 
     public boolean isNeeded() {
-        return !disk.lineup().keeps(self);
+        return !disk.voterSet().keeps(self);
     }
 
     /**
@@ -42,7 +42,7 @@ public final class Recount {
         if (!disk.voters().contains(voter)) {
             return request.get();
         }
-        return Report.ask(peers, voter)
+        return DiskReport.ask(peers, voter)
                 .thenCompose(before -> request.get()
                         .thenCompose(reply ->
                                 count(requestTerm, voter, before.startId()).thenApply(unused -> reply)));
@@ -63,7 +63,7 @@ public final class Recount {
     }
 
     private CompletableFuture<Void> requireRunning(Member voter, long startId) {
-        return Report.ask(peers, voter).thenAccept(report -> {
+        return DiskReport.ask(peers, voter).thenAccept(report -> {
             if (report.startId() != startId) {
                 throw ErrorCode.UNAVAILABLE.exception("%s has restarted since it was counted", voter.name());
             }

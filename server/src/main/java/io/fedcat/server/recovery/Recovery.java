@@ -5,11 +5,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.error.ErrorCode;
-import io.fedcat.server.barrier.Confirmer;
-import io.fedcat.server.disk.DiskState;
-import io.fedcat.server.disk.Generations;
-import io.fedcat.server.gate.Gate;
 import io.fedcat.server.peer.Network;
+import io.fedcat.server.read.ReadIndexProtocol;
+import io.fedcat.server.rejoin.RejoinGate;
+import io.fedcat.server.storage.DiskState;
+import io.fedcat.server.storage.Generations;
 import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.List;
@@ -35,24 +35,24 @@ public final class Recovery {
     private final long startId = new SecureRandom().nextLong();
     private final NodeConfig config;
     private final Network peers;
-    private final Gate gate;
+    private final RejoinGate gate;
     private final DiskState disk;
-    private final Confirmer confirmer;
+    private final ReadIndexProtocol readIndex;
 
-    private volatile Survey last;
+    private volatile RecoveryRound last;
 
     /** The generation that this process has chosen for a new witness, and sends with its queries; 0 if none. */
     private long announced;
 
     private long warnAtNanos = System.nanoTime() + QUIET_NANOS;
 
-    public Recovery(NodeConfig config, Network peers, Gate gate, DiskState disk, Confirmer confirmer) {
+    public Recovery(NodeConfig config, Network peers, RejoinGate gate, DiskState disk, ReadIndexProtocol readIndex) {
         this.config = config;
         this.peers = peers;
         this.gate = gate;
         this.disk = disk;
-        this.confirmer = confirmer;
-        this.last = new Survey(config.member(), config.peers(), report(), Map.of());
+        this.readIndex = readIndex;
+        this.last = new RecoveryRound(config.member(), config.peers(), report(), Map.of());
     }
 
     public void start() {
@@ -62,7 +62,7 @@ public final class Recovery {
     /** Answers another node's query, once the generation that it announces is on this node's disk. */
     public CompletableFuture<byte[]> answer(Member asker, byte[] query) {
         return gate.generations()
-                .record(Generations.of(asker.name(), Report.announcedIn(query)))
+                .record(Generations.of(asker.name(), DiskReport.announcedIn(query)))
                 .thenApply(unused -> report().encode());
     }
 
@@ -71,7 +71,7 @@ public final class Recovery {
         if (voter.equals(config.member())) {
             return CompletableFuture.completedFuture(null);
         }
-        return Report.ask(peers, voter)
+        return DiskReport.ask(peers, voter)
                 .thenComposeAsync(
                         report -> report.cleared() && report.voters().contains(voter)
                                 ? CompletableFuture.completedFuture(null)
@@ -94,7 +94,7 @@ public final class Recovery {
         if (gate.isCleared()) {
             return null;
         }
-        Survey survey = last;
+        RecoveryRound survey = last;
         if (survey.voters().isEmpty()) {
             return "an answer from any of " + names(config.peers())
                     + ", since this disk is empty. A new cluster must be founded first: fedcat cluster found";
@@ -120,7 +120,7 @@ public final class Recovery {
                 + config.member().name();
     }
 
-    private CompletableFuture<List<Member>> vouchFor(Survey survey) {
+    private CompletableFuture<List<Member>> vouchFor(RecoveryRound survey) {
         if (gate.isCleared()) {
             return CompletableFuture.completedFuture(disk.voters());
         }
@@ -141,16 +141,16 @@ public final class Recovery {
                 });
     }
 
-    private Report report() {
+    private DiskReport report() {
         // Read first, or the view could be from before this node had caught up.
         boolean cleared = gate.isCleared();
         DiskState.View view = disk.view();
-        return new Report(
+        return new DiskReport(
                 startId,
                 view.term(),
                 view.position(),
                 disk.positionInUse(),
-                view.lineup(),
+                view.voterSet(),
                 cleared,
                 gate.generations().stored());
     }
@@ -159,13 +159,13 @@ public final class Recovery {
         if (gate.isCleared()) {
             return;
         }
-        Map<Member, Report> answers = new HashMap<>();
+        Map<Member, DiskReport> answers = new HashMap<>();
         CompletableFuture<Void> ended = new CompletableFuture<>();
         CompletableFuture<?>[] queries = Stream.of(last.voters(), disk.voters(), config.peers())
                 .flatMap(List::stream)
                 .distinct()
                 .filter(node -> !node.name().equals(config.member().name()))
-                .map(node -> Report.ask(peers, node, announced).thenAccept(report -> {
+                .map(node -> DiskReport.ask(peers, node, announced).thenAccept(report -> {
                     answers.put(node, report);
                     endSoonIfEnough(survey(answers), ended);
                 }))
@@ -177,18 +177,18 @@ public final class Recovery {
         });
     }
 
-    private Survey survey(Map<Member, Report> answers) {
-        return new Survey(config.member(), config.peers(), report(), answers);
+    private RecoveryRound survey(Map<Member, DiskReport> answers) {
+        return new RecoveryRound(config.member(), config.peers(), report(), answers);
     }
 
-    private void endSoonIfEnough(Survey soFar, CompletableFuture<Void> ended) {
+    private void endSoonIfEnough(RecoveryRound soFar, CompletableFuture<Void> ended) {
         if (!gate.isOpen() && mayResume() && soFar.hasQuorumAfter(soFar)) {
             peers.loop().schedule(() -> ended.complete(null), STRAGGLERS_MS, MILLISECONDS);
         }
     }
 
-    private void finish(Survey survey) {
-        Survey previous = last;
+    private void finish(RecoveryRound survey) {
+        RecoveryRound previous = last;
         last = survey;
         // A disk that has gone back must hold the generations again before it counts as good. A later round finds them
         // stored.
@@ -207,7 +207,7 @@ public final class Recovery {
         }
     }
 
-    private void tryToOpen(Survey survey, Survey previous) {
+    private void tryToOpen(RecoveryRound survey, RecoveryRound previous) {
         if (latestGeneration() > announced) {
             // An earlier process announced a higher generation, and ended before it opened.
             announced = 0;
@@ -231,8 +231,8 @@ public final class Recovery {
      * is how a dead voter can be replaced, though it will never answer (clause 8). A leader names a newcomer
      * only once the change is over, so the survey must also have seen enough logs to know of one that is under way.
      */
-    private void openIfNotCountedOn(Survey survey) {
-        confirmer.confirm(survey.voters()).thenAccept(confirmed -> {
+    private void openIfNotCountedOn(RecoveryRound survey) {
+        readIndex.confirm(survey.voters()).thenAccept(confirmed -> {
             if (gate.isOpen()
                     || confirmed.voters().contains(config.member().name())
                     || !survey.heardMajorityOf(confirmed.voters())) {
@@ -250,7 +250,7 @@ public final class Recovery {
      * Chooses a generation above all that this member has had. An outsider's generation, or one that an operator vouched for,
      * may be known only to nodes that are silent now. Starting above the log's length keeps the order even then.
      */
-    private void announceGeneration(Survey survey) {
+    private void announceGeneration(RecoveryRound survey) {
         announced = Math.max(latestGeneration(), survey.bestPosition().index()) + 1;
         gate.generations().record(own(announced));
     }

@@ -6,7 +6,7 @@ import io.fedcat.model.access.AccessKey;
 import io.fedcat.model.access.Secret;
 import io.fedcat.model.cluster.SecurityConfig;
 import io.fedcat.model.error.ErrorCode;
-import io.fedcat.server.tls.Reloaded;
+import io.fedcat.server.tls.ReloadingValue;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -15,20 +15,20 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Turns what a client shows into a {@link Visitor}. */
+/** Turns what a client shows into a {@link Requester}. */
 public final class Authenticator {
     private static final Pattern BEARER = Pattern.compile("(?i:bearer) +(\\S+)");
 
-    private final Reloaded<Set<String>> operatorKeys;
+    private final ReloadingValue<Set<String>> operatorKeys;
     private final @Nullable JwtVerifier jwts;
 
     public Authenticator(SecurityConfig config) throws IOException {
-        this.operatorKeys = Reloaded.from(List.of(config.operatorKeys()), files -> hashes(files.get(0)));
+        this.operatorKeys = ReloadingValue.from(List.of(config.operatorKeys()), files -> hashes(files.get(0)));
         this.jwts = config.oidc() == null ? null : new JwtVerifier(config.oidc());
     }
 
     /** It never blocks. A key's future is complete at once; whether the catalog knows the key is found out later. */
-    public CompletableFuture<Visitor> check(@Nullable String authorization) {
+    public CompletableFuture<Requester> check(@Nullable String authorization) {
         Matcher header = BEARER.matcher(requireNonNullElse(authorization, ""));
         if (!header.matches()) {
             return refused(
@@ -36,15 +36,16 @@ public final class Authenticator {
         }
         String credential = header.group(1);
         if (Secret.hasForm(credential)) {
-            return CompletableFuture.completedFuture(Visitor.with(Proof.of(new Secret(credential)), operatorKeys::get));
+            return CompletableFuture.completedFuture(
+                    Requester.with(VerifiedCredential.of(new Secret(credential)), operatorKeys::get));
         }
         return jwts == null
                 ? refused("an access key, since no OIDC provider is configured; found something else")
                 : jwts.verify(credential)
-                        .thenApply(bearer -> Visitor.with((access, operators) -> bearer, operatorKeys::get));
+                        .thenApply(bearer -> Requester.with((access, operators) -> bearer, operatorKeys::get));
     }
 
-    private static CompletableFuture<Visitor> refused(String expected) {
+    private static CompletableFuture<Requester> refused(String expected) {
         return CompletableFuture.failedFuture(ErrorCode.UNAUTHENTICATED.exception("expected %s", expected));
     }
 

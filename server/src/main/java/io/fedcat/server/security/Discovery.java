@@ -14,13 +14,13 @@ import java.net.URL;
 /** Fetches an OIDC provider's keys from where its discovery document says. A node starts without asking it. */
 final class Discovery implements ResourceRetriever {
     private static final int TIMEOUT_MS = 1000;
-    private static final int MOST_BYTES = 1 << 20;
+    private static final int MAX_BYTES = 1 << 20;
 
     private record Document(URI issuer, URI jwksUri) {}
 
     private final URI issuer;
     private final URL url;
-    private final ResourceRetriever web = new DefaultResourceRetriever(TIMEOUT_MS, TIMEOUT_MS, MOST_BYTES);
+    private final ResourceRetriever web = new DefaultResourceRetriever(TIMEOUT_MS, TIMEOUT_MS, MAX_BYTES);
 
     Discovery(URI issuer) throws IOException {
         this.issuer = issuer;

@@ -36,16 +36,16 @@ import java.util.concurrent.ThreadPoolExecutor;
 /** Checks JWTs on threads of its own, so that neither a slow provider nor a flood of forgeries holds up a cut. */
 final class JwtVerifier {
     private static final int THREADS = 2;
-    private static final int MOST_WAITING = 4096;
+    private static final int MAX_WAITING = 4096;
 
     /** They go into the log with each write. */
-    private static final int MOST_GROUPS = 256;
+    private static final int MAX_GROUPS = 256;
 
     /** A provider that is down for a day costs no one their access, as long as their JWTs last. */
     private static final long KEYS_LAST_MS = Duration.ofDays(1).toMillis();
 
     /** A JWT under an unknown key causes a fetch, since the provider may have rotated. Anyone can send one. */
-    private static final long LEAST_BETWEEN_FETCHES_MS = 5000;
+    private static final long MIN_BETWEEN_FETCHES_MS = 5000;
 
     private final String userClaim;
     private final String groupsClaim;
@@ -55,7 +55,7 @@ final class JwtVerifier {
             THREADS,
             0,
             SECONDS,
-            new ArrayBlockingQueue<>(MOST_WAITING),
+            new ArrayBlockingQueue<>(MAX_WAITING),
             new DefaultThreadFactory("fedcat-jwt", true));
 
     JwtVerifier(SecurityConfig.Oidc provider) throws IOException {
@@ -67,7 +67,7 @@ final class JwtVerifier {
         processor.setJWSKeySelector(new JWSVerificationKeySelector<>(
                 JWSAlgorithm.Family.SIGNATURE,
                 JWKSourceBuilder.<SecurityContext>create(discovery.url(), discovery)
-                        .rateLimited(LEAST_BETWEEN_FETCHES_MS)
+                        .rateLimited(MIN_BETWEEN_FETCHES_MS)
                         .outageTolerant(KEYS_LAST_MS)
                         .build()));
         processor.setJWSTypeVerifier(
@@ -78,7 +78,7 @@ final class JwtVerifier {
                 Set.of("exp", userClaim)));
     }
 
-    CompletableFuture<Proof.Bearer> verify(String jwt) {
+    CompletableFuture<VerifiedCredential.Bearer> verify(String jwt) {
         try {
             return CompletableFuture.supplyAsync(() -> bearerOf(jwt), threads);
         } catch (RejectedExecutionException full) {
@@ -87,13 +87,13 @@ final class JwtVerifier {
         }
     }
 
-    private Proof.Bearer bearerOf(String jwt) {
+    private VerifiedCredential.Bearer bearerOf(String jwt) {
         try {
             JWTClaimsSet claims = processor.process(jwt, null);
             String user = Limits.text("a user", requireNonNull(claims.getStringClaim(userClaim)));
             List<String> groups = requireNonNullElse(claims.getStringListClaim(groupsClaim), List.<String>of());
-            Limits.atMost("groups", groups.size(), MOST_GROUPS);
-            return new Proof.Bearer(
+            Limits.atMost("groups", groups.size(), MAX_GROUPS);
+            return new VerifiedCredential.Bearer(
                     new Identity(
                             Identity.OIDC_PREFIX + user,
                             groups.stream()

@@ -40,7 +40,7 @@ public final class Entries {
                 .toArray();
     }
 
-    public static byte[] submit(long stampMs, List<Sent> requests) {
+    public static byte[] submit(long stampMs, List<AttributedRequest> requests) {
         return header(stampMs, SUBMIT, USUAL_REQUEST_BYTES * requests.size())
                 .list(
                         requests,

@@ -14,7 +14,7 @@ public final class Leadership {
     private final long term;
     private final long clockAtStartMs;
     private final long startNanos = System.nanoTime();
-    private final HoldBack holdBack;
+    private final RevealPolicy revealPolicy;
     private final RecentRate readRate = new RecentRate(System.nanoTime());
     private volatile long committedIndex;
     private volatile boolean established;
@@ -23,7 +23,7 @@ public final class Leadership {
     Leadership(long term, Applied atStart, List<Member> voters, LongSupplier nanos) {
         this.term = term;
         this.clockAtStartMs = atStart.catalog().clock().clockMs();
-        this.holdBack = new HoldBack(atStart, nanos);
+        this.revealPolicy = new RevealPolicy(atStart, nanos);
         this.voters = voters;
     }
 
@@ -55,8 +55,8 @@ public final class Leadership {
         return readRate;
     }
 
-    public HoldBack holdBack() {
-        return holdBack;
+    public RevealPolicy revealPolicy() {
+        return revealPolicy;
     }
 
     /** The entry that it began to apply last, which followers should be applying too. */
@@ -78,10 +78,10 @@ public final class Leadership {
     }
 
     void applied(Applied entry) {
-        holdBack.add(entry);
+        revealPolicy.add(entry);
         if (!established) {
             // All readers are waiting for this one.
-            holdBack.revealAll();
+            revealPolicy.revealAll();
             established = true;
         }
     }

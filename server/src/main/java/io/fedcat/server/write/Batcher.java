@@ -5,10 +5,10 @@ import io.fedcat.model.request.RequestId;
 import io.fedcat.model.request.Submission;
 import io.fedcat.server.admission.WriteQueue;
 import io.fedcat.server.raft.RaftNode;
+import io.fedcat.server.state.AttributedRequest;
 import io.fedcat.server.state.Entries;
 import io.fedcat.server.state.Leadership;
 import io.fedcat.server.state.Result;
-import io.fedcat.server.state.Sent;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -28,8 +28,8 @@ final class Batcher {
     /** A full entry gains nothing by waiting. This many allow 60,000 commits a second when an entry takes 100 ms. */
     private static final int MAX_FULL_UNDER_WAY = 24;
 
-    private record Awaited(Sent sent, CompletableFuture<Result> result) {
-        boolean isRetriedBy(Sent later) {
+    private record Awaited(AttributedRequest sent, CompletableFuture<Result> result) {
+        boolean isRetriedBy(AttributedRequest later) {
             return sent.sender().equals(later.sender())
                     && Arrays.equals(
                             sent.submission().bytes(), later.submission().bytes());
@@ -54,7 +54,7 @@ final class Batcher {
     }
 
     /** @param bytes what the request weighs, with what it may add to the state */
-    synchronized CompletableFuture<Result> submit(Sent sent, long bytes) {
+    synchronized CompletableFuture<Result> submit(AttributedRequest sent, long bytes) {
         Awaited earlier = waitingById.get(sent.submission().id());
         if (earlier != null && earlier.isRetriedBy(sent)) {
             return earlier.result.copy();
@@ -85,8 +85,9 @@ final class Batcher {
 
     private void propose(Leadership leadership, List<Awaited> batch) {
         long stampMs = leadership.stampMs();
-        List<Sent> requests = batch.stream().map(Awaited::sent).toList();
-        List<Submission> parsed = requests.stream().map(Sent::submission).toList();
+        List<AttributedRequest> requests = batch.stream().map(Awaited::sent).toList();
+        List<Submission> parsed =
+                requests.stream().map(AttributedRequest::submission).toList();
         underWay++;
         var unused = raft.propose(leadership, Entries.submit(stampMs, requests), parsed)
                 .whenComplete((results, failure) -> {

@@ -11,9 +11,9 @@ import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.Submission;
+import io.fedcat.server.peer.MessageType;
 import io.fedcat.server.peer.Peers;
-import io.fedcat.server.peer.Verb;
-import io.fedcat.server.state.Machine;
+import io.fedcat.server.state.ReplicatedCatalog;
 import io.fedcat.server.state.Result;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
@@ -33,37 +33,37 @@ public final class Forwarder {
 
     private final Member self;
     private final Peers peers;
-    private final Machine machine;
-    private final @Nullable Office office;
+    private final ReplicatedCatalog machine;
+    private final @Nullable LeaderServices leaderServices;
 
-    /** @param office absent on a read replica */
-    public Forwarder(Member self, Peers peers, Machine machine, @Nullable Office office) {
+    /** @param leader services absent on a read replica */
+    public Forwarder(Member self, Peers peers, ReplicatedCatalog machine, @Nullable LeaderServices leaderServices) {
         this.self = self;
         this.peers = peers;
         this.machine = machine;
-        this.office = office;
+        this.leaderServices = leaderServices;
         machine.onLeaderChange((old, leader) -> {
             if (old != null) {
-                peers.abandon(old, Verb.SUBMIT, "it no longer leads");
-                peers.abandon(old, Verb.CHANGE_VOTERS, "it no longer leads");
+                peers.abandon(old, MessageType.SUBMIT, "it no longer leads");
+                peers.abandon(old, MessageType.CHANGE_VOTERS, "it no longer leads");
             }
         });
     }
 
     /** @param replyOn where to encode the answer, to spare the apply thread */
-    public CompletableFuture<Verdict> submit(Identity sender, Submission submission, Executor replyOn) {
+    public CompletableFuture<EncodedOutcome> submit(Identity sender, Submission submission, Executor replyOn) {
         return Resend.acrossLeaders(() -> submitOnce(sender, submission, replyOn));
     }
 
-    private CompletableFuture<Verdict> submitOnce(Identity sender, Submission submission, Executor replyOn) {
+    private CompletableFuture<EncodedOutcome> submitOnce(Identity sender, Submission submission, Executor replyOn) {
         Member leader = machine.leader();
         if (leader == null) {
             return noLeader();
         }
         return leader.equals(self)
-                ? office().proposer().submit(sender, submission).thenApplyAsync(Verdict::of, replyOn)
-                : peers.call(leader, Verb.SUBMIT, withSender(sender, submission), SUBMIT_TIMEOUT_MS)
-                        .thenApplyAsync(Verdict::decode, replyOn);
+                ? leaderServices().proposer().submit(sender, submission).thenApplyAsync(EncodedOutcome::of, replyOn)
+                : peers.call(leader, MessageType.SUBMIT, withSender(sender, submission), SUBMIT_TIMEOUT_MS)
+                        .thenApplyAsync(EncodedOutcome::decode, replyOn);
     }
 
     public CompletableFuture<Voters> change(VoterChange change) {
@@ -73,14 +73,14 @@ public final class Forwarder {
         }
         return leader.equals(self)
                 ? changeHere(change)
-                : peers.call(leader, Verb.CHANGE_VOTERS, Json.write(change), VOTER_CHANGE_TIMEOUT_MS)
+                : peers.call(leader, MessageType.CHANGE_VOTERS, Json.write(change), VOTER_CHANGE_TIMEOUT_MS)
                         .thenApply(json -> Json.readReply(json, Voters.class));
     }
 
     public CompletableFuture<byte[]> receiveSubmission(Member unusedSender, byte[] bytes) {
         return CompletableFuture.completedFuture(new ByteReader(bytes))
                 .thenComposeAsync(in -> proposeForwarded(Identity.read(in), Submission.decode(in.rest())), worker)
-                .thenApplyAsync(result -> Verdict.of(result).encode(), worker);
+                .thenApplyAsync(result -> EncodedOutcome.of(result).encode(), worker);
     }
 
     public CompletableFuture<byte[]> receiveVoterChange(Member unusedSender, byte[] json) {
@@ -92,11 +92,11 @@ public final class Forwarder {
         if (machine.leadership() != null) {
             RequiredGrants.check(machine.catalog().access().rightsOf(sender), submission.request());
         }
-        return office().proposer().submit(sender, submission);
+        return leaderServices().proposer().submit(sender, submission);
     }
 
     private CompletableFuture<Voters> changeHere(VoterChange change) {
-        Membership membership = office().membership();
+        Membership membership = leaderServices().membership();
         return membership
                 .stepAsideFor(change, self)
                 .thenCompose(handedOver -> handedOver
@@ -110,8 +110,8 @@ public final class Forwarder {
                 .toArray();
     }
 
-    private Office office() {
-        return requireNonNull(office, "a read replica never leads");
+    private LeaderServices leaderServices() {
+        return requireNonNull(leaderServices, "a read replica never leads");
     }
 
     private static <T> CompletableFuture<T> noLeader() {

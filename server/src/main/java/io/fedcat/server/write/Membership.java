@@ -6,10 +6,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.error.ErrorCode;
-import io.fedcat.server.barrier.Barrier;
-import io.fedcat.server.process.ConfigFile;
 import io.fedcat.server.raft.RaftNode;
+import io.fedcat.server.read.ReadBarrier;
 import io.fedcat.server.recovery.Recovery;
+import io.fedcat.server.runtime.ConfigFile;
 import io.fedcat.server.state.Leadership;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -82,7 +82,7 @@ public final class Membership {
         }
         // The tick proves that this node still leads, also when there turns out to be nothing to change.
         return proposer.tick()
-                .orTimeout(Barrier.PATIENCE_NANOS, NANOSECONDS)
+                .orTimeout(ReadBarrier.PATIENCE_NANOS, NANOSECONDS)
                 .thenComposeAsync(
                         unused -> {
                             if (!leadership.equals(raft.machine().leadership())) {

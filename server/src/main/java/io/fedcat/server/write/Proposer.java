@@ -13,13 +13,13 @@ import io.fedcat.model.retention.Pin;
 import io.fedcat.model.table.CatalogId;
 import io.fedcat.server.admission.HeapLimiter;
 import io.fedcat.server.admission.MoverRateLimiter;
-import io.fedcat.server.process.OldHeap;
 import io.fedcat.server.raft.RaftNode;
+import io.fedcat.server.runtime.OldHeap;
+import io.fedcat.server.state.AttributedRequest;
 import io.fedcat.server.state.Entries;
 import io.fedcat.server.state.Leadership;
-import io.fedcat.server.state.Machine;
+import io.fedcat.server.state.ReplicatedCatalog;
 import io.fedcat.server.state.Result;
-import io.fedcat.server.state.Sent;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -43,7 +43,7 @@ public final class Proposer {
     private final long segmentBytes;
     private final long maxPinnedHistoryMib;
     private final RaftNode raft;
-    private final Machine machine;
+    private final ReplicatedCatalog machine;
     private final HeapLimiter heap = new HeapLimiter(OldHeap.OF_THIS_PROCESS);
     private final MoverRateLimiter movers = new MoverRateLimiter(System.nanoTime());
     private final Batcher batcher;
@@ -95,7 +95,7 @@ public final class Proposer {
         } catch (CatalogException full) {
             return CompletableFuture.failedFuture(full);
         }
-        Sent sent = new Sent(sender, submission);
+        AttributedRequest sent = new AttributedRequest(sender, submission);
         Leadership leadership = machine.leadership();
         long delayNanos = leadership == null
                 ? 0
@@ -116,7 +116,7 @@ public final class Proposer {
         // The version first: the tick says that the versions before it were superseded by the time of its stamp.
         // A version from a catalog that has diverged would halt the healthy followers, which lack it.
         long version = machine.isCorroborated()
-                ? leadership.holdBack().revealed().catalog().version()
+                ? leadership.revealPolicy().revealed().catalog().version()
                 : 0;
         Command.Tick tick = new Command.Tick(leadership.stampMs(), version, retentionMs, segmentBytes);
         return raft.propose(leadership, Entries.tick(tick)).thenApply(results -> results.get(0));

@@ -18,11 +18,12 @@ final class Resend {
 
     private Resend() {}
 
-    static CompletableFuture<Verdict> acrossLeaders(Supplier<CompletableFuture<Verdict>> attempt) {
+    static CompletableFuture<EncodedOutcome> acrossLeaders(Supplier<CompletableFuture<EncodedOutcome>> attempt) {
         return since(System.nanoTime(), attempt);
     }
 
-    private static CompletableFuture<Verdict> since(long beganNanos, Supplier<CompletableFuture<Verdict>> attempt) {
+    private static CompletableFuture<EncodedOutcome> since(
+            long beganNanos, Supplier<CompletableFuture<EncodedOutcome>> attempt) {
         return attempt.get().exceptionallyCompose(failure -> {
             long waitedMs = NANOSECONDS.toMillis(System.nanoTime() - beganNanos);
             if (waitedMs >= FOR_MS || Problem.of(failure).code() != ErrorCode.UNAVAILABLE) {

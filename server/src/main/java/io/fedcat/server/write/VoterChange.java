@@ -14,7 +14,7 @@ public record VoterChange(
         @Omittable @Nullable String remove) {
     public static final VoterChange NONE = new VoterChange(null, null);
 
-    private static final int MOST_VOTERS = 7;
+    private static final int MAX_VOTERS = 7;
 
     /** The voters afterwards. They differ by one at most. */
     List<Member> applyTo(List<Member> voters) {
@@ -37,9 +37,8 @@ public record VoterChange(
                         "expected a new name and address; found the voter %s. Remove it first.", voter);
             }
         }
-        if (voters.size() >= MOST_VOTERS) {
-            throw ErrorCode.BAD_MEMBERSHIP.exception(
-                    "expected at most %d voters; found that many already", MOST_VOTERS);
+        if (voters.size() >= MAX_VOTERS) {
+            throw ErrorCode.BAD_MEMBERSHIP.exception("expected at most %d voters; found that many already", MAX_VOTERS);
         }
         return Stream.concat(voters.stream(), Stream.of(add))
                 .sorted(Comparator.comparing(Member::name))

@@ -12,7 +12,7 @@ import io.fedcat.model.request.AcquireClaim;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.Request;
 import io.fedcat.model.table.TableName;
-import io.fedcat.server.process.OldHeap;
+import io.fedcat.server.runtime.OldHeap;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
 import java.lang.management.MemoryUsage;

@@ -34,7 +34,7 @@ class PeersTest {
     void listen() throws IOException {
         port = new HeldPort();
         voter = Member.parse("voter@127.0.0.1:1:" + port.number());
-        start(voter, "ours").listen(Map.of(Verb.RAFT, (from, request) -> {
+        start(voter, "ours").listen(Map.of(MessageType.RAFT, (from, request) -> {
             CompletableFuture<byte[]> reply = new CompletableFuture<>();
             unanswered.add(reply);
             return reply;
@@ -84,7 +84,7 @@ class PeersTest {
     }
 
     private CompletableFuture<byte[]> ask(Peers candidate) {
-        return candidate.call(voter, Verb.RAFT, new byte[0], PATIENCE_MS);
+        return candidate.call(voter, MessageType.RAFT, new byte[0], PATIENCE_MS);
     }
 
     private Peers start(Member member, String cluster) throws IOException {

@@ -9,7 +9,7 @@ import io.fedcat.catalog.Command;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.server.state.Entries;
 import io.fedcat.server.state.Leadership;
-import io.fedcat.server.state.Machine;
+import io.fedcat.server.state.ReplicatedCatalog;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,7 +23,7 @@ class FailedHandOverTest {
     void theLeaderConfirmsNoLessThanItsFollowersHaveServedMeanwhile(@TempDir Path directory) throws IOException {
         try (Group group = new Group(directory, 3, 1000)) {
             Voter leader = group.elect(3);
-            Machine machine = leader.raft.machine();
+            ReplicatedCatalog machine = leader.raft.machine();
             Leadership before = requireNonNull(machine.leadership());
             leader.write(1);
             long lastEntry = machine.appliedIndex() + 2;
@@ -33,8 +33,10 @@ class FailedHandOverTest {
             CompletableFuture<Void> applyAgain = new CompletableFuture<>();
             CompletableFuture<Long> firstConfirmed = new CompletableFuture<>();
             machine.onLeaderChange((old, next) -> applyAgain.join());
-            machine.onApply(() -> firstConfirmed.complete(
-                    requireNonNull(machine.leadership()).holdBack().revealed().index()));
+            machine.onApply(() -> firstConfirmed.complete(requireNonNull(machine.leadership())
+                    .revealPolicy()
+                    .revealed()
+                    .index()));
 
             try {
                 var unused = leader.raft.handOverLeadership();

@@ -7,8 +7,8 @@ import io.fedcat.model.access.Identity;
 import io.fedcat.model.request.ReleasePin;
 import io.fedcat.model.request.RequestId;
 import io.fedcat.model.request.Submission;
-import io.fedcat.server.state.HoldBack;
-import io.fedcat.server.state.Machine;
+import io.fedcat.server.state.ReplicatedCatalog;
+import io.fedcat.server.state.RevealPolicy;
 import io.fedcat.server.write.Forwarder;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -26,8 +26,8 @@ class HeldEntriesTest {
             Voter leader = group.elect(2);
             Voter follower = group.voters.get(1 - group.voters.indexOf(leader));
             leader.write(1);
-            Machine machine = leader.raft.machine();
-            HoldBack holdBack = requireNonNull(machine.leadership()).holdBack();
+            ReplicatedCatalog machine = leader.raft.machine();
+            RevealPolicy revealPolicy = requireNonNull(machine.leadership()).revealPolicy();
             Forwarder forwarder = leader.forwarder();
 
             for (int i = 0; i < WRITES; i++) {
@@ -35,12 +35,13 @@ class HeldEntriesTest {
                 Submission request = Submission.of(RequestId.random(0), new ReleasePin("absent"));
                 CompletableFuture<Long> revealedWhenAnswered = forwarder
                         .submit(Identity.ANYONE, request, Runnable::run)
-                        .thenApply(unused -> holdBack.revealed().index());
+                        .thenApply(unused -> revealPolicy.revealed().index());
                 while (!revealedWhenAnswered.isDone()) {
                     // A new name for each write, since a laggard is not waited for twice.
-                    holdBack.asked("laggard " + i, 0, 1000);
+                    revealPolicy.asked("laggard " + i, 0, 1000);
                     long served = follower.beginRound().join();
-                    assertThat(served).isLessThanOrEqualTo(holdBack.revealed().index());
+                    assertThat(served)
+                            .isLessThanOrEqualTo(revealPolicy.revealed().index());
                 }
                 assertThat(revealedWhenAnswered.join()).isGreaterThanOrEqualTo(entry);
             }

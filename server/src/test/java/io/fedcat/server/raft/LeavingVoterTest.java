@@ -24,17 +24,17 @@ class LeavingVoterTest {
 
             // The first half of the change arrives, but the leader never learns that, and cannot win again.
             leaving.tap = (request, deliver) -> request instanceof RequestVoteRequest
-                            || leaving.disk.lineup().isJoint()
+                            || leaving.disk.voterSet().isJoint()
                     ? lost()
                     : deliver.get()
-                            .thenCompose(reply -> leaving.disk.lineup().isJoint() ? lost() : completedFuture(reply));
+                            .thenCompose(reply -> leaving.disk.voterSet().isJoint() ? lost() : completedFuture(reply));
             // The second half stays on the disk of the voter that is leaving.
             staying.tap =
                     (request, deliver) -> isAlone(leaving, staying) || endsTheChange(request) ? lost() : deliver.get();
             staying.raft.removeVoter(leaving.config.member());
             eventually("the voter that is leaving ends the change", () -> isAlone(leaving, staying));
             assertThat(staying.reportsGiven).as("queries of the recount").hasPositiveValue();
-            assertThat(staying.disk.lineup().isJoint()).isTrue();
+            assertThat(staying.disk.voterSet().isJoint()).isTrue();
 
             leaving.tap = Voter.Tap.NONE;
 

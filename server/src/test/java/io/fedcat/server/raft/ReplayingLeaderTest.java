@@ -31,7 +31,7 @@ class ReplayingLeaderTest {
                 });
                 long term = slow.disk.term();
 
-                group.voters.forEach(voter -> voter.lookout.start());
+                group.voters.forEach(voter -> voter.failureDetector.start());
 
                 eventually(
                         "a leader that serves",

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.alipay.sofa.jraft.storage.io.LocalDirReader;
 import com.alipay.sofa.jraft.util.ByteBufferCollector;
 import com.sun.management.ThreadMXBean;
-import io.fedcat.server.process.FreshJvm;
+import io.fedcat.server.runtime.FreshJvm;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -8,26 +8,26 @@ import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.ErrorCode;
-import io.fedcat.server.barrier.Confirmer;
-import io.fedcat.server.barrier.VoterRounds;
-import io.fedcat.server.disk.DataDirectory;
-import io.fedcat.server.disk.DiskState;
-import io.fedcat.server.disk.GenerationStore;
-import io.fedcat.server.disk.Position;
 import io.fedcat.server.election.Candidacy;
-import io.fedcat.server.election.Lookout;
-import io.fedcat.server.feed.Tail;
-import io.fedcat.server.gate.Gate;
-import io.fedcat.server.gate.Witness;
+import io.fedcat.server.election.LeaderFailureDetector;
+import io.fedcat.server.peer.MessageType;
 import io.fedcat.server.peer.Peers;
-import io.fedcat.server.peer.Verb;
+import io.fedcat.server.read.ReadIndexProtocol;
+import io.fedcat.server.read.VoterRounds;
 import io.fedcat.server.recovery.Recovery;
+import io.fedcat.server.rejoin.RejoinGate;
+import io.fedcat.server.rejoin.Witness;
+import io.fedcat.server.replica.RecentEntries;
 import io.fedcat.server.state.Checkpoint;
 import io.fedcat.server.state.Entries;
 import io.fedcat.server.state.Leadership;
+import io.fedcat.server.storage.DataDirectory;
+import io.fedcat.server.storage.DiskState;
+import io.fedcat.server.storage.GenerationStore;
+import io.fedcat.server.storage.Position;
 import io.fedcat.server.write.Forwarder;
+import io.fedcat.server.write.LeaderServices;
 import io.fedcat.server.write.Membership;
-import io.fedcat.server.write.Office;
 import io.fedcat.server.write.Proposer;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -54,13 +54,13 @@ final class Voter {
     final NodeConfig config;
     final AtomicInteger reportsGiven = new AtomicInteger();
     volatile Tap tap = Tap.NONE;
-    Gate gate;
+    RejoinGate gate;
     DiskState disk;
     RaftNode raft;
     Candidacy candidacy;
 
     /** It answers the others, but does not look until a test starts it. */
-    Lookout lookout;
+    LeaderFailureDetector failureDetector;
 
     private DataDirectory directory;
     private Witness witness;
@@ -88,24 +88,24 @@ final class Voter {
         directory = DataDirectory.open(config);
         peers = new Peers(config);
         witness = Witness.at(config.witnessFile());
-        gate = new Gate(witness, GenerationStore.in(directory.subdirectory("gate")));
+        gate = new RejoinGate(witness, GenerationStore.in(directory.subdirectory("gate")));
         disk = new DiskState(directory.founders(), gate);
-        raft = RaftNode.start(config, directory, disk, gate, peers, new Tail());
-        Confirmer confirmer = new Confirmer(config.member(), peers, gate, disk, raft.machine());
-        recovery = new Recovery(config, peers, gate, disk, confirmer);
-        rounds = new VoterRounds(config.member(), confirmer, raft.machine(), raft.inbox()::learnCommit);
+        raft = RaftNode.start(config, directory, disk, gate, peers, new RecentEntries());
+        ReadIndexProtocol readIndex = new ReadIndexProtocol(config.member(), peers, gate, disk, raft.machine());
+        recovery = new Recovery(config, peers, gate, disk, readIndex);
+        rounds = new VoterRounds(config.member(), readIndex, raft.machine(), raft.inbox()::learnCommit);
         candidacy = new RaftCandidacy(raft, gate, config.member());
-        lookout = new Lookout(config, peers, disk, candidacy);
+        failureDetector = new LeaderFailureDetector(config, peers, disk, candidacy);
         gate.start(disk.term(), disk.position(), false);
         gate.open(1, leastTerm, Position.NONE);
         peers.listen(Map.of(
-                Verb.RAFT,
+                MessageType.RAFT,
                 this::receive,
-                Verb.CONFIRM,
-                confirmer::answer,
-                Verb.LOOK,
-                lookout::answer,
-                Verb.REPORT,
+                MessageType.CONFIRM,
+                readIndex::answer,
+                MessageType.LOOK,
+                failureDetector::answer,
+                MessageType.REPORT,
                 (asker, query) -> {
                     reportsGiven.incrementAndGet();
                     return recovery.answer(asker, query);
@@ -131,8 +131,9 @@ final class Voter {
     /** The way in for clients' requests. */
     Forwarder forwarder() {
         Proposer proposer = new Proposer(config, raft);
-        Office office = new Office(proposer, new Membership(Path.of("unread"), raft, proposer, recovery));
-        return new Forwarder(config.member(), peers, raft.machine(), office);
+        LeaderServices leaderServices =
+                new LeaderServices(proposer, new Membership(Path.of("unread"), raft, proposer, recovery));
+        return new Forwarder(config.member(), peers, raft.machine(), leaderServices);
     }
 
     void writeAtOnce(int entries) {

@@ -5,9 +5,9 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeConfig;
-import io.fedcat.server.disk.Lineup;
 import io.fedcat.server.simulation.Wire.Kind;
 import io.fedcat.server.simulation.Wire.Message;
+import io.fedcat.server.storage.VoterSet;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -188,7 +188,7 @@ final class Cluster {
     }
 
     private boolean isServingEverywhere(Node leader) {
-        Lineup voters = leader.raft().voters();
+        VoterSet voters = leader.raft().voters();
         return !voters.isJoint()
                 && ledger.committed().equals(leader.raft().log())
                 && voters.all().stream()

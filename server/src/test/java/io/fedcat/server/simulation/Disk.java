@@ -1,8 +1,8 @@
 package io.fedcat.server.simulation;
 
 import io.fedcat.model.cluster.Member;
-import io.fedcat.server.disk.Generations;
-import io.fedcat.server.disk.Lineup;
+import io.fedcat.server.storage.Generations;
+import io.fedcat.server.storage.VoterSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +26,7 @@ record Disk(List<Member> founders, long term, @Nullable Member vote, Log log, Ge
         return new Disk(founders, term, vote, log, newGenerations);
     }
 
-    Lineup voters() {
-        return log.size() == 0 ? Lineup.of(founders) : log.at(log.size()).voters();
+    VoterSet voters() {
+        return log.size() == 0 ? VoterSet.of(founders) : log.at(log.size()).voters();
     }
 }

@@ -1,6 +1,6 @@
 package io.fedcat.server.simulation;
 
-import io.fedcat.server.disk.Lineup;
+import io.fedcat.server.storage.VoterSet;
 
 /**
  * An entry of the log.
@@ -8,4 +8,4 @@ import io.fedcat.server.disk.Lineup;
  * @param voters those in force from this entry on
  * @param configures whether it sets them. Such an entry never reaches the state machine.
  */
-record Entry(long term, Lineup voters, boolean configures) {}
+record Entry(long term, VoterSet voters, boolean configures) {}

@@ -4,16 +4,16 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeConfig;
-import io.fedcat.server.barrier.Confirmation;
-import io.fedcat.server.barrier.Confirmer;
-import io.fedcat.server.disk.DiskState;
-import io.fedcat.server.gate.Gate;
-import io.fedcat.server.gate.Witness;
+import io.fedcat.server.peer.MessageType;
 import io.fedcat.server.peer.Network;
-import io.fedcat.server.peer.Verb;
+import io.fedcat.server.read.Confirmation;
+import io.fedcat.server.read.ReadIndexProtocol;
 import io.fedcat.server.recovery.Recount;
 import io.fedcat.server.recovery.Recovery;
-import io.fedcat.server.state.Machine;
+import io.fedcat.server.rejoin.RejoinGate;
+import io.fedcat.server.rejoin.Witness;
+import io.fedcat.server.state.ReplicatedCatalog;
+import io.fedcat.server.storage.DiskState;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -46,14 +46,14 @@ final class Incarnation implements Network {
 
     final Member self;
     final Witness witness;
-    final Gate gate;
+    final RejoinGate gate;
     final DiskState disk;
-    final Machine machine;
+    final ReplicatedCatalog machine;
     final Recovery recovery;
     final Recount recount;
     final Raft raft;
 
-    private final Confirmer confirmer;
+    private final ReadIndexProtocol readIndex;
     private final Wire wire;
     private final Ledger ledger;
     private final List<Read> reads = new ArrayList<>();
@@ -68,13 +68,13 @@ final class Incarnation implements Network {
         this.ledger = ledger;
         loop.freezeTime();
         witness = Witness.at(config.witnessFile());
-        gate = new Gate(witness, Storage.generationsOn(disks));
+        gate = new RejoinGate(witness, Storage.generationsOn(disks));
         disk = new DiskState(disks.get(disks.size() - 1).founders(), gate);
-        machine = new Machine(config.member(), () -> nanos);
+        machine = new ReplicatedCatalog(config.member(), () -> nanos);
         recount = new Recount(self, this, disk);
         raft = new Raft(this, new Storage(disks, disk), wire, ledger);
-        confirmer = new Confirmer(self, this, gate, disk, machine);
-        recovery = new Recovery(config, this, gate, disk, confirmer);
+        readIndex = new ReadIndexProtocol(self, this, gate, disk, machine);
+        recovery = new Recovery(config, this, gate, disk, readIndex);
         gate.start(disk.term(), disk.position(), disk.voters().isEmpty());
         recovery.start();
     }
@@ -95,7 +95,7 @@ final class Incarnation implements Network {
     Read read() {
         Read read = new Read(ledger.shown());
         if (gate.isCleared()) {
-            confirmer.confirm(disk.voters()).thenAccept(confirmation -> {
+            readIndex.confirm(disk.voters()).thenAccept(confirmation -> {
                 read.confirmation = confirmation;
                 reads.add(read);
             });
@@ -121,13 +121,13 @@ final class Incarnation implements Network {
     }
 
     @Override
-    public CompletableFuture<byte[]> call(Member peer, Verb verb, byte[] request, long timeoutMs) {
+    public CompletableFuture<byte[]> call(Member peer, MessageType verb, byte[] request, long timeoutMs) {
         return wire.ask(Wire.Kind.valueOf(verb.name()), this, peer, other -> other.answer(self, verb, request));
     }
 
-    private Optional<byte[]> answer(Member asker, Verb verb, byte[] request) {
+    private Optional<byte[]> answer(Member asker, MessageType verb, byte[] request) {
         CompletableFuture<byte[]> answer =
-                verb == Verb.REPORT ? recovery.answer(asker, request) : confirmer.answer(asker, request);
+                verb == MessageType.REPORT ? recovery.answer(asker, request) : readIndex.answer(asker, request);
         raft.acknowledge();
         return answer.isCompletedExceptionally() ? Optional.empty() : Optional.of(answer.join());
     }

@@ -2,7 +2,7 @@ package io.fedcat.server.simulation;
 
 import static org.assertj.core.api.Assertions.fail;
 
-import io.fedcat.server.disk.Position;
+import io.fedcat.server.storage.Position;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 

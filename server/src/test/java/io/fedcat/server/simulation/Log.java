@@ -1,6 +1,6 @@
 package io.fedcat.server.simulation;
 
-import io.fedcat.server.disk.Position;
+import io.fedcat.server.storage.Position;
 import java.util.List;
 import java.util.stream.Stream;
 

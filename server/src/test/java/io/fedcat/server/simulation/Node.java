@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeConfig;
-import io.fedcat.server.gate.Gate;
+import io.fedcat.server.rejoin.RejoinGate;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -58,7 +58,7 @@ final class Node {
         return process().raft;
     }
 
-    Gate gate() {
+    RejoinGate gate() {
         return process().gate;
     }
 

@@ -3,10 +3,10 @@ package io.fedcat.server.simulation;
 import io.fedcat.catalog.Command;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.error.CatalogException;
-import io.fedcat.server.disk.Generations;
-import io.fedcat.server.disk.Lineup;
-import io.fedcat.server.disk.Position;
 import io.fedcat.server.state.Leadership;
+import io.fedcat.server.storage.Generations;
+import io.fedcat.server.storage.Position;
+import io.fedcat.server.storage.VoterSet;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -70,7 +70,7 @@ final class Raft {
         return log;
     }
 
-    Lineup voters() {
+    VoterSet voters() {
         return storage.now().with(log).voters();
     }
 
@@ -107,7 +107,7 @@ final class Raft {
     /** Begins a change, if this leader has finished the last one. */
     void changeVoters(List<Member> next) {
         if (leads() && !voters().isJoint() && applied == log.size()) {
-            add(new Lineup(next, voters().current()), true);
+            add(new VoterSet(next, voters().current()), true);
         }
     }
 
@@ -160,10 +160,11 @@ final class Raft {
         ledger.show(
                 leadership == null
                         ? ownApplied
-                        : Math.min(ownApplied, leadership.holdBack().revealed().index()));
+                        : Math.min(
+                                ownApplied, leadership.revealPolicy().revealed().index()));
     }
 
-    private void configured(Lineup voters) {
+    private void configured(VoterSet voters) {
         Leadership leadership = node.machine.leadership();
         if (leadership == null) {
             node.machine.lead(term(), voters.current());
@@ -171,7 +172,7 @@ final class Raft {
             leadership.votersCommitted(voters.current());
         }
         if (voters.isJoint()) {
-            add(Lineup.of(voters.current()), true);
+            add(VoterSet.of(voters.current()), true);
         } else if (!voters.current().contains(node.self)) {
             follow(term());
         }
@@ -268,7 +269,7 @@ final class Raft {
         }
     }
 
-    private void add(Lineup voters, boolean configures) {
+    private void add(VoterSet voters, boolean configures) {
         log = log.plus(new Entry(term(), voters, configures));
         ledger.wrote(term(), log);
     }
@@ -283,7 +284,7 @@ final class Raft {
         sync();
     }
 
-    private static boolean agree(Lineup voters, Predicate<Member> agrees) {
+    private static boolean agree(VoterSet voters, Predicate<Member> agrees) {
         return Stream.of(voters.current(), voters.outgoing())
                 .allMatch(side -> side.isEmpty() || side.stream().filter(agrees).count() > side.size() / 2);
     }

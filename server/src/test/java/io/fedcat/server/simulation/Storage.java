@@ -1,8 +1,8 @@
 package io.fedcat.server.simulation;
 
 import io.fedcat.model.cluster.Member;
-import io.fedcat.server.disk.DiskState;
-import io.fedcat.server.disk.GenerationStore;
+import io.fedcat.server.storage.DiskState;
+import io.fedcat.server.storage.GenerationStore;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package io.fedcat.server.simulation;
 
 import io.fedcat.model.cluster.Member;
-import io.fedcat.server.disk.Lineup;
 import io.fedcat.server.simulation.Wire.Message;
+import io.fedcat.server.storage.VoterSet;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -187,7 +187,7 @@ final class Walk {
                 && !other.equals(leader)
                 && !next.isEmpty()
                 && isMinority(bad(), next)
-                && leader.raft().voters().equals(Lineup.of(settled))) {
+                && leader.raft().voters().equals(VoterSet.of(settled))) {
             leader.raft().changeVoters(next);
             coming = leader.raft().voters().current();
         }
@@ -199,7 +199,7 @@ final class Walk {
         if (coming.equals(settled) || committed.size() == 0) {
             return;
         }
-        Lineup voters = committed.at(committed.size()).voters();
+        VoterSet voters = committed.at(committed.size()).voters();
         if (!voters.isJoint() && !voters.current().equals(settled)) {
             settled.stream()
                     .filter(voter -> !voters.current().contains(voter))

@@ -13,7 +13,7 @@ import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Step;
-import io.fedcat.workers.turn.Catalog;
+import io.fedcat.workers.turn.TableClient;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class Collector extends Worker {
     public static final Duration DEFAULT_EVERY = Duration.ofSeconds(30);
 
-    private final Catalog catalog;
+    private final TableClient catalog;
     private final Set<Retention.Departed> vacated = new HashSet<>();
 
     /** By source, so that each reason is reported once and not in every round. */
@@ -43,7 +43,7 @@ public final class Collector extends Worker {
 
     public Collector(WorkerContext context, Duration every) {
         super(context, every);
-        this.catalog = new Catalog(context);
+        this.catalog = new TableClient(context);
     }
 
     @Override

@@ -34,7 +34,7 @@ public record Correction(
     public static List<Correction> readAll(InputStream input) {
         // One too many is enough to have the batch refused.
         return InputFormat.jsonLines(input, Correction.class)
-                .limit(Corrector.MOST_CORRECTIONS + 1)
+                .limit(Corrector.MAX_CORRECTIONS + 1)
                 .toList();
     }
 

@@ -6,8 +6,8 @@ import io.fedcat.model.error.Problem;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.workers.WorkerContext;
-import io.fedcat.workers.turn.Catalog;
 import io.fedcat.workers.turn.RowWriter;
+import io.fedcat.workers.turn.TableClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -15,19 +15,19 @@ import java.util.Optional;
 /** Updates and deletes rows of a row store. It takes turns with the store's other writers, and is safe for any threads. */
 public final class Corrector {
     /** Keeps a batch's commit within the catalog's limits. */
-    public static final int MOST_CORRECTIONS = 100_000;
+    public static final int MAX_CORRECTIONS = 100_000;
 
     /** What to tell someone whose correction was missed. */
     public static final String WHY_MISSED = "the row store has no row with this key. It has left for the files, where"
             + " rows cannot be corrected, or it is still in the log, or it does not exist";
 
     private final WorkerContext context;
-    private final Catalog catalog;
+    private final TableClient catalog;
     private final String source;
 
     public Corrector(WorkerContext context, String source) {
         this.context = context;
-        this.catalog = new Catalog(context);
+        this.catalog = new TableClient(context);
         this.source = source;
     }
 
@@ -45,7 +45,7 @@ public final class Corrector {
 
     /** @param onceClaimed may throw to call the batch off. No other writer's commit can come between it and the batch. */
     List<Correction> apply(List<Correction> corrections, Runnable onceClaimed) {
-        Limits.atMost("corrections in a batch", corrections.size(), MOST_CORRECTIONS);
+        Limits.atMost("corrections in a batch", corrections.size(), MAX_CORRECTIONS);
         List<Correction> missed = new ArrayList<>();
         try (MoverHold hold = new MoverHold(context, source)) {
             RowWriter.untilSaved(context, () -> {

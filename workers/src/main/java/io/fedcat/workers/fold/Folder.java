@@ -12,7 +12,7 @@ import io.fedcat.stores.row.Projection;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Step;
-import io.fedcat.workers.turn.Catalog;
+import io.fedcat.workers.turn.TableClient;
 import io.fedcat.workers.turn.Turn;
 import java.time.Duration;
 import java.util.List;
@@ -27,7 +27,7 @@ public final class Folder extends Worker {
     public static final Duration DEFAULT_EVERY = Duration.ofSeconds(10);
     public static final long DEFAULT_TARGET_BYTES = 128L << 20;
 
-    private final Catalog catalog;
+    private final TableClient catalog;
     private final String source;
     private final long targetBytes;
 
@@ -37,7 +37,7 @@ public final class Folder extends Worker {
     /** @param targetBytes the size of file to compact towards; 0 to leave files as they are */
     public Folder(WorkerContext context, String source, Duration every, long targetBytes) {
         super(context, every);
-        this.catalog = new Catalog(context);
+        this.catalog = new TableClient(context);
         this.source = source;
         this.targetBytes = targetBytes;
     }

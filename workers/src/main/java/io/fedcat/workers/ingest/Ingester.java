@@ -18,9 +18,9 @@ import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.publish.Joining;
 import io.fedcat.workers.publish.Publisher;
-import io.fedcat.workers.turn.Catalog;
 import io.fedcat.workers.turn.Patience;
 import io.fedcat.workers.turn.RowWriter;
+import io.fedcat.workers.turn.TableClient;
 import io.fedcat.workers.turn.UnknownOutcomeException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** Adds a user's rows to a log or a row store, whether or not any worker is running. One thread at a time may use it. */
 public final class Ingester {
     private final WorkerContext context;
-    private final Catalog catalog;
+    private final TableClient catalog;
     private final String source;
     private long ingested;
 
@@ -45,7 +45,7 @@ public final class Ingester {
     Ingester(WorkerContext context, String source, long ingested) {
         this.ingested = ingested;
         this.context = context;
-        this.catalog = new Catalog(context);
+        this.catalog = new TableClient(context);
         this.source = source;
     }
 

@@ -9,7 +9,7 @@ import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Event;
 import io.fedcat.workers.event.Step;
-import io.fedcat.workers.turn.Catalog;
+import io.fedcat.workers.turn.TableClient;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ResumableIngest {
     private final WorkerContext context;
-    private final Catalog catalog;
+    private final TableClient catalog;
     private final String source;
     private final boolean intoRowStore;
     private final Path directory;
@@ -51,7 +51,7 @@ public final class ResumableIngest {
     /** @param directory where checkpoints are kept */
     public ResumableIngest(WorkerContext context, String source, Path directory) {
         this.context = context;
-        this.catalog = new Catalog(context);
+        this.catalog = new TableClient(context);
         this.source = source;
         this.directory = directory;
         Table table = catalog.table();

@@ -16,7 +16,7 @@ import java.util.Optional;
 /** Streams rows into new files, which one manifest lists. */
 final class IntoFiles implements Target {
     /** Seconds of work, so that a backlog is cleared in steps that each end well within their cut's pin. */
-    private static final long MOST_POSITIONS = 4_000_000;
+    private static final long MAX_POSITIONS = 4_000_000;
 
     private final WorkerContext context;
     private final String name;
@@ -32,7 +32,7 @@ final class IntoFiles implements Target {
 
     @Override
     public long mostPositions() {
-        return MOST_POSITIONS;
+        return MAX_POSITIONS;
     }
 
     @Override

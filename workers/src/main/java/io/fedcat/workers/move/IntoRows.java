@@ -18,7 +18,7 @@ import java.util.TreeMap;
 /** Appends a log's rows to lanes of a row store. */
 final class IntoRows implements Target {
     /** They are held in memory, and correctors wait while they are staged. */
-    private static final long MOST_POSITIONS = 20_000;
+    private static final long MAX_POSITIONS = 20_000;
 
     private final WorkerContext context;
     private final Route route;
@@ -30,7 +30,7 @@ final class IntoRows implements Target {
 
     @Override
     public long mostPositions() {
-        return MOST_POSITIONS;
+        return MAX_POSITIONS;
     }
 
     @Override

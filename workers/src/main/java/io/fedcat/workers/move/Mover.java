@@ -13,8 +13,8 @@ import io.fedcat.stores.LaneStore;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Step;
-import io.fedcat.workers.turn.Catalog;
 import io.fedcat.workers.turn.Patience;
+import io.fedcat.workers.turn.TableClient;
 import io.fedcat.workers.turn.Turn;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -28,14 +28,14 @@ import java.util.Optional;
  */
 public final class Mover extends Worker {
     /** A few seconds of copying, which is how long a correction to one of these rows waits to be told that it has left. */
-    private static final long MOST_SEALED = 500_000;
+    private static final long MAX_SEALED = 500_000;
 
     private static final int LOOKS_PER_INTERVAL = 20;
     private static final long SHORTEST_PAUSE_MS = 20;
     private static final long LONGEST_PAUSE_MS = 1000;
     private static final Duration IDLE_CHECK_EVERY = Duration.ofSeconds(10);
 
-    private final Catalog catalog;
+    private final TableClient catalog;
     private final Route route;
     private final Schedule schedule;
     private long nextCheckNanos = System.nanoTime();
@@ -47,7 +47,7 @@ public final class Mover extends Worker {
     /** @param clock tells the rows' ages. It decides only when they move, so a wrong one can lose or double none. */
     public Mover(WorkerContext context, Route route, InstantSource clock) {
         super(context, pauseFor(route));
-        this.catalog = new Catalog(context);
+        this.catalog = new TableClient(context);
         this.route = route;
         this.schedule = new Schedule(route, context.stores(), clock);
     }
@@ -110,7 +110,7 @@ public final class Mover extends Worker {
             return Optional.empty();
         }
         if (leavesRowStore(table)) {
-            return sealAndHandOff(turn, schedule.ranges(table, turn.lanes(), MOST_SEALED), target);
+            return sealAndHandOff(turn, schedule.ranges(table, turn.lanes(), MAX_SEALED), target);
         }
         return handOff(turn, table, schedule.ranges(table, turn.lanes(), target.mostPositions()), target);
     }

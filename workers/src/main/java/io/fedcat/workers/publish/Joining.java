@@ -7,7 +7,7 @@ import io.fedcat.stores.LogErrors;
 import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.workers.WorkerContext;
-import io.fedcat.workers.turn.Catalog;
+import io.fedcat.workers.turn.TableClient;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
 
@@ -28,7 +28,7 @@ public final class Joining {
             return;
         }
         // After a long pause it may be only our cut that is behind.
-        Source now = new Catalog(context).table().source(log.name());
+        Source now = new TableClient(context).table().source(log.name());
         laneBelow(floor, now).ifPresent(lane -> {
             throw new LogErrors(Tenancy.of(table, now))
                     .deleted(lane, now.lanes().end().get(lane), floor.get(lane));

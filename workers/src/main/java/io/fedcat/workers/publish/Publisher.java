@@ -15,7 +15,7 @@ import io.fedcat.stores.LogEnds;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Step;
-import io.fedcat.workers.turn.Catalog;
+import io.fedcat.workers.turn.TableClient;
 import io.fedcat.workers.turn.Turn;
 import java.time.Duration;
 import java.util.List;
@@ -34,7 +34,7 @@ public final class Publisher extends Worker {
 
     private static final Set<ErrorCode> LASTING_REFUSALS = Set.of(ErrorCode.SOURCE_EXISTS, ErrorCode.WRONG_LOG);
 
-    private final Catalog catalog;
+    private final TableClient catalog;
     private final String source;
     private @Nullable Turn turn;
     private boolean joined;
@@ -47,7 +47,7 @@ public final class Publisher extends Worker {
 
     public Publisher(WorkerContext context, String source, Duration every) {
         super(context, every);
-        this.catalog = new Catalog(context);
+        this.catalog = new TableClient(context);
         this.source = source;
     }
 

@@ -6,7 +6,7 @@ import io.fedcat.stores.error.MisfitException;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Step;
-import io.fedcat.workers.turn.Catalog;
+import io.fedcat.workers.turn.TableClient;
 import java.time.Duration;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -18,12 +18,12 @@ import java.util.stream.Collectors;
 public final class Renderer extends Worker {
     public static final Duration DEFAULT_EVERY = Duration.ofSeconds(1);
 
-    private final Catalog catalog;
+    private final TableClient catalog;
     private Set<String> reportedMisfits = Set.of();
 
     public Renderer(WorkerContext context, Duration every) {
         super(context, every);
-        this.catalog = new Catalog(context);
+        this.catalog = new TableClient(context);
     }
 
     @Override

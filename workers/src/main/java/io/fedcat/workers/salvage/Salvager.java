@@ -10,8 +10,8 @@ import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.RowReader;
 import io.fedcat.workers.WorkerContext;
-import io.fedcat.workers.turn.Catalog;
 import io.fedcat.workers.turn.RowWriter;
+import io.fedcat.workers.turn.TableClient;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -23,12 +23,12 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 public final class Salvager {
     private final WorkerContext context;
-    private final Catalog catalog;
+    private final TableClient catalog;
     private final String source;
 
     public Salvager(WorkerContext context, String source) {
         this.context = context;
-        this.catalog = new Catalog(context);
+        this.catalog = new TableClient(context);
         this.source = source;
     }
 

@@ -29,12 +29,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Turn implements AutoCloseable {
     private final WorkerContext context;
-    private final Catalog catalog;
+    private final TableClient catalog;
     private final HeldClaim held;
 
     private Turn(WorkerContext context, Claim claim) {
         this.context = context;
-        this.catalog = new Catalog(context);
+        this.catalog = new TableClient(context);
         this.held = context.client().keepRenewed(claim);
     }
 
@@ -124,7 +124,7 @@ public final class Turn implements AutoCloseable {
             WorkerContext context, String source, ClaimKind kind, LaneSet lanes) {
         long ttlMs = context.claimTtl().toMillis();
         AcquireClaim request = new AcquireClaim(context.table(), source, kind, lanes, context.name(), ttlMs, false);
-        return new Catalog(context).settle(request, unknown -> {});
+        return new TableClient(context).settle(request, unknown -> {});
     }
 
     private static boolean isHeld(Outcome<Receipt.Granted> outcome) {

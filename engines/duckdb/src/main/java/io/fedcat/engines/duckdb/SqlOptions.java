@@ -11,7 +11,7 @@ public record SqlOptions(int threads, long memoryMib, long mostListedFiles) {
     /** A thread holds a row group of each column that it reads. */
     private static final long MIB_PER_THREAD = 256;
 
-    private static final long LEAST_MIB = 1024;
+    private static final long MIN_MIB = 1024;
 
     /** At 8 kB each, they add an eighth to the memory. */
     private static final long LISTED_FILES_PER_MIB = 16;
@@ -33,6 +33,6 @@ public record SqlOptions(int threads, long memoryMib, long mostListedFiles) {
     }
 
     public static SqlOptions forThreads(int threads) {
-        return new SqlOptions(threads, Math.max(LEAST_MIB, threads * MIB_PER_THREAD));
+        return new SqlOptions(threads, Math.max(MIN_MIB, threads * MIB_PER_THREAD));
     }
 }

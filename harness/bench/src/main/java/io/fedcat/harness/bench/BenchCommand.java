@@ -71,7 +71,7 @@ public final class BenchCommand implements Callable<Integer> {
             names = "--most-p99-ms",
             paramLabel = "MS",
             description = "In place of the 10 ms of a search for capacity, for a network that is too slow for that.")
-    double mostP99Ms = Capacity.MOST_P99_MS;
+    double mostP99Ms = Capacity.MAX_P99_MS;
 
     @Option(
             names = "--hold",

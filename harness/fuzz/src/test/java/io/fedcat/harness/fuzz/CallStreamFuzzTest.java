@@ -63,7 +63,7 @@ class CallStreamFuzzTest {
 
     private static List<String> framesOf(byte[] stream, int pieceBytes) {
         List<String> found = new ArrayList<>();
-        Frames frames = new Frames(StreamRequest.MOST_BYTES);
+        Frames frames = new Frames(StreamRequest.MAX_BYTES);
         try {
             for (int from = 0; from < stream.length; from += pieceBytes) {
                 frames.feed(

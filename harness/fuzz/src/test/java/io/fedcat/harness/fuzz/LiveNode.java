@@ -12,7 +12,7 @@ import io.fedcat.model.codec.Json;
 import io.fedcat.model.request.RequestId;
 import io.fedcat.model.request.Submission;
 import io.fedcat.server.ServerMain;
-import io.fedcat.server.disk.DataDirectory;
+import io.fedcat.server.storage.DataDirectory;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;

@@ -12,7 +12,7 @@ import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
-import io.fedcat.server.peer.Verb;
+import io.fedcat.server.peer.MessageType;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -35,8 +35,8 @@ class PeerFuzzTest {
                                 .raw(write)
                                 .toArray()),
                 Stream.of(
-                        hello(Verb.REPORT),
-                        frame(hello(Verb.CONFIRM)),
+                        hello(MessageType.REPORT),
+                        frame(hello(MessageType.CONFIRM)),
                         "{\"add\":\"n2@127.0.0.1:1:2\"}".getBytes(UTF_8),
                         "{\"remove\":\"n1\"}".getBytes(UTF_8)));
     }
@@ -54,15 +54,15 @@ class PeerFuzzTest {
                 // As a stranger deserves.
             }
         }
-        assertThat(ask(Verb.CONFIRM, input)).isTrue();
-        assertThat(ask(Verb.REPORT, input)).isTrue();
-        assertThat(ask(Verb.SUBMIT, input)).isTrue();
-        ask(Verb.CHANGE_VOTERS, input);
+        assertThat(ask(MessageType.CONFIRM, input)).isTrue();
+        assertThat(ask(MessageType.REPORT, input)).isTrue();
+        assertThat(ask(MessageType.SUBMIT, input)).isTrue();
+        ask(MessageType.CHANGE_VOTERS, input);
         LiveNode.assertServes();
     }
 
     /** Tells whether the node answered. */
-    private static boolean ask(Verb verb, byte[] request) throws IOException {
+    private static boolean ask(MessageType verb, byte[] request) throws IOException {
         try (Socket socket = LiveNode.connect(LiveNode.MEMBER.peerPort())) {
             socket.getOutputStream().write(frame(hello(verb)));
             socket.getOutputStream().write(frame(request));
@@ -81,7 +81,7 @@ class PeerFuzzTest {
         }
     }
 
-    private static byte[] hello(Verb verb) {
+    private static byte[] hello(MessageType verb) {
         return PeerFrames.hello(LiveNode.CLUSTER, Member.parse("n2@127.0.0.1:1:2"), LiveNode.MEMBER.name(), verb);
     }
 }

@@ -12,8 +12,8 @@ import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.request.RequestId;
 import io.fedcat.model.request.RequestKind;
 import io.fedcat.model.request.Submission;
+import io.fedcat.server.state.AttributedRequest;
 import io.fedcat.server.state.Entries;
-import io.fedcat.server.state.Sent;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -32,7 +32,7 @@ final class Script {
     static final List<RequestKind> KINDS = List.of(RequestKind.values());
 
     private static final long RETENTION_MS = 5000;
-    private static final int MOST_DOTS = 7;
+    private static final int MAX_DOTS = 7;
 
     private Script() {}
 
@@ -81,12 +81,12 @@ final class Script {
     static Optional<Proposal> proposal(Catalog catalog, String line, int number) {
         long now = catalog.clock().clockMs();
         if (line.startsWith(".")) {
-            long elapsedMs = (long) Math.pow(10, Math.min(line.length(), MOST_DOTS));
+            long elapsedMs = (long) Math.pow(10, Math.min(line.length(), MAX_DOTS));
             Command.Tick tick = new Command.Tick(now + elapsedMs, catalog.version(), RETENTION_MS);
             return Optional.of(new Proposal(tick, Entries.tick(tick)));
         }
         return submission(line, new RequestId(now, "line" + number))
-                .map(request -> new Sent(Identity.ANYONE, request))
+                .map(request -> new AttributedRequest(Identity.ANYONE, request))
                 .map(sent -> {
                     byte[] entry = Entries.submit(now, List.of(sent));
                     return new Proposal(

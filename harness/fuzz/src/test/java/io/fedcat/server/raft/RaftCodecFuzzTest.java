@@ -6,7 +6,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
-import io.fedcat.server.disk.Generations;
+import io.fedcat.server.storage.Generations;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.provider.MethodSource;
 

@@ -7,7 +7,7 @@ import org.apache.iceberg.DataFile;
 
 /** Chooses the files that a compaction makes into one. */
 final class SmallFiles {
-    private static final int MOST_FILES = 1000;
+    private static final int MAX_FILES = 1000;
 
     private SmallFiles() {}
 
@@ -20,7 +20,7 @@ final class SmallFiles {
      */
     static List<DataFile> choose(Stream<DataFile> files, long targetBytes) {
         List<DataFile> small = files.filter(file -> file.fileSizeInBytes() <= targetBytes / 2)
-                .limit(MOST_FILES)
+                .limit(MAX_FILES)
                 .toList();
         List<DataFile> bySize = small.stream()
                 .sorted(Comparator.comparingLong(DataFile::fileSizeInBytes))

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Kafka's clients for one cluster, each made when it is first needed. They retry by themselves while a broker is down. */
 final class Clients implements AutoCloseable {
-    private static final int MOST_IDLE_CONSUMERS = 16;
+    private static final int MAX_IDLE_CONSUMERS = 16;
 
     /** A user's settings cannot change these, since the right answers depend on them. */
     private static final Map<String, String> CONSUMER = Map.of(
@@ -125,7 +125,7 @@ final class Clients implements AutoCloseable {
 
     void giveBack(Consumer<byte[], byte[]> consumer) {
         synchronized (this) {
-            if (idle.size() < MOST_IDLE_CONSUMERS) {
+            if (idle.size() < MAX_IDLE_CONSUMERS) {
                 idle.push(consumer);
                 return;
             }

@@ -25,7 +25,7 @@ record Frame(long offset, Kind kind, long first, int count, long timeMs, int pay
     private static final int MAGIC = 0xFEDCA701;
 
     private static final int CHECKSUM_AT = HEADER_BYTES - Integer.BYTES;
-    private static final int MOST_PAYLOAD_BYTES = 256 << 20;
+    private static final int MAX_PAYLOAD_BYTES = 256 << 20;
 
     enum Kind {
         RECORDS(1),
@@ -63,9 +63,9 @@ record Frame(long offset, Kind kind, long first, int count, long timeMs, int pay
         long payloadBytes = records.stream()
                 .mapToLong(record -> Integer.BYTES + record.length)
                 .sum();
-        if (payloadBytes > MOST_PAYLOAD_BYTES) {
+        if (payloadBytes > MAX_PAYLOAD_BYTES) {
             throw new StoreException(
-                    "expected at most %d bytes in one append; found %d".formatted(MOST_PAYLOAD_BYTES, payloadBytes));
+                    "expected at most %d bytes in one append; found %d".formatted(MAX_PAYLOAD_BYTES, payloadBytes));
         }
         ByteBuffer bytes =
                 ByteBuffer.allocate(HEADER_BYTES + (int) payloadBytes).position(HEADER_BYTES);

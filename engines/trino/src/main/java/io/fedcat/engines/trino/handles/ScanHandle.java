@@ -24,7 +24,7 @@ public record ScanHandle(
         @JsonProperty("wanted") TupleDomain<ColumnHandle> wanted)
         implements ConnectorTableHandle {
     /** More ranges than this in one column count as the one that spans them, since each is tried on each file. */
-    public static final int MOST_RANGES = 1000;
+    public static final int MAX_RANGES = 1000;
 
     @JsonCreator
     public static ScanHandle decode(

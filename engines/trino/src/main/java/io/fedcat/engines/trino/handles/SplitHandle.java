@@ -24,7 +24,7 @@ public record SplitHandle(
     /** These two are what Trino's own connectors use for files. */
     private static final long SLICE_BYTES = 64 << 20;
 
-    private static final double LEAST_SHARE = 0.05;
+    private static final double MIN_SHARE = 0.05;
 
     /** Cuts up a large file, so that several threads can read it. */
     public static Stream<SplitHandle> slicesOf(Split split) {
@@ -46,7 +46,7 @@ public record SplitHandle(
 
     @Override
     public SplitWeight getSplitWeight() {
-        return SplitWeight.fromProportion(Math.max(LEAST_SHARE, share));
+        return SplitWeight.fromProportion(Math.max(MIN_SHARE, share));
     }
 
     @Override

@@ -20,7 +20,7 @@ final class Pushdown {
     private Pushdown() {}
 
     static Filter filterOf(TupleDomain<ColumnHandle> wanted, Table table) {
-        return new Filter.And(wanted.simplify(ScanHandle.MOST_RANGES).getDomains().orElse(Map.of()).entrySet().stream()
+        return new Filter.And(wanted.simplify(ScanHandle.MAX_RANGES).getDomains().orElse(Map.of()).entrySet().stream()
                 .map(entry -> filterOf(((ColumnRef) entry.getKey()).in(table), entry.getValue()))
                 .toList());
     }

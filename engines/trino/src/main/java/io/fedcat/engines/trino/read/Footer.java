@@ -83,7 +83,7 @@ record Footer(ParquetMetadata whole, Map<Column, PrimitiveColumnIO> fields) {
                 List.of(new TupleDomainParquetPredicate(known, List.copyOf(stored.values()), DateTimeZone.UTC)),
                 stored.values().stream().collect(toMap(field -> List.of(field.getPath()), field -> field)),
                 DateTimeZone.UTC,
-                ScanHandle.MOST_RANGES,
+                ScanHandle.MAX_RANGES,
                 options);
     }
 }

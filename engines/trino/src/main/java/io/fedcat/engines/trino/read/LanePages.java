@@ -18,7 +18,7 @@ import java.util.List;
 /** The rows of a log or a row store, a page at a time. */
 final class LanePages implements ConnectorPageSource {
     /** Trino can switch to another split only between pages. */
-    private static final int MOST_ROWS = 4096;
+    private static final int MAX_ROWS = 4096;
 
     private final List<Column> columns;
     private final List<Type> types;
@@ -72,7 +72,7 @@ final class LanePages implements ConnectorPageSource {
 
     private Page fill() {
         page.reset();
-        while (!finished && !page.isFull() && page.getPositionCount() < MOST_ROWS) {
+        while (!finished && !page.isFull() && page.getPositionCount() < MAX_ROWS) {
             Row row = rows.next();
             if (row == null) {
                 finished = true;

@@ -5,7 +5,7 @@ import java.util.List;
 
 /** The wrong answers of a run, and the first few in words. */
 public final class Findings {
-    private static final int MOST_EXAMPLES = 20;
+    private static final int MAX_EXAMPLES = 20;
 
     private final List<String> examples = new ArrayList<>();
     private long count;
@@ -19,7 +19,7 @@ public final class Findings {
 
     public synchronized void add(Tally more) {
         count += more.count;
-        more.examples.stream().limit(MOST_EXAMPLES - examples.size()).forEach(examples::add);
+        more.examples.stream().limit(MAX_EXAMPLES - examples.size()).forEach(examples::add);
     }
 
     public synchronized Tally tally() {

@@ -141,7 +141,7 @@ final class PipeliningClient implements SlowSession {
     /** The HTTP decoder takes the reply to the upgrade, and passes on whatever follows. */
     private final class Replies extends SimpleChannelInboundHandler<Object> {
         private final CompletableFuture<Channel> upgraded;
-        private final Frames frames = new Frames(StreamReply.MOST_BYTES);
+        private final Frames frames = new Frames(StreamReply.MAX_BYTES);
 
         Replies(CompletableFuture<Channel> upgraded) {
             this.upgraded = upgraded;

@@ -9,7 +9,7 @@ import java.util.SplittableRandom;
  * its clients' share of the rate. Together they are one Poisson process, however many threads send them.
  */
 final class CutStream {
-    private static final int MOST_STREAMS = 256;
+    private static final int MAX_STREAMS = 256;
 
     private final ReadingRoom room;
     private final int number;
@@ -33,7 +33,7 @@ final class CutStream {
 
     /** Client {@code c} belongs to stream {@code c} modulo this. */
     static int countFor(Readers settings) {
-        return Math.min(MOST_STREAMS, settings.clients());
+        return Math.min(MAX_STREAMS, settings.clients());
     }
 
     long nextAt() {

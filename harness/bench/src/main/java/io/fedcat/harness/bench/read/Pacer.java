@@ -17,7 +17,7 @@ import java.util.function.BiConsumer;
  */
 final class Pacer {
     /** A thread that has fallen behind must still get to its replies. */
-    private static final int MOST_IN_A_ROW = 64;
+    private static final int MAX_IN_A_ROW = 64;
 
     private final ScheduledExecutorService thread;
     private final Timeline timeline;
@@ -45,7 +45,7 @@ final class Pacer {
             return;
         }
         sending = true;
-        for (int sent = 0; sent < MOST_IN_A_ROW && nextAt() <= timeline.now(); sent++) {
+        for (int sent = 0; sent < MAX_IN_A_ROW && nextAt() <= timeline.now(); sent++) {
             CutStream stream = streams.remove();
             Ask ask = stream.take();
             streams.add(stream);

@@ -11,10 +11,10 @@ import java.util.List;
  * compiler, and cannot meet such a load with code that is not compiled yet.
  */
 public final class Ramp {
-    private static final double MOST_CUTS_PER_S_AT_ONCE = 60_000;
+    private static final double MAX_CUTS_PER_S_AT_ONCE = 60_000;
 
     /** More clients take several generators, each of which compiles everything again. */
-    private static final int MOST_CLIENTS_AT_ONCE = 10_000;
+    private static final int MAX_CLIENTS_AT_ONCE = 10_000;
 
     private static final int STEPS = 3;
     private static final long STEP = Timeline.seconds(5);
@@ -25,7 +25,7 @@ public final class Ramp {
     private Ramp() {}
 
     public static boolean isNeededFor(Readers readers) {
-        return readers.cutsPerS() > MOST_CUTS_PER_S_AT_ONCE || readers.clients() > MOST_CLIENTS_AT_ONCE;
+        return readers.cutsPerS() > MAX_CUTS_PER_S_AT_ONCE || readers.clients() > MAX_CLIENTS_AT_ONCE;
     }
 
     /** None, if the load is small. */

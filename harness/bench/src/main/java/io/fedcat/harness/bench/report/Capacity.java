@@ -17,14 +17,14 @@ import java.util.function.ToDoubleFunction;
  * @param limitedByGenerator whether the next rate up was sent late or filled the readers' threads, so that the system may be able to do more
  */
 public record Capacity(double mostP99Ms, int holdS, double cutsPerS, boolean limitedByGenerator, List<Verdict> steps) {
-    public static final double MOST_P99_MS = 10;
+    public static final double MAX_P99_MS = 10;
     public static final int HOLD_S = 60;
 
     /** A step is void if it was sent late by more than this part of the wait that is allowed. */
-    private static final double MOST_LATE = 0.1;
+    private static final double MAX_LATE = 0.1;
 
     /** Writers with a shorter period than this merge their work, and still count as keeping up. */
-    private static final double LEAST_LAG_LIMIT_MS = 100;
+    private static final double MIN_LAG_LIMIT_MS = 100;
 
     /** What a rate must do to count as the capacity: keep its p99 within a limit, for so many seconds. */
     public record Goal(double maxP99Ms, int holdS) {}
@@ -47,7 +47,7 @@ public record Capacity(double mostP99Ms, int holdS, double cutsPerS, boolean lim
             Figures figures = Figures.of(results, step.window);
             double p99Ms = figures.cuts().p99Ms();
             boolean keptUp = keptUp(figures, results.workload());
-            boolean sentLate = figures.generatorLateP99Ms() > MOST_LATE * goal.maxP99Ms;
+            boolean sentLate = figures.generatorLateP99Ms() > MAX_LATE * goal.maxP99Ms;
             return new Verdict(
                     step.cutsPerS,
                     step.window,
@@ -115,7 +115,7 @@ public record Capacity(double mostP99Ms, int holdS, double cutsPerS, boolean lim
 
     private static double shortestPeriod(Workload workload, ToDoubleFunction<Group> periodMs) {
         return Math.max(
-                LEAST_LAG_LIMIT_MS,
+                MIN_LAG_LIMIT_MS,
                 workload.tables().stream()
                         .mapToDouble(periodMs)
                         .filter(ms -> ms > 0)

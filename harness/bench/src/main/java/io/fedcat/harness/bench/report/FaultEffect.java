@@ -55,7 +55,7 @@ public record FaultEffect(
         Times waits = all.sum(watch.waits(), window);
         int calmFrom = IntStream.range(first, window.secondAfter())
                 .filter(second ->
-                        all.sum(watch.waits(), Window.ofSecond(second)).percentile(99) > Capacity.MOST_P99_MS)
+                        all.sum(watch.waits(), Window.ofSecond(second)).percentile(99) > Capacity.MAX_P99_MS)
                 .map(second -> second + 1)
                 .max()
                 .orElse(first);

@@ -45,7 +45,7 @@ public record Figures(
         Map<String, Long> events,
         List<Load> nodes,
         List<Load> generators) {
-    private static final double MOST_LATE_MS = 1;
+    private static final double MAX_LATE_MS = 1;
     private static final double FULL = 0.9;
     private static final List<String> KINDS = List.of("warm", "cold", "one_shot");
 
@@ -120,7 +120,7 @@ public record Figures(
 
     /** Whether the generator was too late for the figures to be those of the intended load. */
     boolean sentLate() {
-        return generatorLateP99Ms > MOST_LATE_MS;
+        return generatorLateP99Ms > MAX_LATE_MS;
     }
 
     /** Whether replies queued in the generator, so that the waits are limits from above. */

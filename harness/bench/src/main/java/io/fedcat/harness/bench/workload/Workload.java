@@ -16,7 +16,7 @@ public record Workload(
         Correctors correctors,
         SchemaChanges schemaChanges,
         List<Fault> faults) {
-    private static final int MOST_TABLES = 200_000;
+    private static final int MAX_TABLES = 200_000;
 
     public Workload {
         Range.notNegative("seed", (double) seed);
@@ -24,7 +24,7 @@ public record Workload(
         Range.notNegative("duration_s", durationS);
         tables = List.copyOf(tables);
         faults = List.copyOf(faults);
-        Range.between("tables in all", tables.stream().mapToDouble(Group::count).sum(), 1, MOST_TABLES);
+        Range.between("tables in all", tables.stream().mapToDouble(Group::count).sum(), 1, MAX_TABLES);
         Range.require(tables.stream().anyMatch(group -> group.weight() > 0), "a group with a weight above 0");
     }
 

@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 
 /** Raises the end of every partition of one table, once a period. */
 final class Publisher {
-    private static final int MOST_OFFSETS = 200;
+    private static final int MAX_OFFSETS = 200;
 
     private final Desk desk;
     private final KeptClaim claim;
@@ -47,7 +47,7 @@ final class Publisher {
     private List<LaneRange> appended(long periods) {
         long[] starts = ends.clone();
         for (long period = 0; period < periods; period++) {
-            Arrays.setAll(ends, lane -> ends[lane] + 1 + random.nextInt(MOST_OFFSETS));
+            Arrays.setAll(ends, lane -> ends[lane] + 1 + random.nextInt(MAX_OFFSETS));
         }
         return IntStream.range(0, ends.length)
                 .mapToObj(lane -> LaneRange.of(lane, starts[lane], ends[lane]))

@@ -22,7 +22,7 @@ final class WritingClients {
     private static final int CLIENTS_PER_THREAD = 4;
 
     /** Further groups share the threads of these. */
-    private static final int MOST_GROUPS_APART = 16;
+    private static final int MAX_GROUPS_APART = 16;
 
     record Client(Session session, CheckedClient checked) {}
 
@@ -35,7 +35,7 @@ final class WritingClients {
             List<TablePlan> tables, IntFunction<Target> connect, int threadsForGroup, Checker checker) {
         List<Pairing> pairings = new ArrayList<>();
         for (List<TablePlan> group : tables.stream()
-                .collect(groupingBy(table -> table.groupNumber() % MOST_GROUPS_APART))
+                .collect(groupingBy(table -> table.groupNumber() % MAX_GROUPS_APART))
                 .values()) {
             Target target = connect.apply(Math.min(threadsForGroup, group.size()));
             List<Client> clients = Stream.generate(() -> new Client(target.open(), new CheckedClient(checker)))

@@ -80,7 +80,7 @@ public final class CeilingServer extends VerticleBase {
 
     private void serve(NetSocket socket) {
         ChannelHandlerContext end = ((NetSocketInternal) socket).channelHandlerContext();
-        Frames frames = new Frames(StreamRequest.MOST_BYTES);
+        Frames frames = new Frames(StreamRequest.MAX_BYTES);
         Outbox outbox = new Outbox(
                 end.executor(),
                 out -> end.writeAndFlush(

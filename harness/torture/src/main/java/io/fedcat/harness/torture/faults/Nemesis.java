@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * faults, their victims and their lengths. Who leads, and how long recovery takes, is up to the cluster.
  */
 public final class Nemesis {
-    private static final int MOST_OVERLAPPING = 3;
+    private static final int MAX_OVERLAPPING = 3;
 
     /** Longer than a worker's claim, and than the time in which a node must admit that it has no majority. */
     private static final Duration SHORTEST_EPISODE = Duration.ofMillis(2200);
@@ -166,7 +166,7 @@ public final class Nemesis {
             deck.addAll(faults);
             Collections.shuffle(deck, schedule);
         }
-        int wanted = 1 + schedule.nextInt(MOST_OVERLAPPING);
+        int wanted = 1 + schedule.nextInt(MAX_OVERLAPPING);
         List<Fault> hand = deck.get(0).reach() == Fault.Reach.ALONE
                 ? List.of(deck.get(0))
                 : deck.stream()

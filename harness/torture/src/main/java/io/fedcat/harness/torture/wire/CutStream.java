@@ -31,7 +31,7 @@ public final class CutStream {
     private static final String WHAT = "a cut of no tables";
 
     /** Enough to go on asking a node all through a freeze of some seconds, if slowly. */
-    private static final int MOST_OPEN = 4000;
+    private static final int MAX_OPEN = 4000;
 
     private static final int FEW_OPEN = 200;
     private static final long SLOW_PAUSE_MICROS = 2_000;
@@ -56,7 +56,7 @@ public final class CutStream {
     /** Asks for a cut and does not wait for it. Nothing is asked of a node that is down, and little of a silent one. */
     public synchronized void ask() {
         long now = recorder.now();
-        if (now < notBefore || sentAt.size() >= MOST_OPEN) {
+        if (now < notBefore || sentAt.size() >= MAX_OPEN) {
             return;
         }
         if (socket == null) {
@@ -76,7 +76,7 @@ public final class CutStream {
     }
 
     private void listen(NetSocket opened) {
-        Frames frames = new Frames(StreamReply.MOST_BYTES);
+        Frames frames = new Frames(StreamReply.MAX_BYTES);
         opened.handler(bytes -> frames.feed(bytes.getBytes(), frame -> receive(StreamReply.read(frame))))
                 .exceptionHandler(broken -> opened.close())
                 .closeHandler(closed -> redialLater());

@@ -43,8 +43,8 @@ final class StreamTap {
         caller.exceptionHandler(broken -> {}).pause();
         http.stream(node).onFailure(down -> caller.close()).onSuccess(callee -> {
             StreamTap tap = new StreamTap(caller, callee, node, http, writes);
-            tap.listen(callee, new Frames(StreamReply.MOST_BYTES), frame -> tap.passBack(StreamReply.read(frame)));
-            tap.listen(caller, new Frames(StreamRequest.MOST_BYTES), frame -> tap.passOn(StreamRequest.read(frame)));
+            tap.listen(callee, new Frames(StreamReply.MAX_BYTES), frame -> tap.passBack(StreamReply.read(frame)));
+            tap.listen(caller, new Frames(StreamRequest.MAX_BYTES), frame -> tap.passOn(StreamRequest.read(frame)));
         });
     }
 

@@ -43,7 +43,7 @@ record Job(Kind kind, TableName table, int lane) {
         }
     }
 
-    private static final int MOST_ROWS = 20;
+    private static final int MAX_ROWS = 20;
 
     static Job any(TableName table, Random random) {
         Kind kind = Dice.any(List.of(Kind.values()), random);
@@ -77,7 +77,7 @@ record Job(Kind kind, TableName table, int lane) {
         LaneRange all = visible(seen.source(kind.source), lane);
         if (kind == Kind.PUBLISH_LOG || kind == Kind.PUBLISH_ROWS) {
             return Optional.of(
-                    new Publish(table, kind.source, token, schemaId, extend(all, 1 + random.nextInt(MOST_ROWS))));
+                    new Publish(table, kind.source, token, schemaId, extend(all, 1 + random.nextInt(MAX_ROWS))));
         }
         if (all.from() == all.to()) {
             return Optional.empty();

@@ -32,7 +32,7 @@ final class PaperWriter {
 
     private static final int SHORTEST_TTL_MS = 200;
     private static final int LONGEST_TTL_MS = 1500;
-    private static final int MOST_COMMITS = 6;
+    private static final int MAX_COMMITS = 6;
 
     private final String name;
     private final Wire wire;
@@ -58,7 +58,7 @@ final class PaperWriter {
                 .toList();
         List<Long> tokens =
                 work.stream().flatMap(claimed -> claimed.tokens().stream()).toList();
-        for (int left = work.isEmpty() ? 0 : 1 + random.nextInt(MOST_COMMITS); left > 0; left--) {
+        for (int left = work.isEmpty() ? 0 : 1 + random.nextInt(MAX_COMMITS); left > 0; left--) {
             if (Dice.oneIn(30, random)) {
                 // What follows is then right in every way, but perhaps for its token.
                 Pace.sleepUpTo(LONGEST_TTL_MS, random);

@@ -17,16 +17,16 @@ import org.jspecify.annotations.Nullable;
 /** Reads from a new file what its manifest will say of it: its rows, and the nulls and range of each field. */
 final class FileMetrics {
     /** As Iceberg's own writers do, to keep manifests small. */
-    private static final int MOST_FIELDS = 100;
+    private static final int MAX_FIELDS = 100;
 
-    private static final int MOST_CHARACTERS = 16;
+    private static final int MAX_CHARACTERS = 16;
 
     private FileMetrics() {}
 
     static Metrics read(Connection database, String path, List<FileField> all) throws SQLException {
         List<FileField> fields = all.stream()
                 .filter(field -> IcebergTypes.hasRange(field.type()))
-                .limit(MOST_FIELDS)
+                .limit(MAX_FIELDS)
                 .toList();
         String query = "SELECT count(*), %s FROM %s"
                 .formatted(Sql.each(fields, FileMetrics::aggregates), Sql.readParquet(List.of(path), fields));
@@ -47,11 +47,11 @@ final class FileMetrics {
                 put(
                         lower,
                         field,
-                        least instanceof String text ? UnicodeUtil.truncateStringMin(text, MOST_CHARACTERS) : least);
+                        least instanceof String text ? UnicodeUtil.truncateStringMin(text, MAX_CHARACTERS) : least);
                 put(
                         upper,
                         field,
-                        most instanceof String text ? UnicodeUtil.truncateStringMax(text, MOST_CHARACTERS) : most);
+                        most instanceof String text ? UnicodeUtil.truncateStringMax(text, MAX_CHARACTERS) : most);
             }
             return new Metrics(rows, null, values, nulls, null, lower, upper);
         }

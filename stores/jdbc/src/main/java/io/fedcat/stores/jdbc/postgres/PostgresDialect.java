@@ -8,7 +8,7 @@ import java.nio.charset.StandardCharsets;
 /** PostgreSQL's ways. Its text cannot hold the character 0, so 0 is kept as 1 2, and 1 as 1 3. */
 public final class PostgresDialect implements Dialect {
     /** PostgreSQL cuts a longer name short, so two could become one. */
-    static final int MOST_NAME_BYTES = 63;
+    static final int MAX_NAME_BYTES = 63;
 
     @Override
     public String orderedTableOptions() {
@@ -17,9 +17,9 @@ public final class PostgresDialect implements Dialect {
 
     @Override
     public String column(String quotedName, ColumnType type) {
-        if (quotedName.getBytes(StandardCharsets.UTF_8).length > MOST_NAME_BYTES + 2) {
+        if (quotedName.getBytes(StandardCharsets.UTF_8).length > MAX_NAME_BYTES + 2) {
             throw new StoreException(
-                    "expected a field of at most %d bytes; found %s. Remap it".formatted(MOST_NAME_BYTES, quotedName));
+                    "expected a field of at most %d bytes; found %s. Remap it".formatted(MAX_NAME_BYTES, quotedName));
         }
         return quotedName
                 + switch (type.kind()) {

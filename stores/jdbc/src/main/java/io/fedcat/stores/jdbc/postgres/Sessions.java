@@ -28,7 +28,7 @@ import org.postgresql.jdbc.PreferQueryMode;
 final class Sessions implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofMinutes(1);
     private static final Duration PAUSE = Duration.ofMillis(100);
-    private static final int MOST_CONNECTIONS = 8;
+    private static final int MAX_CONNECTIONS = 8;
 
     private static final String LOCK_TIMEOUT = "55P03";
     /** A lost connection, a deadlock, too many connections, a lock's timeout, and a session or server that was stopped. */
@@ -59,7 +59,7 @@ final class Sessions implements AutoCloseable {
         HikariConfig config = new HikariConfig();
         config.setDataSource(driver(address, settings));
         config.setAutoCommit(false);
-        config.setMaximumPoolSize(MOST_CONNECTIONS);
+        config.setMaximumPoolSize(MAX_CONNECTIONS);
         config.setMinimumIdle(0);
         config.setIdleTimeout(Duration.ofSeconds(30).toMillis());
         config.setConnectionTimeout(Duration.ofSeconds(2).toMillis());

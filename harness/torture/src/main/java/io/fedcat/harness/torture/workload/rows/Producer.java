@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class Producer {
     private record Lane(String location, int number) {}
 
-    private static final int MOST_RECORDS = 12;
+    private static final int MAX_RECORDS = 12;
 
     private final Wire wire;
     private final Stores stores;
@@ -52,7 +52,7 @@ public final class Producer {
             next = wire.reads().cut("producer", wire.anyNode(random), List.of(name));
         }
         if (table != null) {
-            append(table, random.nextInt(table.source(Tables.LOG).lanes().count()), 1 + random.nextInt(MOST_RECORDS));
+            append(table, random.nextInt(table.source(Tables.LOG).lanes().count()), 1 + random.nextInt(MAX_RECORDS));
         }
     }
 

@@ -51,7 +51,7 @@ record Burster(Wire wire, JavaClient client, TableName table, LongConsumer onSav
 
     private static final String NAME = "burster";
     private static final int TTL_MS = 5000;
-    private static final int MOST_MANIFESTS = 900;
+    private static final int MAX_MANIFESTS = 900;
     private static final int LONGEST_REST_MS = 800;
 
     void turn(Random random) {
@@ -61,7 +61,7 @@ record Burster(Wire wire, JavaClient client, TableName table, LongConsumer onSav
             changes.add(alter(cut.table(), random));
             claim(Tables.LOG, ClaimKind.WRITE)
                     .ifPresent(token -> changes.addAll(publishes(cut.table(), token, random)));
-            if (random.nextInt(MOST_MANIFESTS) < files(cut.table()).manifests().size() / 2) {
+            if (random.nextInt(MAX_MANIFESTS) < files(cut.table()).manifests().size() / 2) {
                 claim(Tables.FILES, ClaimKind.WRITE).ifPresent(token -> changes.add(fold(cut.table(), token, random)));
             }
             Collections.shuffle(changes, random);

@@ -16,7 +16,7 @@ final class Hoppers {
     private static final Duration EVERY = Duration.ofNanos(250_000);
 
     /** How many turns are made up for when the thread wakes late. */
-    private static final int MOST_OWED = 40;
+    private static final int MAX_OWED = 40;
 
     private final AtomicLong newest = new AtomicLong();
     private final List<CutStream> streams;
@@ -31,7 +31,7 @@ final class Hoppers {
         AtomicLong lastTurn = new AtomicLong();
         crew.hire("hoppers", EVERY.dividedBy(2), random -> {
             long turn = System.nanoTime() / EVERY.toNanos();
-            for (long owed = Math.min(turn - lastTurn.getAndSet(turn), MOST_OWED); owed > 0; owed--) {
+            for (long owed = Math.min(turn - lastTurn.getAndSet(turn), MAX_OWED); owed > 0; owed--) {
                 askAll();
             }
         });

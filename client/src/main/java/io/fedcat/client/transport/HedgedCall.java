@@ -1,0 +1,241 @@
+package io.fedcat.client.transport;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.error.Problem;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sees one call through. A node that fails is followed by the next at once. A node that stays silent is left to answer
+ * while the next is asked too, because a frozen node cannot be told from a slow one, and giving up on slow ones would
+ * turn a busy moment into a storm of new connections.
+ */
+final class HedgedCall {
+    private static final long FIRST_PAUSE_MS = 10;
+    private static final long LONGEST_PAUSE_MS = 100;
+
+    /** For a refusal without a hint, as for a quota. */
+    private static final long UNHINTED_PAUSE_MS = 1500;
+
+    /** One overloaded node says nothing of the others, so a read is refused this often before it pauses. */
+    private static final int REFUSALS_ON_STREAMS = 3;
+
+    /** Fewer, since each refusal of a connection costs a node a quarter of serving it. */
+    private static final int REFUSALS_OF_CONNECTIONS = 2;
+
+    /** Without a token of the {@link RetryBudget}, a call waits this long, or up to twice this, between attempts. */
+    private static final long UNBUDGETED_PAUSE_MS = 200;
+
+    /** A cut outwaits a lasting overload only while it has more time left than this, which is a whole default timeout. */
+    private static final long GIVE_UP_WITHIN_MS = 5000;
+
+    private final Loop loop;
+    private final NodeSelector nodes;
+    private final HedgeDelay patience;
+    private final RetryBudget budget;
+    private final Call call;
+    private final long startedAtNanos = System.nanoTime();
+    private final long deadlineNanos;
+    private final CompletableFuture<Reply> result;
+    private final Consumer<HedgedCall> onEnd;
+
+    private final List<NodeConnections> asked = new ArrayList<>(2);
+    private @Nullable NodeConnections first;
+    private @Nullable NodeConnections last;
+    private @Nullable ScheduledFuture<?> timer;
+    private int copiesNotForbidden;
+    private long lastSentAtNanos;
+    private int failures;
+
+    /** The failures that were a read's being told {@code overloaded}. */
+    private int refusals;
+
+    private int refusalsSincePause;
+
+    /** Of those refusals, the one with the shortest hint, unless a failure of another kind has come since. */
+    private @Nullable Problem mildestRefusal;
+
+    private String lastFailure = "no node answered";
+
+    HedgedCall(
+            Loop loop,
+            NodeSelector nodes,
+            HedgeDelay patience,
+            RetryBudget budget,
+            Call call,
+            long deadlineNanos,
+            CompletableFuture<Reply> result,
+            Consumer<HedgedCall> onEnd) {
+        this.loop = loop;
+        this.nodes = nodes;
+        this.patience = patience;
+        this.budget = budget;
+        this.call = call;
+        this.deadlineNanos = deadlineNanos;
+        this.result = result;
+        this.onEnd = onEnd;
+    }
+
+    /** Asks one more node, if any has not been asked yet, or gives up if the time is over. */
+    void advance() {
+        if (System.nanoTime() - deadlineNanos >= 0) {
+            giveUp();
+            return;
+        }
+        long patienceMs = patience.forCall(call, nodes.hasStandby(), asked.size());
+        // A node that is deciding other writes has this one in its queue, which a copy would only lengthen.
+        if (call.isWrite() && last != null && asked.contains(last) && last.msSinceDecided() < patienceMs) {
+            advanceAfter(patienceMs - last.msSinceDecided());
+            return;
+        }
+        NodeConnections node = nodes.next(call, last, asked);
+        long earlyMs = node == null || first == null ? 0 : msUntilNextAttempt();
+        advanceAfter(earlyMs > 0 ? earlyMs : patienceMs);
+        if (node != null && earlyMs <= 0) {
+            first = first == null ? node : first;
+            last = node;
+            lastSentAtNanos = System.nanoTime();
+            asked.add(node);
+            copiesNotForbidden++;
+            node.send(call, nodes.wantsNews()).onComplete((reply, failure) -> answered(node, reply, failure));
+        }
+    }
+
+    /** An attempt without a token waits for a silent node as long as a running node may take to answer. */
+    private long msUntilNextAttempt() {
+        long now = System.nanoTime();
+        // A node that refuses a read does so at once and keeps no copy, and backOff paces the attempts that follow.
+        if ((asked.isEmpty() && mildestRefusal != null) || budget.tryTake(now)) {
+            return 0;
+        }
+        long pauseMs = ThreadLocalRandom.current().nextLong(UNBUDGETED_PAUSE_MS, 2 * UNBUDGETED_PAUSE_MS);
+        long gapMs = asked.contains(last) ? call.extraMs() + Call.ANSWER_MS : pauseMs;
+        // It looks again after a pause at the latest, since the bucket may have a token by then.
+        return Math.min(pauseMs, gapMs - NANOSECONDS.toMillis(now - lastSentAtNanos));
+    }
+
+    void fail(CatalogException why) {
+        end();
+        result.completeExceptionally(why);
+    }
+
+    private void answered(NodeConnections node, Reply reply, @Nullable Throwable failure) {
+        asked.remove(node);
+        boolean decided = failure == null && call.isWrite() && !reply.asksForRetry();
+        if (decided) {
+            node.decided();
+        }
+        if (result.isDone()) {
+            if (decided) {
+                nodes.answeredLate(node);
+            }
+            return;
+        }
+        // A 403 speaks only of its own copy of a write. It is the call's reply only if every copy has got one.
+        if (decided && reply.status() == ErrorCode.FORBIDDEN.httpStatus() && --copiesNotForbidden > 0) {
+            if (asked.isEmpty()) {
+                fail(new CatalogException(reply.problem()));
+            }
+            return;
+        }
+        if (failure == null && !reply.asksForRetry()) {
+            long tookNanos = System.nanoTime() - startedAtNanos;
+            budget.answered();
+            nodes.answered(node, node.equals(first), call, reply, tookNanos);
+            // Refused or not: where nodes are overloaded, a client that stayed impatient would add copies to their
+            // queues.
+            if (failures == refusals) {
+                patience.answered(call, tookNanos);
+            }
+            end();
+            result.complete(reply);
+            return;
+        }
+        // An earlier copy of a write may have applied, so a write keeps trying, and ends unknown.
+        if (failure instanceof CatalogException denial && Reply.isDenial(denial) && !call.isWrite()) {
+            fail(denial);
+            return;
+        }
+        Problem problem = failure == null ? reply.problem() : Problem.of(failure);
+        lastFailure = node.url() + ": " + (failure == null ? problem.message() : failure.getMessage());
+        failures++;
+        if (problem.code() == ErrorCode.OVERLOADED) {
+            node.overloaded(call);
+        }
+        // Writers are few, and their claims would lapse during a pause.
+        boolean refused = problem.code() == ErrorCode.OVERLOADED && !call.isWrite();
+        mildestRefusal = refused ? mildestRefusal : null;
+        if (call.node() != null) {
+            giveUp();
+        } else if (refused) {
+            backOff(problem, failure == null && call.isCut() ? REFUSALS_ON_STREAMS : REFUSALS_OF_CONNECTIONS);
+        } else if (failures < nodes.count()) {
+            advance();
+        } else {
+            long pauseMs = Math.min(LONGEST_PAUSE_MS, FIRST_PAUSE_MS * (failures / nodes.count()));
+            advanceAfter(ThreadLocalRandom.current().nextLong(pauseMs / 2, pauseMs + 1));
+        }
+    }
+
+    /** Asks the next node, or pauses as the nodes ask. A cut fails instead if they say that the overload is lasting. */
+    private void backOff(Problem refusal, int enoughRefusals) {
+        Problem mildest = refusalsSincePause == 0
+                        || mildestRefusal == null
+                        || refusal.retryAfterMs() < mildestRefusal.retryAfterMs()
+                ? refusal
+                : mildestRefusal;
+        mildestRefusal = mildest;
+        refusals++;
+        if (++refusalsSincePause < Math.min(enoughRefusals, nodes.count())) {
+            advance();
+            return;
+        }
+        refusalsSincePause = 0;
+        long leastMs = mildest.retryAfterMs() > 0 ? mildest.retryAfterMs() : UNHINTED_PAUSE_MS;
+        // By chance, so that clients do not come back together, but in time for one more try.
+        long pauseMs =
+                leastMs + ThreadLocalRandom.current().nextLong(Math.max(1, Math.min(leastMs, msLeft() / 2 - leastMs)));
+        boolean lasting = call.isCut() && asked.isEmpty() && mildest.retryAfterMs() >= Problem.LASTING_MS;
+        if (lasting && msLeft() <= GIVE_UP_WITHIN_MS) {
+            fail(new CatalogException(mildest));
+        } else {
+            advanceAfter(pauseMs);
+        }
+    }
+
+    /** At the deadline, if that comes first. */
+    private void advanceAfter(long delayMs) {
+        cancelTimer();
+        timer = loop.after(Math.min(delayMs, msLeft() + 1), this::advance);
+    }
+
+    private long msLeft() {
+        return NANOSECONDS.toMillis(deadlineNanos - System.nanoTime());
+    }
+
+    private void giveUp() {
+        fail(
+                call.isCut() && asked.isEmpty() && mildestRefusal != null
+                        ? new CatalogException(mildestRefusal)
+                        : ErrorCode.UNAVAILABLE.exception("the catalog did not answer in time (%s)", lastFailure));
+    }
+
+    private void end() {
+        cancelTimer();
+        onEnd.accept(this);
+    }
+
+    private void cancelTimer() {
+        if (timer != null) {
+            timer.cancel(false);
+        }
+    }
+}

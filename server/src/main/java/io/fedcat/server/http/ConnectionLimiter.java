@@ -1,0 +1,116 @@
+package io.fedcat.server.http;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.fedcat.server.admission.QueueLimit;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.util.AttributeKey;
+import io.vertx.core.http.HttpConnection;
+import io.vertx.core.net.impl.ConnectionBase;
+import java.lang.management.ManagementFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Turns new connections away when the event loops cannot keep up with them, and before they take the last of
+ * the node's open files. A voter that cannot open its term or a new part of its log must halt, and a crowd that does that
+ * to one voter goes on to the next.
+ *
+ * <p>It sits on the listener, since connections would otherwise pile up, open, in front of a busy event loop.
+ */
+final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
+    private static final Logger LOG = LoggerFactory.getLogger(ConnectionLimiter.class);
+    private static final AttributeKey<Boolean> COUNTED = AttributeKey.valueOf("fedcat.counted");
+    private static final long WARN_EVERY_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+    /** For the node's libraries, log and peers, it keeps this many and a part of all. */
+    private static final int KEPT_FILES = 400;
+
+    private static final int KEPT_PART = 32;
+
+    /** For each event loop: a fifth of a second of its work, as when a node's clients come over after its failure. */
+    private static final int MAX_NEWCOMERS_AT_FIRST = 1024;
+
+    /** So few, since a client that waits 100 ms connects to a second node as well. */
+    private static final int MAX_NEWCOMERS_ONCE_LASTING = 32;
+
+    private final long mostConnections;
+
+    /**
+     * Connections that were let in, and that no event loop has got to yet. A client has one cut under way, so those that are
+     * connected can only wait longer. New ones have no such bound, and would bury the others, writers included.
+     */
+    private final AtomicInteger newcomers = new AtomicInteger();
+
+    private final QueueLimit limit;
+    private final boolean secured;
+    private final AtomicLong turnedAway = new AtomicLong();
+    private final AtomicLong connections = new AtomicLong();
+    private final AtomicBoolean onListener = new AtomicBoolean();
+    private long warnAtNanos = System.nanoTime();
+
+    ConnectionLimiter(int loops, boolean secured) {
+        this.limit = new QueueLimit(
+                (long) loops * MAX_NEWCOMERS_AT_FIRST, (long) loops * MAX_NEWCOMERS_ONCE_LASTING, System.nanoTime());
+        this.secured = secured;
+        long files = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+                ? unix.getMaxFileDescriptorCount()
+                : Long.MAX_VALUE;
+        mostConnections = Math.max(files / 4, files - files / KEPT_PART - KEPT_FILES);
+    }
+
+    /** Vert.x shows its listener only as the parent of a connection. So the first few come in unseen, and count late. */
+    void connected(HttpConnection connection) {
+        Channel channel = ((ConnectionBase) connection).channel();
+        if (onListener.compareAndSet(false, true)) {
+            channel.parent().pipeline().addFirst(this);
+        }
+        if (!channel.hasAttr(COUNTED)) {
+            count(channel);
+        }
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext listener, Object accepted) {
+        Channel channel = (Channel) accepted;
+        if (connections.get() >= mostConnections) {
+            // It has no event loop yet, which an ordinary close needs.
+            channel.unsafe().closeForcibly();
+            noteTurnedAway("too many are connected. Raise the limit on open files, or add read replicas.");
+        } else if (limit.admits(newcomers.get(), System.nanoTime())) {
+            newcomers.incrementAndGet();
+            count(channel);
+            listener.fireChannelRead(channel);
+            // One that no event loop would take has been closed.
+            (channel.isOpen() ? channel.eventLoop() : listener.executor()).execute(newcomers::decrementAndGet);
+        } else {
+            count(channel);
+            (secured ? RejectHandler.BEFORE_HANDSHAKE : RejectHandler.withHint(limit.retryAfterMs()))
+                    .give(channel, listener.channel().eventLoop());
+            noteTurnedAway("they connect faster than they can be served. Reuse clients, or add read replicas.");
+        }
+    }
+
+    long turnedAway() {
+        return turnedAway.get();
+    }
+
+    private void noteTurnedAway(String why) {
+        turnedAway.incrementAndGet();
+        if (System.nanoTime() - warnAtNanos >= 0) {
+            warnAtNanos = System.nanoTime() + WARN_EVERY_NANOS;
+            LOG.warn("Turning clients away, with {} connected, since {}", connections.get(), why);
+        }
+    }
+
+    private void count(Channel channel) {
+        channel.attr(COUNTED).set(true);
+        connections.incrementAndGet();
+        channel.closeFuture().addListener(closed -> connections.decrementAndGet());
+    }
+}

@@ -1,0 +1,110 @@
+package io.fedcat.server.http;
+
+import io.fedcat.catalog.Catalog;
+import io.fedcat.catalog.access.Rights;
+import io.fedcat.model.Limits;
+import io.fedcat.model.access.Privilege;
+import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.delta.CutPart;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.stream.Wanted;
+import io.fedcat.model.table.TableName;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Serves cuts. The newest come from an {@link EncodedTables}; older ones are rebuilt from history. */
+final class CutEndpoints {
+    private static final CharSequence BINARY = HttpHeaders.createOptimized(CutPart.MEDIA_TYPE);
+
+    private final ReadEndpoints reads;
+    private final Metrics metrics;
+    private final EncodedTables encoded;
+    private final JsonCuts json;
+
+    CutEndpoints(ReadEndpoints reads, Metrics metrics, EncodedTables encoded) {
+        this.encoded = encoded;
+        this.reads = reads;
+        this.metrics = metrics;
+        this.json = new JsonCuts(reads, metrics, encoded);
+    }
+
+    void ofTable(HttpExchange exchange) {
+        reads.requireRoomForCut(exchange.principal());
+        List<TableName> name = List.of(exchange.table());
+        String pin = exchange.parameters().get("pin");
+        if (pin != null) {
+            reads.answer(exchange, catalog -> JsonCuts.Shape.FLAT.of(catalog.cutAtPin(pin, name)));
+        } else {
+            reads.whenFresh(exchange, catalog -> json.send(exchange, catalog.cut(name), JsonCuts.Shape.FLAT));
+        }
+    }
+
+    void ofTables(HttpExchange exchange) {
+        reads.requireRoomForCut(exchange.principal());
+        List<Wanted> wanted = new ArrayList<>(1);
+        for (String table :
+                Limits.some("table parameters", exchange.parameters().getAll("table"), Limits.TABLES_PER_CUT)) {
+            wanted.add(parseWanted(table));
+        }
+        requireDistinct(wanted);
+        String pin = exchange.parameters().get("pin");
+        if (pin == null && CutPart.MEDIA_TYPE.equals(exchange.request().getHeader(HttpHeaders.ACCEPT))) {
+            reads.whenFresh(exchange, catalog -> {
+                ByteWriter out = new ByteWriter();
+                writeBinary(catalog, wanted, exchange.rights(), out, exchange.replyMemory());
+                exchange.send(200, BINARY, Buffer.buffer(out.size()).appendBytes(out.array(), 0, out.size()));
+            });
+            return;
+        }
+        List<TableName> names = wanted.stream().map(Wanted::table).toList();
+        reads.whenFresh(exchange, catalog -> {
+            names.forEach(name -> exchange.rights().require(Privilege.READ, name));
+            if (pin == null) {
+                json.send(exchange, catalog.cut(names), JsonCuts.Shape.LIST);
+            } else {
+                reads.answerFromLatest(exchange, latest -> latest.cutAtPin(pin, names));
+            }
+        });
+    }
+
+    void writeBinary(
+            Catalog catalog, List<Wanted> wanted, Rights rights, ByteWriter out, ReplyMemory.Reservation memory) {
+        // All the grants come first, so that a forbidden cut costs no encoding.
+        for (int i = 0; i < wanted.size(); i++) {
+            rights.require(Privilege.READ, wanted.get(i).table());
+        }
+        int start = out.size();
+        out.number(catalog.version()).number(catalog.clock().retentionMs());
+        for (Wanted each : wanted) {
+            catalog.requireNotLost(each.held());
+            encoded.writeBinary(catalog.find(each.table()), each.held(), out, memory);
+        }
+        metrics.cutServed(out.size() - start);
+    }
+
+    private static Wanted parseWanted(String text) {
+        int at = text.indexOf('@');
+        return at < 0
+                ? new Wanted(TableName.parse(text), 0)
+                : new Wanted(
+                        TableName.parse(text.substring(0, at)),
+                        HttpExchange.parseNumber("a held version", text.substring(at + 1)));
+    }
+
+    /** Otherwise a short request could ask for the largest table 128 times, and exhaust the node's memory. */
+    static void requireDistinct(List<Wanted> wanted) {
+        if (wanted.size() == 1) {
+            return;
+        }
+        Set<TableName> seen = new HashSet<>();
+        for (Wanted each : wanted) {
+            if (!seen.add(each.table())) {
+                throw ErrorCode.MALFORMED.exception("expected each table once; found %s twice", each.table());
+            }
+        }
+    }
+}

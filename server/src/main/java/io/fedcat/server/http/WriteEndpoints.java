@@ -1,0 +1,194 @@
+package io.fedcat.server.http;
+
+import io.fedcat.catalog.Catalog;
+import io.fedcat.catalog.access.RequiredGrants;
+import io.fedcat.catalog.access.Rights;
+import io.fedcat.model.Headers;
+import io.fedcat.model.access.Identity;
+import io.fedcat.model.cluster.Member;
+import io.fedcat.model.cluster.NodeConfig;
+import io.fedcat.model.codec.Json;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.error.Problem;
+import io.fedcat.model.request.RequestId;
+import io.fedcat.model.request.RequestKind;
+import io.fedcat.model.request.Submission;
+import io.fedcat.server.security.Requester;
+import io.fedcat.server.security.RouteAccess;
+import io.fedcat.server.write.EncodedOutcome;
+import io.fedcat.server.write.Forwarder;
+import io.fedcat.server.write.VoterChange;
+import io.vertx.core.Context;
+import io.vertx.core.Future;
+import io.vertx.core.Promise;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpServerResponse;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Takes commits and the other requests, and passes them towards the log. */
+final class WriteEndpoints {
+    /** Parsing anything larger would be felt by the cuts that share the event loop. */
+    private static final int LARGEST_ON_LOOP = 32 << 10;
+
+    private static final long TIMEOUT_MS = 1600;
+
+    private final Context loop;
+    private final Executor onLoop;
+    private final NodeConfig config;
+    private final AuthFilter authFilter;
+    private final GrantCheck grants;
+    private final RequestMemoryLimiter requestMemory;
+    private final Services services;
+    private final ReadEndpoints reads;
+    private final Metrics metrics;
+    private final Deadlines deadlines;
+
+    WriteEndpoints(
+            Context loop,
+            NodeConfig config,
+            AuthFilter authFilter,
+            GrantCheck grants,
+            RequestMemoryLimiter requestMemory,
+            Services services,
+            ReadEndpoints reads,
+            Metrics metrics) {
+        this.config = config;
+        this.authFilter = authFilter;
+        this.grants = grants;
+        this.requestMemory = requestMemory;
+        this.loop = loop;
+        this.onLoop = task -> loop.runOnContext(unused -> task.run());
+        this.services = services;
+        this.reads = reads;
+        this.metrics = metrics;
+        this.deadlines = new Deadlines(loop.owner(), TIMEOUT_MS);
+    }
+
+    void submit(HttpExchange exchange, RequestKind kind) {
+        String given = exchange.request().getHeader(Headers.REQUEST_ID);
+        RequestId id = given != null
+                ? RequestId.parse(given)
+                : RequestId.random(services.machine().catalog().clock().clockMs());
+        exchange.request().response().putHeader(Headers.REQUEST_ID, id.toString());
+        Body.of(exchange.request(), kind.maxBytes(), shareFor(exchange))
+                .compose(body -> submit(
+                        exchange.requester(), kind, body.length, () -> Submission.of(id, Json.read(body, kind.type()))))
+                .onSuccess(verdict -> reply(exchange, verdict))
+                .onFailure(exchange::fail);
+    }
+
+    /** A sender that may make no write of this kind is turned away before the write is parsed. */
+    Future<EncodedOutcome> submit(Requester requester, RequestKind kind, int bytes, Supplier<Submission> parse) {
+        Identity sender = authFilter.senderOfWrite(requester, kind, bytes);
+        RequestMemoryLimiter.Share share =
+                requestMemory.shareFor(requester.rightsIn(services.machine().catalog()));
+        share.hold(bytes);
+        return grants.require(requester, RouteAccess.of(kind)::require)
+                .compose(allowed -> bytes <= LARGEST_ON_LOOP
+                        ? Future.succeededFuture(parse.get())
+                        : loop.executeBlocking(parse::get, false))
+                .compose(submission -> submitIfAllowed(requester, sender, submission))
+                .andThen(unused -> share.release());
+    }
+
+    /**
+     * For a write that is still arriving, and so cannot wait for the barrier without holding memory.
+     *
+     * @return null if the sender may make some write of this kind. Otherwise the write is to be dropped, and this answers it
+     */
+    @Nullable
+    Future<EncodedOutcome> denialOf(Requester requester, RequestKind kind) {
+        Consumer<Rights> check = RouteAccess.of(kind)::require;
+        return grants.passesLocally(requester, check) ? null : grants.confirmDenial(requester, check);
+    }
+
+    /** Room for what is still arriving on its connection. */
+    RequestMemoryLimiter.Share shareFor(HttpExchange exchange) {
+        return requestMemory.shareFor(exchange.rights());
+    }
+
+    /** Empty if this node knows of no leader. Every outcome carries it, so it is not made by parsing a URI. */
+    String leaderUrl() {
+        Member leader = services.machine().leader();
+        return leader == null ? "" : config.scheme() + "://" + leader.host() + ":" + leader.httpPort();
+    }
+
+    void listVoters(HttpExchange exchange) {
+        promptly(forwarder().change(VoterChange.NONE)).onSuccess(exchange::json).onFailure(exchange::fail);
+    }
+
+    void addVoter(HttpExchange exchange) {
+        changeVoters(exchange, new VoterChange(Member.parse(exchange.pathPart("voter")), null));
+    }
+
+    void removeVoter(HttpExchange exchange) {
+        changeVoters(exchange, new VoterChange(null, exchange.pathPart("voter")));
+    }
+
+    private void changeVoters(HttpExchange exchange, VoterChange change) {
+        exchange.jsonLater(forwarder().change(change), loop);
+    }
+
+    /** The leader checks a forwarded write too, but it may have been deposed, so its denial is confirmed here. */
+    private Future<EncodedOutcome> submitIfAllowed(Requester requester, Identity sender, Submission submission) {
+        Consumer<Rights> check = rights -> RequiredGrants.check(rights, submission.request());
+        return grants.require(requester, check)
+                .compose(allowed -> forward(sender, submission)
+                        .recover(failure -> isDenial(failure)
+                                ? grants.confirmDenial(requester, check)
+                                : Future.failedFuture(failure)));
+    }
+
+    private static boolean isDenial(Throwable failure) {
+        ErrorCode code = Problem.of(failure).code();
+        return code == ErrorCode.FORBIDDEN || code == ErrorCode.UNAUTHENTICATED;
+    }
+
+    private Future<EncodedOutcome> forward(Identity sender, Submission submission) {
+        long takenAtNanos = System.nanoTime();
+        return promptly(decide(sender, submission))
+                .onSuccess(verdict ->
+                        metrics.decided(RequestKind.of(submission.request()), verdict.httpStatus(), takenAtNanos));
+    }
+
+    /**
+     * A retry whose outcome is in the catalog already is answered as a read is, behind the barrier. If it went through the
+     * log again, then on disks that are slower than {@link #TIMEOUT_MS} no attempt would ever learn the outcome.
+     */
+    private CompletableFuture<EncodedOutcome> decide(Identity sender, Submission submission) {
+        if (!services.machine().catalog().remembers(submission.id())) {
+            return forwarder().submit(sender, submission, onLoop);
+        }
+        CompletableFuture<Catalog> confirmed = new CompletableFuture<>();
+        reads.whenFresh(confirmed::complete, confirmed::completeExceptionally);
+        return confirmed.thenCompose(fresh -> fresh.remembers(submission.id())
+                ? CompletableFuture.completedFuture(EncodedOutcome.ofRetry(fresh, sender, submission))
+                : forwarder().submit(sender, submission, onLoop));
+    }
+
+    private Forwarder forwarder() {
+        services.node().requireServing();
+        return services.forwarder();
+    }
+
+    private <T> Future<T> promptly(CompletableFuture<T> answer) {
+        Promise<T> prompt = Promise.promise();
+        deadlines.add(prompt);
+        Future.fromCompletionStage(answer, loop).onComplete(prompt::tryComplete, prompt::tryFail);
+        return prompt.future();
+    }
+
+    private void reply(HttpExchange exchange, EncodedOutcome verdict) {
+        HttpServerResponse response =
+                exchange.request().response().putHeader(Headers.CLOCK, Long.toString(verdict.clockMs()));
+        String leader = leaderUrl();
+        if (!leader.isEmpty()) {
+            response.putHeader(Headers.LEADER, leader);
+        }
+        exchange.send(verdict.httpStatus(), HttpExchange.JSON, Buffer.buffer(verdict.json()));
+    }
+}

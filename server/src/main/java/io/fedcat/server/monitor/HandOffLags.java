@@ -1,0 +1,115 @@
+package io.fedcat.server.monitor;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.collectingAndThen;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import io.fedcat.catalog.Catalog;
+import io.fedcat.model.Limits;
+import io.fedcat.model.report.Activity;
+import io.fedcat.model.report.TableList;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds lanes that are not moving, by looking at the catalog now and then. A commit pays nothing for it. A lag counts from
+ * this node's first look, so after a restart it is too low.
+ */
+public final class HandOffLags {
+    private static final long MIN_REST_NANOS = SECONDS.toNanos(1);
+    private static final long MAX_REST_NANOS = SECONDS.toNanos(60);
+
+    /** So that many tables are looked at less often, rather than at more cost. */
+    private static final int REST_PER_WORK = 200;
+
+    private record Seen(TableName name, long changedAt, List<SourceLag> sources) {}
+
+    /** By the table's id, since a name can come back. */
+    private final Map<Long, Seen> tables = new ConcurrentHashMap<>();
+
+    private volatile Map<SourceKind, HandOffBacklog> arrears = Map.of();
+
+    void watch(Supplier<Catalog> catalog) {
+        keepLooking(
+                Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("fedcat-lags", true)), catalog, 0);
+    }
+
+    List<Activity.Lag> of(long tableId, long nowMs) {
+        return Stream.ofNullable(tables.get(tableId))
+                .flatMap(seen -> seen.sources.stream())
+                .map(lag -> new Activity.Lag(lag.source(), lag.lagMs(nowMs)))
+                .toList();
+    }
+
+    /** As of the last look, so that asking costs the same however many tables there are. */
+    public HandOffBacklog of(SourceKind kind) {
+        return arrears.getOrDefault(kind, HandOffBacklog.NONE);
+    }
+
+    private void look(Catalog catalog) {
+        TableName after = null;
+        TableList page;
+        do {
+            page = catalog.tables(null, after, Limits.PAGE_SIZE);
+            for (TableList.Entry entry : page.tables()) {
+                after = entry.name();
+                Seen before = tables.get(entry.id());
+                // The rows of a table with one source have nowhere to go.
+                if (entry.sources() < 2) {
+                    tables.remove(entry.id());
+                } else if (before == null || before.changedAt != entry.changedAt()) {
+                    Table table = requireNonNull(catalog.find(entry.name()));
+                    tables.put(entry.id(), see(table, before, catalog.clock().clockMs()));
+                }
+            }
+        } while (page.more());
+        tables.entrySet().removeIf(each -> {
+            Table table = catalog.find(each.getValue().name);
+            return table == null || table.id() != each.getKey();
+        });
+        arrears = tables.values().stream()
+                .flatMap(seen -> seen.sources.stream())
+                .filter(lag -> lag.positions() > 0)
+                .collect(groupingBy(SourceLag::kind, collectingAndThen(toList(), HandOffBacklog::of)));
+    }
+
+    private void keepLooking(ScheduledExecutorService thread, Supplier<Catalog> catalog, long lastWorkNanos) {
+        Runnable next = () -> {
+            long began = System.nanoTime();
+            look(catalog.get());
+            keepLooking(thread, catalog, System.nanoTime() - began);
+        };
+        thread.schedule(
+                next, Math.min(MAX_REST_NANOS, Math.max(MIN_REST_NANOS, REST_PER_WORK * lastWorkNanos)), NANOSECONDS);
+    }
+
+    private static Seen see(Table table, @Nullable Seen before, long nowMs) {
+        List<SourceLag> sources = table.sources().stream()
+                .filter(source -> source.kind() != SourceKind.FILES)
+                .map(source -> SourceLag.of(table.name(), source, find(before, source.name()), nowMs))
+                .toList();
+        return new Seen(table.name(), table.changedAt(), sources);
+    }
+
+    private static @Nullable SourceLag find(@Nullable Seen seen, String source) {
+        return seen == null
+                ? null
+                : seen.sources.stream()
+                        .filter(lag -> lag.source().equals(source))
+                        .findAny()
+                        .orElse(null);
+    }
+}

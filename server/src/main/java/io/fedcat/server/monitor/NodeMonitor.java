@@ -1,0 +1,28 @@
+package io.fedcat.server.monitor;
+
+import io.fedcat.catalog.Catalog;
+import io.fedcat.model.cluster.NodeConfig;
+import io.fedcat.model.cluster.NodeStatus;
+import io.fedcat.model.report.Activity;
+import io.fedcat.model.table.TableName;
+import io.fedcat.server.peer.Peers;
+import io.fedcat.server.state.Refusals;
+import io.fedcat.server.state.ReplicatedCatalog;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** All that this node notices, for the console and the metrics. */
+public record NodeMonitor(StatusCollector roll, HandOffLags lags, Refusals refusals) {
+    public static NodeMonitor start(
+            NodeConfig config, Peers peers, Supplier<NodeStatus> ownStatus, ReplicatedCatalog machine) {
+        HandOffLags lags = new HandOffLags();
+        lags.watch(machine::catalog);
+        return new NodeMonitor(new StatusCollector(config, peers, ownStatus), lags, machine.refusals());
+    }
+
+    public Activity activity(Catalog catalog, TableName name) {
+        long tableId = catalog.cut(List.of(name)).table().id();
+        long nowMs = catalog.clock().clockMs();
+        return new Activity(nowMs, lags.of(tableId, nowMs), refusals.of(name));
+    }
+}

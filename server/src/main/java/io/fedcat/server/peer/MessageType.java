@@ -1,0 +1,33 @@
+package io.fedcat.server.peer;
+
+/** What one node asks of another. Each verb has its own connection, so a snapshot never delays a read barrier. */
+public enum MessageType {
+    /** The Raft library's messages. */
+    RAFT,
+    /** A read barrier's question: what is your term, and what have you revealed if you lead? */
+    CONFIRM,
+    /** A recovering voter's question: what does your disk hold? */
+    REPORT,
+    /** Any node's question to a voter: what is your running hash at this entry? */
+    AUDIT,
+    /** A client's request, passed on to the leader. */
+    SUBMIT,
+    /** An operator's change of the voters, likewise. */
+    CHANGE_VOTERS,
+    /** The console's question: how are you? */
+    STATUS,
+    /** Any node's word to a voter that it is there, and its question: who else is? */
+    ANNOUNCE,
+    /** A read replica's round: what has been committed since the last entry that I have? */
+    FEED,
+    /** A read replica's request for the whole catalog. */
+    COPY,
+    /** A read replica's request for entries of the sealed history, which it does not keep. */
+    HISTORY,
+    /** A follower's question: do you lead, or have you too lost sight of the leader? */
+    LOOK,
+    /** A voter's question to another: how fast is your disk, and which voters do you reach? */
+    HEALTH,
+    /** A voter's call to a voter that it cannot reach, which the receiver passes on. */
+    RELAY
+}

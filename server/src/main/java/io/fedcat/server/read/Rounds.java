@@ -1,0 +1,16 @@
+package io.fedcat.server.read;
+
+import io.fedcat.server.state.Checkpoint;
+import java.util.concurrent.CompletableFuture;
+
+/** How a node learns which catalog it must answer from. A voter asks a majority; a read replica asks a voter. */
+public interface Rounds {
+    /**
+     * Begins a round, on the peer loop.
+     *
+     * @param troubled whether the round before this one failed, or is overdue
+     * @param reads about how many have come since the round before
+     * @return the checkpoint of a revealed entry, beyond which nothing had been acknowledged or served when the round began
+     */
+    CompletableFuture<Checkpoint> begin(boolean troubled, long reads);
+}

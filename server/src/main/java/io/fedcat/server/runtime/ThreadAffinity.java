@@ -1,0 +1,95 @@
+package io.fedcat.server.runtime;
+
+import com.sun.jna.LastErrorException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Helps the threads that a cut passes through to a core. They get short time slices, so that they need not wait out a
+ * compiler's. And on a busy node each event loop is pinned to a core of its own, or the scheduler would often have two of
+ * them queue for one core while another is idle. A quiet node is not pinned, since a pinned loop cannot get away from
+ * whatever else takes its core.
+ */
+public final class ThreadAffinity {
+    private static final Logger LOG = LoggerFactory.getLogger(ThreadAffinity.class);
+
+    private static final String PEER_LOOP = "fedcat-peers";
+    private static final String EVENT_LOOP = "vert.x-eventloo";
+    private static final Duration PEER_SLICE = Duration.ofNanos(100_000);
+    private static final Duration EVENT_SLICE = Duration.ofNanos(400_000);
+
+    private static final double PIN_ABOVE = 0.55;
+    private static final double UNPIN_BELOW = 0.4;
+
+    private List<LinuxThread> loops = List.of();
+    private boolean pinned;
+    private boolean hintsRefused;
+
+    private ThreadAffinity() {}
+
+    /** Call it once the loops are running. It does nothing in a JVM that was given {@code -Dfedcat.placement=off}. */
+    public static void start() {
+        if (LinuxThread.isSupported() && !"off".equals(System.getProperty("fedcat.placement"))) {
+            CpuLoad.OF_THIS_PROCESS.onSample(new ThreadAffinity()::place);
+        }
+    }
+
+    private void place(BitSet cores, double ownShare) {
+        if (hintsRefused) {
+            return;
+        }
+        try {
+            if (loops.isEmpty()) {
+                loops = named(EVENT_LOOP);
+                loops.forEach(loop -> loop.useSlice(EVENT_SLICE));
+                named(PEER_LOOP).forEach(loop -> loop.useSlice(PEER_SLICE));
+            }
+            pinWhileBusy(cores, ownShare);
+        } catch (IOException | LastErrorException | LinkageError e) {
+            LOG.info("The scheduler takes no hints here, so cuts may wait a little longer: {}", e.toString());
+            hintsRefused = true;
+        }
+    }
+
+    private void pinWhileBusy(BitSet cores, double ownShare) throws IOException {
+        // With more cores than loops, it most likely shares them with others who would choose the same ones.
+        boolean busy = cores.cardinality() == loops.size() && ownShare > (pinned ? UNPIN_BELOW : PIN_ABOVE);
+        if (busy && !pinned) {
+            pin(loops, cores);
+        } else if (pinned && !busy) {
+            // Threads that a pinned loop has started are pinned too.
+            unpin(LinuxThread.all(), cores);
+        }
+        pinned = busy;
+    }
+
+    private static void pin(List<LinuxThread> loops, BitSet cores) {
+        int core = -1;
+        for (LinuxThread loop : loops) {
+            core = cores.nextSetBit(core + 1);
+            BitSet own = new BitSet();
+            own.set(core);
+            loop.keepTo(own);
+        }
+    }
+
+    private static void unpin(List<LinuxThread> threads, BitSet cores) {
+        for (LinuxThread thread : threads) {
+            try {
+                thread.keepTo(cores);
+            } catch (LastErrorException e) {
+                // It has just ended.
+            }
+        }
+    }
+
+    private static List<LinuxThread> named(String prefix) throws IOException {
+        return LinuxThread.all().stream()
+                .filter(thread -> thread.name().startsWith(prefix))
+                .toList();
+    }
+}

@@ -1,0 +1,62 @@
+package io.fedcat.server.security;
+
+import io.fedcat.catalog.Catalog;
+import io.fedcat.catalog.access.Access;
+import io.fedcat.catalog.access.Rights;
+import io.fedcat.model.error.ErrorCode;
+import java.time.Instant;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sender of a connection's requests. Its credential was checked once. What it may do is worked out again only when
+ * the grants or the operator's keys have changed, so a cut pays for a few comparisons. One event loop uses it.
+ */
+public final class Requester {
+    /** Every client of a node without security. */
+    public static final Requester ANYONE = new Requester(null, Set::of, Rights.OF_ANYONE);
+
+    /** One who has shown no credential to a node with security. */
+    public static final Requester STRANGER = new Requester(null, Set::of, Rights.OF_STRANGER);
+
+    private final @Nullable VerifiedCredential proof;
+    private final Supplier<Set<String>> operatorKeys;
+
+    private @Nullable Access accessSeen;
+    private @Nullable Set<String> operatorKeysSeen;
+    private Rights rights;
+    private long expiresAtMs;
+
+    private Requester(@Nullable VerifiedCredential proof, Supplier<Set<String>> operatorKeys, Rights rights) {
+        this.proof = proof;
+        this.operatorKeys = operatorKeys;
+        this.rights = rights;
+    }
+
+    static Requester with(VerifiedCredential proof, Supplier<Set<String>> operatorKeys) {
+        return new Requester(proof, operatorKeys, Rights.OF_STRANGER);
+    }
+
+    /** @throws CatalogException {@code unauthenticated}, if its credential is unknown there, or has expired */
+    @SuppressWarnings("ReferenceEquality") // Each stays the same instance until it changes.
+    public Rights rightsIn(Catalog catalog) {
+        if (proof == null) {
+            return rights;
+        }
+        Access access = catalog.access();
+        Set<String> operators = operatorKeys.get();
+        if (access != accessSeen || operators != operatorKeysSeen) {
+            VerifiedCredential.Bearer bearer = proof.bearer(access, operators);
+            rights = access.rightsOf(bearer.identity());
+            expiresAtMs = bearer.expiresAtMs();
+            accessSeen = access;
+            operatorKeysSeen = operators;
+        }
+        if (expiresAtMs != VerifiedCredential.NEVER && System.currentTimeMillis() >= expiresAtMs) {
+            throw ErrorCode.UNAUTHENTICATED.exception(
+                    "expected a live credential; found one that expired at %s", Instant.ofEpochMilli(expiresAtMs));
+        }
+        return rights;
+    }
+}

@@ -1,0 +1,200 @@
+package io.fedcat.server.state;
+
+import io.fedcat.catalog.Catalog;
+import io.fedcat.catalog.Command;
+import io.fedcat.catalog.Step;
+import io.fedcat.model.cluster.Member;
+import io.fedcat.model.table.TableName;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The newest catalog that this node has applied, and who leads. Only the apply thread changes it; any may read it. */
+public final class ReplicatedCatalog {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicatedCatalog.class);
+
+    public interface LeaderListener {
+        void changed(@Nullable Member old, @Nullable Member leader);
+    }
+
+    private final Member self;
+    private final LongSupplier nanos;
+    private final UnaryOperator<Catalog> offloadHistory;
+    private final Watchers watchers = new Watchers();
+    private final Checkpoints checkpoints = new Checkpoints();
+    private final Refusals refusals = new Refusals();
+    private final List<LeaderListener> leaderListeners = new CopyOnWriteArrayList<>();
+
+    private volatile Runnable applyListener = () -> {};
+
+    private volatile Applied applied = Applied.NOTHING;
+    private volatile boolean corroborated = true;
+    private volatile @Nullable Member leader;
+    private volatile @Nullable Leadership leadership;
+    private volatile CompletableFuture<Void> nextLeader = new CompletableFuture<>();
+
+    /** A machine that keeps all its history in the heap. */
+    public ReplicatedCatalog(Member self, LongSupplier nanos) {
+        this(self, nanos, UnaryOperator.identity());
+    }
+
+    /** @param offloadHistory gives the same catalog with less of its history in the heap, without blocking */
+    public ReplicatedCatalog(Member self, LongSupplier nanos, UnaryOperator<Catalog> offloadHistory) {
+        this.offloadHistory = offloadHistory;
+        this.self = self;
+        this.nanos = nanos;
+    }
+
+    /** It may be stale, or not revealed yet. Clients get theirs from the read barrier. */
+    public Catalog catalog() {
+        return applied.catalog();
+    }
+
+    public long appliedIndex() {
+        return applied.index();
+    }
+
+    public Applied applied() {
+        return applied;
+    }
+
+    public Checkpoints checkpoints() {
+        return checkpoints;
+    }
+
+    /** Whether the other voters bear out what this node has applied. A leader serves no read or write otherwise. */
+    public boolean isCorroborated() {
+        return corroborated;
+    }
+
+    /** Called by the auditor, on the peer loop. */
+    public void setCorroborated(boolean value) {
+        corroborated = value;
+    }
+
+    public @Nullable Member leader() {
+        return leader;
+    }
+
+    /** Present while this node believes that it leads. */
+    public @Nullable Leadership leadership() {
+        return leadership;
+    }
+
+    public Watchers watchers() {
+        return watchers;
+    }
+
+    public Refusals refusals() {
+        return refusals;
+    }
+
+    /** Completes on the apply thread, when this node next begins to lead or to follow somebody. Callers share it. */
+    public CompletableFuture<Void> nextLeader() {
+        return nextLeader;
+    }
+
+    public void onLeaderChange(LeaderListener listener) {
+        leaderListeners.add(listener);
+    }
+
+    /** The listener runs on the apply thread after each entry, so it must be quick. */
+    public void onApply(Runnable listener) {
+        applyListener = listener;
+    }
+
+    /** Returns once no round that begins can confirm less than this entry, which has been applied. */
+    public void awaitRevealed(long index) throws InterruptedException {
+        Leadership own = leadership;
+        if (own != null) {
+            own.revealPolicy().await(index);
+        }
+    }
+
+    /**
+     * Applies the commands of one entry. Readers see none of them, then all.
+     *
+     * @param logged the entry's bytes, for the running hash
+     */
+    public List<Result> apply(long term, long index, ByteBuffer logged, List<Command> commands) {
+        Leadership current = leadership;
+        Leadership own = current != null && current.term() == term ? current : null;
+        if (own != null) {
+            own.applying(index);
+        }
+        List<Result> results = new ArrayList<>(commands.size());
+        List<TableName> changed = new ArrayList<>(commands.size());
+        Catalog next = catalog();
+        long hash = RunningHash.withEntry(applied.hash(), index, logged);
+        for (Command command : commands) {
+            Step step = next.apply(command);
+            refusals.note(command, step);
+            next = step.catalog();
+            hash = RunningHash.withOutcome(hash, step);
+            results.add(new Result(step.answer(), next.clock().clockMs()));
+            step.changed().forEach(changed::add);
+        }
+        Applied entry = new Applied(index, hash, offloadHistory.apply(next));
+        if (own != null) {
+            own.applied(entry);
+        }
+        publish(entry);
+        changed.forEach(watchers::wake);
+        return results;
+    }
+
+    public void restore(Applied restored) {
+        checkpoints.clear();
+        publish(restored.with(offloadHistory.apply(restored.catalog())));
+        LOG.info(
+                "Loaded a snapshot of version {}, at entry {}",
+                restored.catalog().version(),
+                restored.index());
+    }
+
+    /** Every entry of earlier terms has been applied by now, so the catalog's clock is the last stamp in the log. */
+    public void lead(long term, List<Member> voters) {
+        changeLeadership(new Leadership(term, applied, voters, nanos));
+        LOG.info("Leading in term {}", term);
+        changeLeader(self);
+    }
+
+    public void follow(@Nullable Member newLeader) {
+        changeLeadership(null);
+        LOG.info("Following {}", newLeader == null ? "nobody" : newLeader.name());
+        changeLeader(newLeader);
+    }
+
+    private void publish(Applied entry) {
+        checkpoints.add(entry.index(), entry.hash());
+        applied = entry;
+        applyListener.run();
+    }
+
+    /** Whoever leads next begins by revealing a later entry, so what is held may be acknowledged once no round asks for it. */
+    private void changeLeadership(@Nullable Leadership next) {
+        Leadership ended = leadership;
+        leadership = next;
+        if (ended != null) {
+            ended.revealPolicy().revealAll();
+        }
+    }
+
+    private void changeLeader(@Nullable Member newLeader) {
+        Member old = leader;
+        leader = newLeader;
+        leaderListeners.forEach(listener -> listener.changed(old, newLeader));
+        if (newLeader != null) {
+            CompletableFuture<Void> awaited = nextLeader;
+            nextLeader = new CompletableFuture<>();
+            awaited.complete(null);
+        }
+    }
+}

@@ -1,0 +1,176 @@
+package io.fedcat.server.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fedcat.model.cluster.Member;
+import io.fedcat.model.cluster.NodeConfig;
+import io.fedcat.model.codec.Json;
+import io.fedcat.model.codec.Omittable;
+import io.fedcat.model.error.CatalogException;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** A node's directory, locked for one process, and marked with whose it is. */
+public final class DataDirectory implements AutoCloseable {
+    /** Raise it with the format of the log or of a snapshot, so that a node says at its start what is wrong. */
+    private static final int FORMAT = 8;
+
+    private static final String IDENTITY = "identity.json";
+    private static final String IDENTITY_DRAFT = "identity.tmp";
+    private static final String LOCK = "lock";
+    private static final Set<String> NOT_DATA = Set.of(LOCK, IDENTITY_DRAFT, "lost+found");
+
+    /**
+     * @param founders the first voters, if this directory was made by founding
+     * @param checksum of the cluster, the member and the founders, so that damage is not taken for a mistake in the configuration
+     */
+    record Identity(
+            int format,
+            String cluster,
+            Member member,
+            List<Member> founders,
+            @Omittable long checksum) {}
+
+    /** Puts a new directory's first contents in it. */
+    public interface Contents {
+        Contents NONE = directory -> {};
+
+        void writeTo(Path directory) throws IOException;
+    }
+
+    private final Path path;
+    private final FileChannel lock;
+    private final Identity identity;
+
+    private DataDirectory(NodeConfig config, List<Member> founders, Contents contents) throws IOException {
+        path = Files.createDirectories(Path.of(config.dataDir())).toAbsolutePath();
+        lock = FileChannel.open(path.resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        try {
+            if (lock.tryLock() == null) {
+                throw new IOException("Another process is using " + path + ". Stop it first.");
+            }
+            if (!Files.exists(path.resolve(IDENTITY))) {
+                mark(
+                        new Identity(
+                                FORMAT,
+                                config.cluster(),
+                                config.member(),
+                                founders,
+                                checksum(config.cluster(), config.member(), founders)),
+                        contents);
+            } else if (!founders.isEmpty()) {
+                throw new IOException(
+                        path + " belongs to a cluster already. Founding happens once; just start the node.");
+            }
+            identity = readIdentity(config);
+        } catch (IOException | RuntimeException e) {
+            lock.close();
+            throw e;
+        }
+    }
+
+    /** Makes this node one of the first voters of a new cluster, together with its configured peers. */
+    public static void found(NodeConfig config) throws IOException {
+        found(config, Contents.NONE);
+    }
+
+    /** The directory is marked last, so that no node starts on a part of these contents. */
+    public static void found(NodeConfig config, Contents contents) throws IOException {
+        if (config.replica()) {
+            throw new IOException("A read replica founds nothing. Just start it.");
+        }
+        new DataDirectory(config, foundersOf(config), contents).close();
+    }
+
+    public static List<Member> foundersOf(NodeConfig config) {
+        return Stream.concat(Stream.of(config.member()), config.peers().stream())
+                .sorted(Comparator.comparing(Member::name))
+                .toList();
+    }
+
+    /** Opens the directory. An empty one makes a node that can only join a cluster, never found one. */
+    public static DataDirectory open(NodeConfig config) throws IOException {
+        return new DataDirectory(config, List.of(), Contents.NONE);
+    }
+
+    /** The voters until the log names others. Empty unless the directory was made by {@link #found}. */
+    public List<Member> founders() {
+        return identity.founders();
+    }
+
+    /** A subdirectory that is sure to outlast a power loss. */
+    public Path subdirectory(String name) throws IOException {
+        Path subdirectory = Files.createDirectories(path.resolve(name));
+        sync(path);
+        return subdirectory;
+    }
+
+    /** Forces a file's contents, or a directory's entries, to disk. */
+    public static void sync(Path fileOrDirectory) throws IOException {
+        try (FileChannel channel = FileChannel.open(fileOrDirectory, StandardOpenOption.READ)) {
+            channel.force(true);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        lock.close();
+    }
+
+    private void mark(Identity newIdentity, Contents contents) throws IOException {
+        try (Stream<Path> files = Files.list(path)) {
+            if (!files.allMatch(file -> NOT_DATA.contains(file.getFileName().toString()))) {
+                throw new IOException(path + " holds files but no " + IDENTITY
+                        + ". Name an empty directory; the node will catch up from the others.");
+            }
+        }
+        contents.writeTo(path);
+        Path draft = Files.write(path.resolve(IDENTITY_DRAFT), Json.write(newIdentity));
+        sync(draft);
+        Files.move(draft, path.resolve(IDENTITY), StandardCopyOption.ATOMIC_MOVE);
+        sync(path);
+        sync(requireNonNull(path.getParent()));
+    }
+
+    private Identity readIdentity(NodeConfig config) throws IOException {
+        Identity found;
+        try {
+            found = Json.readReply(Files.readAllBytes(path.resolve(IDENTITY)), Identity.class);
+        } catch (CatalogException e) {
+            throw damaged(e);
+        }
+        if (found.format() != FORMAT) {
+            throw new IOException("Expected disk format %d in %s; found %d. Run the release that wrote it."
+                    .formatted(FORMAT, path, found.format()));
+        }
+        if (found.checksum() != checksum(found.cluster(), found.member(), found.founders())) {
+            throw damaged(null);
+        }
+        if (!found.cluster().equals(config.cluster()) || !found.member().equals(config.member())) {
+            throw new IOException(
+                    "Expected %s to belong to %s of cluster %s; found %s of cluster %s. Check the configuration."
+                            .formatted(path, config.member(), config.cluster(), found.member(), found.cluster()));
+        }
+        return found;
+    }
+
+    private IOException damaged(@Nullable Throwable cause) {
+        return new DamagedDataException(path.resolve(IDENTITY).toString(), cause);
+    }
+
+    private static long checksum(String cluster, Member member, List<Member> founders) {
+        CRC32C crc = new CRC32C();
+        crc.update(Json.write(List.of(cluster, member, founders)));
+        return crc.getValue();
+    }
+}

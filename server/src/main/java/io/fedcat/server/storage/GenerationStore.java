@@ -1,0 +1,90 @@
+package io.fedcat.server.storage;
+
+import io.fedcat.model.codec.ByteReader;
+import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.server.runtime.Halt;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+
+/** The {@link Generations} on this node's disk. They only rise, and change only when a member reboots or moves. */
+public final class GenerationStore {
+    private static final String FILE = "generations";
+
+    private final Consumer<Generations> durableWrite;
+    private final Executor writer;
+    private volatile Generations stored;
+
+    /** @param writer runs one write at a time, so that no caller waits for the disk */
+    public GenerationStore(Generations stored, Consumer<Generations> durableWrite, Executor writer) {
+        this.stored = stored;
+        this.durableWrite = durableWrite;
+        this.writer = writer;
+    }
+
+    public static GenerationStore in(Path directory) throws IOException {
+        Path file = directory.resolve(FILE);
+        return new GenerationStore(
+                Files.exists(file) ? read(file) : Generations.NONE,
+                generations -> write(file, generations),
+                Executors.newSingleThreadExecutor(new DefaultThreadFactory("fedcat-generations", true)));
+    }
+
+    /** Shows only what is durable. */
+    public Generations stored() {
+        return stored;
+    }
+
+    /** Completes once the disk holds at least these generations. It is complete on return if they are not news. */
+    public CompletableFuture<Void> record(Generations heard) {
+        return stored.covers(heard)
+                ? CompletableFuture.completedFuture(null)
+                : CompletableFuture.runAsync(() -> store(heard), writer);
+    }
+
+    private void store(Generations heard) {
+        if (!stored.covers(heard)) {
+            Generations merged = stored.merge(heard);
+            durableWrite.accept(merged);
+            stored = merged;
+        }
+    }
+
+    private static Generations read(Path file) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        int length = bytes.length - Integer.BYTES;
+        if (length < 0 || ByteBuffer.wrap(bytes).getInt(length) != checksum(bytes, length)) {
+            throw Halt.because(file + " is damaged", null);
+        }
+        return Generations.read(new ByteReader(bytes));
+    }
+
+    private static void write(Path file, Generations generations) {
+        byte[] table = generations.write(new ByteWriter()).toArray();
+        byte[] bytes = Arrays.copyOf(table, table.length + Integer.BYTES);
+        ByteBuffer.wrap(bytes).putInt(table.length, checksum(bytes, table.length));
+        try {
+            Path draft = Files.write(file.resolveSibling(FILE + ".tmp"), bytes);
+            DataDirectory.sync(draft);
+            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+            DataDirectory.sync(file.resolveSibling(""));
+        } catch (IOException e) {
+            throw Halt.because(file + " cannot be written", e);
+        }
+    }
+
+    private static int checksum(byte[] bytes, int length) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes, 0, length);
+        return (int) crc.getValue();
+    }
+}

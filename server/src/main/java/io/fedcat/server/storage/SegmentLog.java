@@ -1,0 +1,114 @@
+package io.fedcat.server.storage;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Numbered records in append-only files. One thread writes; any may read. Every change is durable when it returns, and a
+ * crash in the middle of one leaves a run of records without a gap.
+ */
+public final class SegmentLog implements AutoCloseable {
+    private final Path directory;
+    private final int segmentBytes;
+    private final NavigableMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
+
+    /**
+     * Drops whatever follows the last whole record. That is nearly always a write torn by a crash, which was never
+     * acknowledged. If it is damage instead, this is now an old disk, and the gate deals with those.
+     */
+    public SegmentLog(Path directory, int segmentBytes) throws IOException {
+        this.directory = directory;
+        this.segmentBytes = segmentBytes;
+        for (long firstIndex : Segment.list(directory)) {
+            if (!segments.isEmpty() && nextIndex() != firstIndex) {
+                throw new IOException("Expected the log in %s to go on up to entry %d; found it damaged at %d."
+                        .formatted(directory, firstIndex, nextIndex()));
+            }
+            segments.put(firstIndex, new Segment(directory, firstIndex));
+        }
+        if (segments.isEmpty()) {
+            startSegment(1);
+        }
+        // This also syncs what a killed process wrote and did not sync, before it is acknowledged to anyone.
+        last().truncate(nextIndex());
+        DataDirectory.sync(directory);
+    }
+
+    public long firstIndex() {
+        return segments.firstKey();
+    }
+
+    public long nextIndex() {
+        return last().nextIndex();
+    }
+
+    /** Null if the log does not hold it. */
+    public byte @Nullable [] read(long index) throws IOException {
+        Map.Entry<Long, Segment> segment = segments.floorEntry(index);
+        return segment == null ? null : segment.getValue().read(index);
+    }
+
+    public void append(List<byte[]> records) throws IOException {
+        if (last().bytes() >= segmentBytes) {
+            startSegment(nextIndex());
+        }
+        last().append(records);
+    }
+
+    /** Removes the records from {@code index} on, the newest first. */
+    public void dropFrom(long index) throws IOException {
+        while (segments.size() > 1 && last().firstIndex() >= index) {
+            delete(last());
+        }
+        last().truncate(Math.max(last().firstIndex(), Math.min(index, nextIndex())));
+    }
+
+    /** Frees the segments that hold nothing from {@code index} on. If the log ends before it, it goes on from there. */
+    public void dropBefore(long index) throws IOException {
+        if (index > nextIndex()) {
+            restartAt(index);
+        }
+        while (segments.size() > 1 && segments.firstEntry().getValue().nextIndex() <= index) {
+            delete(segments.firstEntry().getValue());
+        }
+    }
+
+    /** Removes every record, and goes on from {@code index}. A rename does the last step, so there is never a gap. */
+    public void restartAt(long index) throws IOException {
+        dropFrom(0);
+        Segment empty = last();
+        if (empty.firstIndex() != index) {
+            segments.put(index, empty.renameFor(index));
+            segments.remove(empty.firstIndex());
+            DataDirectory.sync(directory);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (Segment segment : segments.values()) {
+            segment.close();
+        }
+    }
+
+    private Segment last() {
+        return segments.lastEntry().getValue();
+    }
+
+    private void startSegment(long firstIndex) throws IOException {
+        segments.put(firstIndex, new Segment(directory, firstIndex));
+        DataDirectory.sync(directory);
+    }
+
+    /** Synced one by one, or a power loss could undo an earlier deletion and keep a later one. */
+    private void delete(Segment segment) throws IOException {
+        segments.remove(segment.firstIndex());
+        segment.delete();
+        DataDirectory.sync(directory);
+    }
+}

@@ -1,0 +1,44 @@
+package io.fedcat.server.tls;
+
+import io.fedcat.model.cluster.NodeConfig;
+import io.fedcat.model.cluster.SecurityConfig;
+import java.io.IOException;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.X509TrustManager;
+
+/** What a node's TLS is made of at one moment. */
+public record TlsMaterial(KeyManagerFactory own, X509TrustManager authority, Instant expiry) {
+    private static final int URI_NAME = 6;
+
+    /** Files with which this node's peers would turn it away are not taken up. */
+    public static ReloadingValue<TlsMaterial> of(NodeConfig config, SecurityConfig security) throws IOException {
+        String self = SecurityConfig.nodeUri(config.cluster(), config.member().name());
+        return ReloadingValue.from(
+                List.of(security.certificate(), security.privateKey(), security.authority()), pems -> {
+                    X509Certificate[] chain = Pem.certificates(pems.get(0)).toArray(X509Certificate[]::new);
+                    TlsMaterial material = new TlsMaterial(
+                            Pem.keysOf(chain, pems.get(1)),
+                            Pem.trustIn(pems.get(2)),
+                            chain[0].getNotAfter().toInstant());
+                    material.requireNode(chain, self);
+                    return material;
+                });
+    }
+
+    /** Being signed is not enough: an authority may also serve other clusters, or a whole company. */
+    public void requireNode(Certificate[] shown, String nodeUri) throws CertificateException {
+        X509Certificate[] chain = Arrays.copyOf(shown, shown.length, X509Certificate[].class);
+        authority.checkClientTrusted(chain, chain[0].getPublicKey().getAlgorithm());
+        Collection<List<?>> names = chain[0].getSubjectAlternativeNames();
+        if (names == null || !names.contains(List.of(URI_NAME, nodeUri))) {
+            throw new CertificateException("expected a certificate for " + nodeUri + "; found one for " + names);
+        }
+    }
+}

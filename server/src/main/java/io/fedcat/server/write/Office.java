@@ -1,4 +1,0 @@
-package io.fedcat.server.write;
-
-/** What a voter does writes with while it leads. */
-public record Office(Proposer proposer, Membership membership) {}

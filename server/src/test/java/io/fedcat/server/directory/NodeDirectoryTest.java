@@ -1,0 +1,80 @@
+package io.fedcat.server.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fedcat.model.cluster.Member;
+import io.fedcat.model.cluster.NodeConfig;
+import io.fedcat.model.cluster.NodeStatus;
+import io.fedcat.model.codec.Json;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.server.peer.MessageType;
+import io.fedcat.server.peer.Network;
+import io.netty.util.concurrent.GlobalEventExecutor;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class NodeDirectoryTest {
+    private static final List<Member> VOTERS =
+            Stream.of("a", "b", "c", "d", "e").map(NodeDirectoryTest::member).toList();
+
+    private final Map<Member, NodeDirectory> rosters = new HashMap<>();
+
+    @Test
+    void aReplicaIsOfferedOnlyTheVotersThatItReaches() {
+        for (Member voter : VOTERS) {
+            rosters.put(voter, NodeDirectory.ofVoter(config(voter), reaching(voter, VOTERS), () -> VOTERS));
+        }
+        rosters.values().forEach(voter -> voter.announce(NodeStatus.Role.FOLLOWER));
+        Member self = member("replica");
+        List<Member> reached = VOTERS.subList(3, 5);
+        NodeDirectory replica = NodeDirectory.ofReplica(config(self), reaching(self, reached));
+
+        replica.announce(NodeStatus.Role.CATCHING_UP).join();
+
+        assertThat(replica.voters()).isEqualTo(VOTERS);
+        assertThat(replica.present().stream().filter(NodeAnnouncement::canFeed).map(NodeAnnouncement::member))
+                .containsExactlyElementsOf(reached);
+    }
+
+    private Network reaching(Member self, List<Member> reached) {
+        return new Network() {
+            @Override
+            public CompletableFuture<byte[]> call(Member peer, MessageType verb, byte[] request, long timeoutMs) {
+                NodeDirectory nodeDirectory = rosters.get(peer);
+                return nodeDirectory != null && reached.contains(peer)
+                        ? nodeDirectory.answer(self, request)
+                        : CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.exception("it is cut off"));
+            }
+
+            @Override
+            public ScheduledExecutorService loop() {
+                return GlobalEventExecutor.INSTANCE;
+            }
+        };
+    }
+
+    private static NodeConfig config(Member self) {
+        return Json.read(
+                Json.write(Map.of(
+                        "cluster",
+                        "test",
+                        "member",
+                        self,
+                        "peers",
+                        VOTERS,
+                        "data_dir",
+                        "unused",
+                        "replica",
+                        !VOTERS.contains(self))),
+                NodeConfig.class);
+    }
+
+    private static Member member(String name) {
+        return Member.parse(name + "@127.0.0.1:1:2");
+    }
+}

@@ -1,0 +1,96 @@
+package io.fedcat.server.election;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fedcat.model.cluster.Member;
+import io.fedcat.model.cluster.NodeConfig;
+import io.fedcat.model.cluster.NodeStatus;
+import io.fedcat.model.codec.Json;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.server.peer.MessageType;
+import io.fedcat.server.peer.Network;
+import io.fedcat.server.rejoin.RejoinGate;
+import io.fedcat.server.rejoin.Witness;
+import io.fedcat.server.storage.DiskState;
+import io.fedcat.server.storage.GenerationStore;
+import io.fedcat.server.storage.Position;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The test plays the other voters and the Raft library, on a loop whose clock stands still until it is moved. */
+class LeaderFailureDetectorTest implements Network, Candidacy {
+    private static final Member DEAD = Member.parse("a@localhost:1:2");
+    private static final Member ALLY = Member.parse("b@localhost:3:4");
+    private static final Member SELF = Member.parse("c@localhost:5:6");
+    private static final long TERM = 2;
+    private static final long LOOK_MS = 10;
+
+    private final EmbeddedChannel loop = new EmbeddedChannel();
+    private boolean stood;
+
+    @Test
+    void aLeaderThatDiesBeforeItsFirstLookIsNotWaitedFor(@TempDir Path directory) throws IOException {
+        try (Witness witness = Witness.at(directory.resolve("witness"))) {
+            DiskState disk =
+                    new DiskState(List.of(DEAD, ALLY, SELF), new RejoinGate(witness, GenerationStore.in(directory)));
+            disk.termStored(TERM);
+            NodeConfig config = Json.read(
+                    Json.write(Map.of("cluster", "test", "member", SELF, "data_dir", "unused")), NodeConfig.class);
+            loop.freezeTime();
+            new LeaderFailureDetector(config, this, disk, this).start();
+
+            for (int look = 0; look < 3; look++) {
+                loop.advanceTimeBy(LOOK_MS, MILLISECONDS);
+                loop.runPendingTasks();
+            }
+
+            assertThat(stood).isTrue();
+        }
+    }
+
+    @Override
+    public CompletableFuture<byte[]> call(Member peer, MessageType verb, byte[] request, long timeoutMs) {
+        return peer.equals(DEAD)
+                ? CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.exception("it closed the connection"))
+                : CompletableFuture.completedFuture(
+                        new LeaderProbeReply(peer.name(), TERM, LeaderProbeReply.Mood.DOUBTS, Position.NONE).encode());
+    }
+
+    @Override
+    public ScheduledExecutorService loop() {
+        return loop.eventLoop();
+    }
+
+    @Override
+    public NodeStatus.Role role() {
+        return NodeStatus.Role.FOLLOWER;
+    }
+
+    @Override
+    public boolean isLedBy(Member voter, long term) {
+        return voter.equals(DEAD);
+    }
+
+    @Override
+    public boolean isReplaying(long lastIndex) {
+        return false;
+    }
+
+    @Override
+    public boolean isFit() {
+        return true;
+    }
+
+    @Override
+    public void stand(long term) {
+        stood = true;
+    }
+}

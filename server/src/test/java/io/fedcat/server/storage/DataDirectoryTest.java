@@ -1,0 +1,56 @@
+package io.fedcat.server.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fedcat.model.cluster.Member;
+import io.fedcat.model.cluster.NodeConfig;
+import io.fedcat.model.codec.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataDirectoryTest {
+    @Test
+    void noFlippedBitChangesWhoANodeTakesForTheFounders(@TempDir Path directory) throws IOException {
+        List<Member> founders = List.of(Member.parse("n1@a:1:2"), Member.parse("n2@b:1:2"));
+        NodeConfig config = Json.read(
+                Json.write(Map.of(
+                        "cluster",
+                        "c",
+                        "member",
+                        founders.get(0),
+                        "peers",
+                        founders,
+                        "data_dir",
+                        directory.toString())),
+                NodeConfig.class);
+        DataDirectory.found(config);
+        assertThat(believed(config)).contains(founders);
+
+        Path file = directory.resolve("identity.json");
+        byte[] sound = Files.readAllBytes(file);
+        for (int bit = 0; bit < Byte.SIZE * sound.length; bit++) {
+            byte[] damaged = sound.clone();
+            damaged[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+            Files.write(file, damaged);
+
+            assertThat(believed(config).orElse(founders))
+                    .as("with bit %d flipped", bit)
+                    .isEqualTo(founders);
+        }
+    }
+
+    /** Empty if the node would not start. */
+    private static Optional<List<Member>> believed(NodeConfig config) {
+        try (DataDirectory directory = DataDirectory.open(config)) {
+            return Optional.of(directory.founders());
+        } catch (IOException noticed) {
+            return Optional.empty();
+        }
+    }
+}

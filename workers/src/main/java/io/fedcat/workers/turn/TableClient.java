@@ -1,0 +1,65 @@
+package io.fedcat.workers.turn;
+
+import static io.fedcat.client.Blocking.await;
+
+import io.fedcat.model.claim.Claim;
+import io.fedcat.model.claim.ClaimKind;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.request.Outcome;
+import io.fedcat.model.request.Receipt;
+import io.fedcat.model.request.Request;
+import io.fedcat.model.request.RequestId;
+import io.fedcat.model.retention.Retention;
+import io.fedcat.model.table.Table;
+import io.fedcat.workers.WorkerContext;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** The catalog as a worker uses it: one table, and calls that block. They throw {@link CatalogException}. */
+public final class TableClient {
+    private final WorkerContext context;
+
+    public TableClient(WorkerContext context) {
+        this.context = context;
+    }
+
+    /** The table as of now. */
+    public Table table() {
+        return await(context.client().cut(context.table())).table();
+    }
+
+    public Optional<Table> tableUnlessDropped() {
+        try {
+            return Optional.of(table());
+        } catch (CatalogException e) {
+            if (e.code() != ErrorCode.UNKNOWN_TABLE) {
+                throw e;
+            }
+            return Optional.empty();
+        }
+    }
+
+    public List<Claim> claims(String source, ClaimKind kind) {
+        return await(context.client().claims(context.table())).claims().stream()
+                .filter(claim -> claim.source().equals(source) && claim.kind() == kind)
+                .toList();
+    }
+
+    public Retention retention() {
+        return await(context.client().retention(context.table()));
+    }
+
+    /** Sends a request, always under one id, until it is saved or refused or patience runs out. */
+    <R extends Receipt> Outcome<R> settle(Request<R> request, Consumer<Outcome.Unknown<R>> onRetry) {
+        Patience patience = new Patience(context.patience());
+        RequestId id = await(context.client().newRequestId());
+        Outcome<R> outcome = await(context.client().submitNew(id, request));
+        while (outcome instanceof Outcome.Unknown<R> unknown && !unknown.forgotten() && patience.pause()) {
+            onRetry.accept(unknown);
+            outcome = await(context.client().submit(id, request));
+        }
+        return outcome;
+    }
+}
