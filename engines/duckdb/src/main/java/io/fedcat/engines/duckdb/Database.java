@@ -8,7 +8,10 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.Properties;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Matcher;
@@ -29,6 +32,7 @@ final class Database implements AutoCloseable {
 
     private final Connection connection;
     private final AtomicReference<@Nullable RuntimeException> scanFailure = new AtomicReference<>();
+    private final Set<String> allowedFiles = new HashSet<>();
 
     private Database(Connection connection) {
         this.connection = connection;
@@ -65,6 +69,21 @@ final class Database implements AutoCloseable {
         } catch (SQLException e) {
             throw explain(e);
         }
+    }
+
+    /** Names files that a view reads, so that {@link #confine} leaves them within reach. */
+    void allowFiles(String... paths) {
+        Collections.addAll(allowedFiles, paths);
+    }
+
+    /** Denies DuckDB all files but the allowed ones and its own temporary directory. Nothing can undo this. */
+    void confine(Sandbox sandbox) {
+        if (!allowedFiles.isEmpty()) {
+            setVariable("allowed_files", String.join("\0", allowedFiles));
+            execute("SET allowed_paths = string_split(getvariable('allowed_files'), chr(0))");
+        }
+        execute("SET max_temp_directory_size = '%sMiB'; SET enable_external_access = false"
+                .formatted(sandbox.maxSpillMib()));
     }
 
     void setVariable(String name, String value) {

@@ -61,6 +61,9 @@ record ListedFiles(TableScan scan, Source source, List<Split.OfFile> files, bool
         database.setVariable(
                 variable,
                 files.stream().map(split -> literally(split.file().path())).collect(joining("\0")));
+        // DuckDB checks a pattern, and then the file that matches it.
+        files.forEach(split ->
+                database.allowFiles(split.file().path(), literally(split.file().path())));
         Projection mapping = Projection.all(scan.table(), source);
         String schema = IntStream.range(0, mapping.size())
                 .mapToObj(

@@ -14,12 +14,17 @@ import java.util.regex.Pattern;
  * @param tables the catalog's tables that it names, each once
  * @param readsRows false for an EXPLAIN without ANALYZE
  * @param keepsOrder whether its author may expect an order of rows. The rows of a table have none.
+ * @param tree the syntax tree of {@code select}
  */
-record ParsedQuery(String select, List<TableName> tables, boolean readsRows, boolean keepsOrder) {
+record ParsedQuery(String select, List<TableName> tables, boolean readsRows, boolean keepsOrder, JsonNode tree) {
     private static final Pattern EXPLAIN = Pattern.compile("(?i)^\\s*EXPLAIN(\\s+ANALYZE)?\\b");
-    private static final Set<String> DUCKDB_SCHEMAS = Set.of("", "information_schema", "pg_catalog");
+    static final Set<String> DUCKDB_SCHEMAS = Set.of("", "information_schema", "pg_catalog");
 
     static ParsedQuery parse(Database database, String sql) {
+        if (sql.indexOf('\0') >= 0) {
+            // Some of DuckDB's interfaces would end the text there, and others would not.
+            throw new QueryException("expected SQL; found a NUL character. In a string, write chr(0)");
+        }
         Matcher explain = EXPLAIN.matcher(sql);
         boolean readsRows = !explain.find() || explain.group(1) != null;
         String select = explain.replaceFirst("");
@@ -45,7 +50,7 @@ record ParsedQuery(String select, List<TableName> tables, boolean readsRows, boo
         boolean keepsOrder = tables.isEmpty()
                 || !Trees.nodesOfType(parsed, "ORDER_MODIFIER").isEmpty()
                 || !Trees.nodesOfType(parsed, "SET_OPERATION_NODE").isEmpty();
-        return new ParsedQuery(select, tables, readsRows, keepsOrder);
+        return new ParsedQuery(select, tables, readsRows, keepsOrder, parsed);
     }
 
     private static TableName nameOf(JsonNode table) {

@@ -138,7 +138,7 @@ public final class QueryResult implements AutoCloseable {
         }
     }
 
-    private static List<ResultColumn> columnsOf(ResultSetMetaData described) throws SQLException {
+    static List<ResultColumn> columnsOf(ResultSetMetaData described) throws SQLException {
         List<ResultColumn> columns = new ArrayList<>();
         for (int column = 1; column <= described.getColumnCount(); column++) {
             columns.add(new ResultColumn(described.getColumnLabel(column), described.getColumnTypeName(column)));

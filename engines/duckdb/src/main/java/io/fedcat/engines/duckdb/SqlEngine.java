@@ -3,9 +3,12 @@ package io.fedcat.engines.duckdb;
 import io.fedcat.engines.splits.CutSource;
 import io.fedcat.engines.splits.HeldCut;
 import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
 import java.sql.PreparedStatement;
+import java.sql.SQLException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers SQL queries over federated tables. It is safe for any number of threads.
@@ -16,14 +19,21 @@ import java.util.List;
 public final class SqlEngine {
     private final Stores stores;
     private final SqlOptions options;
+    private final @Nullable Sandbox sandbox;
 
     public SqlEngine(Stores stores) {
         this(stores, SqlOptions.forThisMachine());
     }
 
     public SqlEngine(Stores stores, SqlOptions options) {
+        this(stores, options, null);
+    }
+
+    /** @param sandbox null if queries may do all that this process may, such as reading its files */
+    public SqlEngine(Stores stores, SqlOptions options, @Nullable Sandbox sandbox) {
         this.stores = stores;
         this.options = options;
+        this.sandbox = sandbox;
     }
 
     /**
@@ -38,7 +48,7 @@ public final class SqlEngine {
         Database database = Database.open(options);
         HeldCut held = null;
         try {
-            ParsedQuery query = ParsedQuery.parse(database, sql);
+            ParsedQuery query = parse(database, sql);
             if (!query.keepsOrder()) {
                 // To keep the order in which they were read, DuckDB would pull all the splits through one thread.
                 database.execute("SET preserve_insertion_order = false");
@@ -48,6 +58,7 @@ public final class SqlEngine {
                     ? List.of()
                     : query.tables().stream().map(held.cut()::table).toList();
             List<TableView> views = define(database, query, tables);
+            confine(database);
             return new QueryResult(
                     database,
                     database.prepare(sql),
@@ -60,6 +71,53 @@ public final class SqlEngine {
                 held.close();
             }
             throw e;
+        }
+    }
+
+    /** Finds a query's columns and parameters under the schemas of a cut. It opens no store, and throws as {@link #query} does. */
+    public Description describe(String sql, CutSource cuts) {
+        try (Database database = Database.open(options)) {
+            confine(database);
+            List<TableName> names = parse(database, sql).tables();
+            if (!names.isEmpty()) {
+                try (HeldCut held = cuts.take(names)) {
+                    names.forEach(name -> database.execute("CREATE SCHEMA IF NOT EXISTS %s; CREATE VIEW %s AS %s"
+                            .formatted(
+                                    Sql.name(name.namespace()),
+                                    Sql.name(name),
+                                    TableView.noRows(held.cut().table(name)))));
+                }
+            }
+            try {
+                return Description.of(database.prepare(sql));
+            } catch (SQLException e) {
+                throw database.explain(e);
+            }
+        }
+    }
+
+    /**
+     * The text of a query with a constant in the place of each of its parameters.
+     *
+     * @param constants a SQL expression for each parameter, in order
+     */
+    public String withParameters(String sql, List<String> constants) {
+        try (Database database = Database.open(options)) {
+            return Placeholders.fill(sql, parse(database, sql), constants);
+        }
+    }
+
+    private ParsedQuery parse(Database database, String sql) {
+        ParsedQuery query = ParsedQuery.parse(database, sql);
+        if (sandbox != null) {
+            UntrustedSql.check(query.tree());
+        }
+        return query;
+    }
+
+    private void confine(Database database) {
+        if (sandbox != null) {
+            database.confine(sandbox);
         }
     }
 

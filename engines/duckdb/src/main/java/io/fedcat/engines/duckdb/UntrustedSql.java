@@ -1,0 +1,128 @@
+package io.fedcat.engines.duckdb;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Checks the syntax tree of a query in the {@link Sandbox}. Whatever can produce rows must be on a list of what is allowed, so
+ * a feature that a later DuckDB adds is refused until somebody has reviewed it.
+ */
+final class UntrustedSql {
+    /** A WITH clause may also hold a COPY, an INSERT or a DELETE, and the whole still parses as a SELECT. */
+    private static final Set<String> QUERY_NODES =
+            Set.of("SELECT_NODE", "SET_OPERATION_NODE", "RECURSIVE_CTE_NODE", "CTE_NODE");
+
+    private static final Set<String> PLAIN_TABLE_REFERENCES =
+            Set.of("EMPTY", "JOIN", "SUBQUERY", "EXPRESSION_LIST", "PIVOT");
+
+    /** These compute their rows from their arguments alone. */
+    private static final Set<String> TABLE_FUNCTIONS =
+            new TreeSet<>(Set.of("generate_series", "json_each", "json_tree", "range", "unnest"));
+
+    /** These plan other SQL, show or change the engine's state, or trust a value to be one of the engine's own structures. */
+    private static final Set<String> REFUSED_FUNCTIONS = Set.of(
+            "json_serialize_plan",
+            "json_deserialize_sql",
+            "current_setting",
+            "getvariable",
+            "pg_get_viewdef",
+            "write_log",
+            "combine",
+            "combine_aggr",
+            "finalize",
+            "to_aggregate_state");
+
+    private UntrustedSql() {}
+
+    /** @throws QueryException if the query could reach anything but the catalog's tables */
+    static void check(JsonNode tree) {
+        check(tree, Set.of());
+    }
+
+    /** @param outer the common table expressions that are in scope, in lower case */
+    private static void check(JsonNode node, Set<String> outer) {
+        String type = node.path("type").asText();
+        if (type.endsWith("_NODE")) {
+            checkQuery(node, type, outer);
+            return;
+        }
+        if (node.has("function_name")) {
+            checkFunction(lowerCase(node.path("function_name")));
+        } else if (node.has("query_location") && !node.has("class")) {
+            checkTableReference(node, type, outer);
+        }
+        node.forEach(child -> check(child, outer));
+    }
+
+    /** An unqualified name that no WITH clause defines at that place would be taken for a file, or for a view of DuckDB's own. */
+    private static void checkQuery(JsonNode query, String type, Set<String> outer) {
+        if (!QUERY_NODES.contains(type)) {
+            throw new QueryException("expected only SELECTs; found another statement inside the query");
+        }
+        Set<String> visible = new HashSet<>(outer);
+        for (JsonNode definition : query.path("cte_map").path("map")) {
+            check(definition.path("value"), visible);
+            visible.add(lowerCase(definition.path("key")));
+        }
+        Set<String> withItself = new HashSet<>(visible);
+        if (type.equals("RECURSIVE_CTE_NODE")) {
+            withItself.add(lowerCase(query.path("cte_name")));
+        }
+        query.forEachEntry((field, child) -> {
+            if (!field.equals("cte_map")) {
+                check(child, field.equals("right") ? withItself : visible);
+            }
+        });
+    }
+
+    private static void checkTableReference(JsonNode reference, String type, Set<String> visible) {
+        switch (type) {
+            case "BASE_TABLE" -> checkTableName(reference, visible);
+            case "TABLE_FUNCTION" -> {
+                String name = lowerCase(reference.path("function").path("function_name"));
+                if (!TABLE_FUNCTIONS.contains(name)) {
+                    throw new QueryException("the table function %s is not allowed on a server, where only %s are"
+                            .formatted(name, String.join(", ", TABLE_FUNCTIONS)));
+                }
+            }
+            case "SHOW_REF" -> {
+                if (!reference.has("query")) {
+                    throw new QueryException("expected SHOW TABLES, or DESCRIBE with a table as namespace.name");
+                }
+            }
+            default -> {
+                if (!PLAIN_TABLE_REFERENCES.contains(type)) {
+                    throw new QueryException("a FROM clause of the kind %s is not allowed on a server".formatted(type));
+                }
+            }
+        }
+    }
+
+    private static void checkTableName(JsonNode table, Set<String> visible) {
+        int parts = table.path("qualified_name").path("path").size();
+        String namespace = table.path("schema_name").asText();
+        boolean ofTheCatalog = parts == 2 && !ParsedQuery.DUCKDB_SCHEMAS.contains(namespace);
+        if (!ofTheCatalog && !(parts == 1 && visible.contains(lowerCase(table.path("table_name"))))) {
+            throw new QueryException(
+                    "expected one of the catalog's tables as namespace.name; found '%s'. SHOW TABLES lists them"
+                            .formatted(table.path("table_name").asText()));
+        }
+    }
+
+    private static void checkFunction(String name) {
+        if (REFUSED_FUNCTIONS.contains(name) || name.startsWith("__internal")) {
+            throw new QueryException("the function %s is not allowed on a server".formatted(name));
+        }
+    }
+
+    /** As DuckDB folds names: only the letters of ASCII. Java would also fold the Kelvin sign into a k. */
+    private static String lowerCase(JsonNode name) {
+        return name.asText()
+                .chars()
+                .map(letter -> letter < 128 ? Character.toLowerCase(letter) : letter)
+                .collect(StringBuilder::new, (text, letter) -> text.append((char) letter), StringBuilder::append)
+                .toString();
+    }
+}

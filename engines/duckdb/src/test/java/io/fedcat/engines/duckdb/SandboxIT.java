@@ -1,0 +1,166 @@
+package io.fedcat.engines.duckdb;
+
+import static io.fedcat.engines.duckdb.TestCatalog.row;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fedcat.engines.duckdb.QueryResult.ResultColumn;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A query in the sandbox reads the tables of its cut, and nothing else. */
+@Timeout(120)
+@SuppressWarnings("NullAway.Init") // JUnit fills the fields.
+class SandboxIT {
+    @RegisterExtension
+    static final TestCatalog CATALOG = new TestCatalog();
+
+    private static final Sandbox SANDBOX = new Sandbox(1024);
+
+    @TempDir
+    static Path dir;
+
+    static TestTable table;
+
+    @BeforeAll
+    static void fill() throws IOException {
+        Files.writeString(dir.resolve("secret.csv"), "password\nhunter2\n");
+        table = CATALOG.create("t.open", "note string");
+        table.put(TestTable.FILES, 0, 10, id -> Map.of("note", "filed"));
+        table.put(TestTable.ROWS, 10, 20, id -> Map.of("note", "stored"));
+        table.put(TestTable.LOG, 20, 30, id -> Map.of("note", "logged"));
+    }
+
+    /** Each of these works outside the sandbox, which shows that the sandbox is what stops it. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "FROM read_text('DIR/secret.csv')",
+                "FROM system.main.\"READ_TEXT\"('DIR/secret.csv')",
+                "FROM 'DIR/secret.csv'",
+                "DESCRIBE 'DIR/secret.csv'",
+                "SUMMARIZE 'DIR/secret.csv'",
+                "EXPLAIN ANALYZE FROM 'DIR/secret.csv'",
+                "FROM glob('DIR/*')",
+                "FROM query('FROM ''DIR/secret.csv''')",
+                "FROM query_table('duckdb_views')",
+                "FROM histogram('DIR/secret.csv', password)",
+                "FROM json_execute_serialized_sql(json_serialize_sql('FROM ''DIR/secret.csv'''))",
+                "SELECT json_serialize_plan('FROM ''DIR/secret.csv''')",
+                "SELECT ('FROM ''DIR/secret.csv''').JSON_SERIALIZE_PLAN()",
+                "SELECT list_transform(['FROM ''DIR/secret.csv'''], lambda q: json_serialize_plan(q))",
+                "FROM unnest((SELECT list(password) FROM 'DIR/secret.csv'))",
+                "FROM t.open ORDER BY (FROM 'DIR/secret.csv') LIMIT (SELECT count(*) FROM 'DIR/secret.csv')",
+                "VALUES ((FROM 'DIR/secret.csv'))",
+                "PIVOT 'DIR/secret.csv' ON password IN ('hunter2') USING count(*)",
+                "FROM (WITH \"DIR/secret.csv\" AS (SELECT 1) SELECT 1), \"DIR/secret.csv\"",
+                "WITH \"DIR/secret.csv\" AS (FROM \"DIR/secret.csv\") FROM \"DIR/secret.csv\"",
+                "WITH RECURSIVE pg_settings AS (SELECT name FROM pg_settings UNION SELECT 'x') FROM pg_settings",
+                "FROM read_parquet('FILE')",
+                "FROM parquet_metadata('FILE')",
+                "FROM duckdb_settings()",
+                "FROM duckdb_variables(), t.open",
+                "FROM duckdb_views",
+                "FROM pg_catalog.pg_settings",
+                "FROM enable_logging()",
+                "SHOW DATABASES",
+                "SELECT current_setting('temp_directory')",
+                "SELECT getvariable('allowed_files') FROM t.open"
+            })
+    void refusesEveryOtherWayToData(String attack) {
+        String sql = attack.replace("DIR", dir.toString())
+                .replace("'FILE'", Sql.string(table.files().get(0).toString().replace("[", "[[]")));
+
+        assertThatThrownBy(() -> query(sql))
+                .isInstanceOf(QueryException.class)
+                .hasMessageNotContaining("Permission Error");
+        CATALOG.query(sql);
+    }
+
+    @Test
+    void refusesAStatementInsideAQuery() {
+        String sql = "WITH x AS (COPY (SELECT 1) TO '%s/written.csv') FROM x".formatted(dir);
+
+        assertThatThrownBy(() -> query(sql)).hasMessageContaining("expected only SELECTs");
+        assertThatThrownBy(() -> engine().describe(sql, CATALOG.newest()))
+                .hasMessageContaining("expected only SELECTs");
+        assertThat(dir.resolve("written.csv")).doesNotExist();
+    }
+
+    /** The second layer, which matters only if the first has missed something. */
+    @Test
+    void duckDbItselfReachesOnlyTheAllowedFiles() throws IOException {
+        Path allowed = Files.writeString(dir.resolve("allowed.csv"), "a\nb\n");
+        try (Database database = Database.open(SqlOptions.forThreads(1))) {
+            database.allowFiles(allowed.toString());
+            database.confine(SANDBOX);
+
+            assertThat(database.text("SELECT content FROM read_text('%s')".formatted(allowed)))
+                    .isEqualTo("a\nb\n");
+            assertThatThrownBy(() -> database.text("FROM read_text('%s/secret.csv')".formatted(dir)))
+                    .hasMessageContaining("Permission Error");
+        }
+    }
+
+    @Test
+    void aQueryRunsConfined() {
+        assertThatThrownBy(() -> new SqlEngine(CATALOG.stores(), new SqlOptions(1, 32), new Sandbox(1))
+                        .query("SELECT md5(range::varchar) FROM range(1500000) ORDER BY 1", CATALOG.newest())
+                        .toList())
+                .hasMessageContaining("max_temp_directory_size");
+        assertThat(new SqlEngine(CATALOG.stores(), new SqlOptions(1, 32), SANDBOX)
+                        .query(
+                                "SELECT max(n) FROM (SELECT row_number() OVER (ORDER BY md5(range::varchar)) n FROM range(1500000))",
+                                CATALOG.newest())
+                        .toList())
+                .containsExactly(row(1_500_000L));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT note, count(*) FROM t.open GROUP BY ALL ORDER BY ALL",
+                "WITH A AS (FROM t.open), b AS (FROM a) SELECT (SELECT count(*) FROM b) FROM A LIMIT 1",
+                "WITH RECURSIVE up(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM up WHERE n < 3) FROM up",
+                "WITH a AS (SELECT 1) FROM a UNION ALL FROM a",
+                "FROM range(2), unnest([1]), (VALUES (3)) ORDER BY ALL",
+                "PIVOT t.open ON note IN ('filed', 'logged') USING sum(id)",
+                "SELECT sum(id) OVER (ORDER BY id), 1::decimal(4, 2), {'type': 'X_NODE'} FROM t.open ORDER BY id",
+                "DESCRIBE t.open"
+            })
+    void ordinaryQueriesGiveTheSameAnswers(String sql) {
+        assertThat(query(sql)).isNotEmpty().isEqualTo(CATALOG.query(sql));
+    }
+
+    @Test
+    void describesAQueryAndFillsInItsParameters() {
+        String sql = "SELECT 'é?' AS mark, id /* ? */ FROM t.open WHERE id > ? AND note = ? ORDER BY id";
+
+        Description description = engine().describe(sql, CATALOG.newest());
+
+        assertThat(description.columns())
+                .containsExactly(new ResultColumn("mark", "VARCHAR"), new ResultColumn("id", "BIGINT"));
+        assertThat(description.parameterTypes()).containsExactly("BIGINT", "VARCHAR");
+        assertThat(query(engine().withParameters(sql, List.of("8", "'filed'")))).containsExactly(row("é?", 9L));
+        assertThatThrownBy(() -> engine().withParameters(sql, List.of("8"))).hasMessageContaining("found 1 values");
+    }
+
+    private static SqlEngine engine() {
+        return new SqlEngine(CATALOG.stores(), SqlOptions.forThreads(2), SANDBOX);
+    }
+
+    private static List<List<@Nullable Object>> query(String sql) {
+        return engine().query(sql, CATALOG.newest()).toList();
+    }
+}
