@@ -35,6 +35,7 @@
     <module>local</module>
     <module>workers</module>
     <module>harness/torture</module>
+    <module>harness/queries</module>
     <module>demo</module>
     <module>cli</module>
     <module>acceptance</module>

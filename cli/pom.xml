@@ -35,6 +35,11 @@
     </dependency>
     <dependency>
       <groupId>io.fedcat</groupId>
+      <artifactId>fedcat-bench-queries</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.fedcat</groupId>
       <artifactId>fedcat-torture</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -37,6 +37,7 @@ import io.fedcat.cli.writer.CommitCommand;
 import io.fedcat.cli.writer.PinCommand;
 import io.fedcat.harness.bench.BenchCommand;
 import io.fedcat.harness.bench.GeneratorCommand;
+import io.fedcat.harness.queries.BenchQueriesCommand;
 import io.fedcat.harness.torture.TortureCommand;
 import io.fedcat.model.ProcessDefaults;
 import java.io.PrintWriter;
@@ -95,6 +96,7 @@ public final class Fedcat {
             BackupCommand.class,
             BenchCommand.class,
             GeneratorCommand.class,
+            BenchQueriesCommand.class,
             TortureCommand.class);
 
     @Mixin(name = Connection.MIXIN)
