@@ -54,6 +54,7 @@
 
     <!-- Versions that several modules name. -->
     <assertj.version>3.27.7</assertj.version>
+    <caffeine.version>3.2.4</caffeine.version>
     <iceberg.version>1.12.0</iceberg.version>
     <snappy.version>1.1.10.12</snappy.version>
     <trino.version>483</trino.version>

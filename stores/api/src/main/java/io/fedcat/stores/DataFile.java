@@ -2,6 +2,7 @@ package io.fedcat.stores;
 
 import io.fedcat.model.schema.ColumnType;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A Parquet file of a file store. Its columns go by field id, which is a mapping's field name read as a number. A field
@@ -10,7 +11,7 @@ import java.util.Map;
  * @param path absolute: a plain path on the local disk, or else a URL
  * @param ranges by column id. A column that has none may hold any value.
  */
-public record DataFile(String path, long rows, long bytes, Map<Integer, Range> ranges) {
+public record DataFile(String path, long rows, long bytes, Map<Integer, Range> ranges) implements ColumnRanges {
     /** The field ids that keep each row's {@link io.fedcat.stores.row.Origin}. Attached files lack them. */
     public static final int ORIGIN_SOURCE = 2_000_000_001;
 
@@ -33,5 +34,10 @@ public record DataFile(String path, long rows, long bytes, Map<Integer, Range> r
 
     public DataFile {
         ranges = Map.copyOf(ranges);
+    }
+
+    @Override
+    public @Nullable Range rangeOf(int columnId) {
+        return ranges.get(columnId);
     }
 }

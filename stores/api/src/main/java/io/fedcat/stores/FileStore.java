@@ -10,6 +10,7 @@ import io.fedcat.stores.row.RowReader;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -40,6 +41,12 @@ public interface FileStore extends Store {
     default Stream<DataFile> list(FileBounds bounds, Projection columns) {
         return list(bounds, columns, columns);
     }
+
+    /**
+     * Lists the files that may match a filter, in the order of {@link #list}. It remembers the manifests that it has decoded, so it is
+     * far quicker, but does not notice that one of them has been lost or damaged since.
+     */
+    Stream<DataFile> plan(FileBounds bounds, Projection columns, Projection read, Predicate<ColumnRanges> mayMatch);
 
     /** Checks one file, and streams its rows. */
     RowReader read(DataFile file, Projection columns);

@@ -30,7 +30,7 @@ record ListedFiles(TableScan scan, Source source, List<Split.OfFile> files, bool
         if (most == 0) {
             return new ListedFiles(scan, source, List.of(), false);
         }
-        try (Stream<Split> splits = scan.splits(stores, source)) {
+        try (Stream<Split> splits = scan.fileSplitsThroughCache(stores, source)) {
             List<Split.OfFile> seen =
                     splits.limit(most + 1).map(Split.OfFile.class::cast).toList();
             List<Split.OfFile> files = seen.stream()
@@ -43,7 +43,9 @@ record ListedFiles(TableScan scan, Source source, List<Split.OfFile> files, bool
 
     /** Lists the other files, anew for each call. */
     Stream<Split> rest(Stores stores) {
-        return all ? Stream.empty() : scan.splits(stores, source).skip(files.size());
+        return all
+                ? Stream.empty()
+                : scan.fileSplitsThroughCache(stores, source).skip(files.size());
     }
 
     /** Checks the columns that the scan reads, on all cores. */

@@ -1,9 +1,9 @@
 package io.fedcat.engines.splits;
 
 import io.fedcat.model.schema.Column;
+import io.fedcat.stores.ColumnRanges;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.row.Values;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -17,7 +17,7 @@ public sealed interface Filter {
     Filter ANY_ROW = new And(List.of());
 
     /** False only if no row of the file can pass. */
-    boolean mayMatch(DataFile file);
+    boolean mayMatch(ColumnRanges file);
 
     /** The columns that it looks at. */
     Stream<Column> columns();
@@ -44,8 +44,14 @@ public sealed interface Filter {
         }
 
         @Override
-        public boolean mayMatch(DataFile file) {
-            return parts.stream().allMatch(part -> part.mayMatch(file));
+        public boolean mayMatch(ColumnRanges file) {
+            // It runs for every file of a table, where a stream would take most of a query's planning time.
+            for (Filter part : parts) {
+                if (!part.mayMatch(file)) {
+                    return false;
+                }
+            }
+            return true;
         }
 
         @Override
@@ -65,8 +71,13 @@ public sealed interface Filter {
         }
 
         @Override
-        public boolean mayMatch(DataFile file) {
-            return parts.stream().anyMatch(part -> part.mayMatch(file));
+        public boolean mayMatch(ColumnRanges file) {
+            for (Filter part : parts) {
+                if (part.mayMatch(file)) {
+                    return true;
+                }
+            }
+            return false;
         }
 
         @Override
@@ -95,8 +106,8 @@ public sealed interface Filter {
      */
     record Compare(Column column, Operator operator, Object value) implements Filter {
         @Override
-        public boolean mayMatch(DataFile file) {
-            DataFile.Range range = file.ranges().get(column.id());
+        public boolean mayMatch(ColumnRanges file) {
+            DataFile.Range range = file.rangeOf(column.id());
             if (range == null || !DataFile.Range.canRuleOut(column.type())) {
                 return true;
             }
@@ -121,13 +132,19 @@ public sealed interface Filter {
 
         @SuppressWarnings("unchecked") // Both are of the column's class.
         private int compare(Object bound) {
-            if (bound instanceof String text) {
-                // String.compareTo goes by UTF-16 units, which puts some characters in another order.
-                return Arrays.compare(
-                        text.codePoints().toArray(),
-                        ((String) value).codePoints().toArray());
+            return bound instanceof String text
+                    ? byCodePoint(text, (String) value)
+                    : ((Comparable<Object>) bound).compareTo(value);
+        }
+
+        /** String.compareTo goes by UTF-16 units, which puts some characters in another order. */
+        private static int byCodePoint(String left, String right) {
+            for (int i = 0; i < Math.min(left.length(), right.length()); i++) {
+                if (left.codePointAt(i) != right.codePointAt(i)) {
+                    return Integer.compare(left.codePointAt(i), right.codePointAt(i));
+                }
             }
-            return ((Comparable<Object>) bound).compareTo(value);
+            return Integer.compare(left.length(), right.length());
         }
     }
 }

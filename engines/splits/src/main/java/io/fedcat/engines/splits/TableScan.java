@@ -9,6 +9,7 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.FileBytes;
+import io.fedcat.stores.FileStore;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.cache.CacheDirectory;
 import io.fedcat.stores.cache.Cover;
@@ -82,15 +83,20 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
 
     /** The splits of one source, listed lazily. A source that shows no rows is not even opened. Close the stream. */
     public Stream<Split> splits(Stores stores, Source source) {
-        return source.kind() == SourceKind.FILES ? fileSplits(stores, source) : laneSplits(source);
+        return source.kind() == SourceKind.FILES ? fileSplits(stores, source, false) : laneSplits(source);
     }
 
     /** The same rows as {@link #splits(Stores)} has, but from the table's cache as far as that has them. Close the stream. */
     public Stream<Split> splitsThroughCache(Stores stores) {
         return table.sources().stream()
                 .filter(source -> source.kind() == SourceKind.FILES)
-                .map(source -> splits(stores, source))
+                .map(source -> fileSplitsThroughCache(stores, source))
                 .reduce(laneSplitsThroughCache(stores).stream(), Stream::concat);
+    }
+
+    /** The splits of one file store, from the manifests that this process has decoded already as far as possible. Close the stream. */
+    public Stream<Split> fileSplitsThroughCache(Stores stores, Source source) {
+        return fileSplits(stores, source, true);
     }
 
     /** The splits of all logs and row stores: the cached files that may match the filter, and the positions that are not cached. */
@@ -213,16 +219,18 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
                 what);
     }
 
-    private Stream<Split> fileSplits(Stores stores, Source source) {
+    private Stream<Split> fileSplits(Stores stores, Source source, boolean throughCache) {
         if (source.files().equals(FileBounds.NONE)) {
             return Stream.empty();
         }
         Projection filtered =
                 Projection.of(table, source, filter.columns().distinct().toList());
-        return stores.files(table, source)
-                .list(source.files(), filtered, Projection.of(table, source, columns))
-                .filter(filter::mayMatch)
-                .map(file -> new Split.OfFile(source.name(), file));
+        Projection read = Projection.of(table, source, columns);
+        FileStore store = stores.files(table, source);
+        Stream<DataFile> files = throughCache
+                ? store.plan(source.files(), filtered, read, filter::mayMatch)
+                : store.list(source.files(), filtered, read).filter(filter::mayMatch);
+        return files.map(file -> new Split.OfFile(source.name(), file));
     }
 
     private static Stream<Split> laneSplits(Source source) {

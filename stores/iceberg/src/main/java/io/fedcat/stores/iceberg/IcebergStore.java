@@ -5,6 +5,7 @@ import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;
+import io.fedcat.stores.ColumnRanges;
 import io.fedcat.stores.FileBytes;
 import io.fedcat.stores.FileStore;
 import io.fedcat.stores.Tenancy;
@@ -19,14 +20,12 @@ import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.RowReader;
 import java.io.IOException;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.apache.iceberg.DataFile;
@@ -45,14 +44,12 @@ import org.jspecify.annotations.Nullable;
  * nothing to race for. A fold appends such manifests' files to the table, and any Iceberg reader can read the result.
  */
 final class IcebergStore implements FileStore {
-    /** They are read in parallel, and held in memory until their files have been taken. */
-    private static final int MANIFESTS_AT_ONCE = 8;
-
     private final Tenancy tenancy;
     private final SupportsPrefixOperations io;
     private final Layout layout;
     private final RestoreFence fence;
     private final IcebergCache cache;
+    private final ManifestCache manifests = new ManifestCache();
 
     IcebergStore(Tenancy tenancy, SupportsPrefixOperations io) {
         this.tenancy = tenancy;
@@ -85,22 +82,13 @@ final class IcebergStore implements FileStore {
 
     @Override
     public Stream<io.fedcat.stores.DataFile> list(FileBounds bounds, Projection columns, Projection read) {
-        List<Supplier<List<io.fedcat.stores.DataFile>>> manifests = new ArrayList<>();
-        if (bounds.snapshot() != null && bounds.snapshot().wasAttached()) {
-            attached(bounds.snapshot())
-                    .forEach(listing -> manifests.add(() -> describeAttached(listing, columns, read)));
-        } else if (bounds.snapshot() != null) {
-            StoredSnapshot stored = load(bounds.snapshot());
-            Ranges ranges = new Ranges(columns, stored.table().schemas());
-            stored.listings().forEach(listing -> manifests.add(() -> describe(listing, ranges)));
-        }
-        loose(bounds)
-                .forEach(listing ->
-                        manifests.add(() -> describe(listing, new Ranges(columns, List.of(listing.schema())))));
-        return IntStream.iterate(0, first -> first < manifests.size(), first -> first + MANIFESTS_AT_ONCE)
-                .mapToObj(first -> manifests.subList(first, Math.min(first + MANIFESTS_AT_ONCE, manifests.size())))
-                .flatMap(some -> some.parallelStream().map(Supplier::get).toList().stream())
-                .flatMap(List::stream);
+        return new FileListing(this, null, columns, read).files(bounds, any -> true);
+    }
+
+    @Override
+    public Stream<io.fedcat.stores.DataFile> plan(
+            FileBounds bounds, Projection columns, Projection read, Predicate<ColumnRanges> mayMatch) {
+        return new FileListing(this, manifests, columns, read).files(bounds, mayMatch);
     }
 
     @Override
@@ -209,27 +197,11 @@ final class IcebergStore implements FileStore {
 
     @Override
     public void close() {
+        manifests.clear();
         io.close();
     }
 
-    private List<io.fedcat.stores.DataFile> describe(Listing listing, Ranges ranges) {
-        Function<DataFile, io.fedcat.stores.DataFile> describe = file -> new io.fedcat.stores.DataFile(
-                layout.resolve(file.location()), file.recordCount(), file.fileSizeInBytes(), ranges.of(file));
-        return ranges.isEmpty() ? listing.bareFiles(describe) : listing.files(describe);
-    }
-
-    /** An attached table's manifests each say what schema they were written under. */
-    private List<io.fedcat.stores.DataFile> describeAttached(Listing listing, Projection ranged, Projection read) {
-        Schema written = listing.schema();
-        List<io.fedcat.stores.DataFile> files = describe(listing, new Ranges(ranged, List.of(written)));
-        if (!files.isEmpty()) {
-            requireFields(written, ranged);
-            requireFields(written, read);
-        }
-        return files;
-    }
-
-    private void requireFields(Schema written, Projection columns) {
+    void requireFields(Schema written, Projection columns) {
         List<FileField> fields = FileField.of(columns);
         for (int i = 0; i < columns.size(); i++) {
             // A reader would cast such a field, and so round or parse its values without an error.
@@ -257,7 +229,7 @@ final class IcebergStore implements FileStore {
         }
     }
 
-    private List<Listing> attached(Snapshot snapshot) {
+    List<Listing> attached(Snapshot snapshot) {
         try {
             return AttachedSnapshot.listings(io, layout.root(), snapshot);
         } catch (MissingDataException e) {
@@ -303,7 +275,7 @@ final class IcebergStore implements FileStore {
         });
     }
 
-    private StoredSnapshot load(Snapshot pointer) {
+    StoredSnapshot load(Snapshot pointer) {
         return StoredSnapshot.load(io, layout.resolve(pointer.metadata()), pointer.id());
     }
 

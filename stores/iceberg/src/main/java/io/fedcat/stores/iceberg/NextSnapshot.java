@@ -36,6 +36,12 @@ final class NextSnapshot implements TableOperations {
     /** Of the codecs that Iceberg offers, only this has checksums. A changed range would make queries skip a file. */
     static final String MANIFEST_CODEC = "snappy";
 
+    /**
+     * A merge or a compaction replaces a manifest, and then every engine's next query waits while the new one is decoded. This size,
+     * an eighth of Iceberg's default, is about 8,000 files.
+     */
+    private static final String MANIFEST_TARGET_BYTES = Integer.toString(1 << 20);
+
     private final FileIO io;
     private final Layout layout;
     private final long token;
@@ -59,6 +65,7 @@ final class NextSnapshot implements TableOperations {
                 // Iceberg's own tools must delete nothing, as they do not know what cuts are pinned.
                 .setProperties(Map.of(OWNER_PROPERTY, owner, TableProperties.GC_ENABLED, "false"))
                 .setProperties(Map.of(TableProperties.MANIFEST_COMPRESSION, MANIFEST_CODEC))
+                .setProperties(Map.of(TableProperties.MANIFEST_TARGET_SIZE_BYTES, MANIFEST_TARGET_BYTES))
                 .build();
     }
 

@@ -1,38 +1,51 @@
 package io.fedcat.stores.iceberg;
 
-import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.ColumnType;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.iceberg.parquet.FileField;
 import io.fedcat.stores.iceberg.parquet.IcebergTypes;
 import io.fedcat.stores.row.Projection;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Type;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the bounds that manifests keep of their files' fields as ranges of the table's columns. */
 final class Ranges {
-    private final List<Bounded> columns = new ArrayList<>();
+    /** A field of the files, read as a column of this type. */
+    record Field(int id, ColumnType type, Type stored) {
+        DataFile.@Nullable Range rangeIn(org.apache.iceberg.DataFile file) {
+            ByteBuffer least =
+                    file.lowerBounds() == null ? null : file.lowerBounds().get(id);
+            ByteBuffer most =
+                    file.upperBounds() == null ? null : file.upperBounds().get(id);
+            return least == null || most == null ? null : new DataFile.Range(value(least), value(most));
+        }
 
-    private record Bounded(Column column, int fieldId, Type type) {
-        Object value(ByteBuffer bound) {
-            return IcebergTypes.toValue(Conversions.fromByteBuffer(type, bound), column.type());
+        private Object value(ByteBuffer bound) {
+            return IcebergTypes.toValue(Conversions.fromByteBuffer(stored, bound), type);
         }
     }
 
-    /** @param written every schema that the files may have been written under */
-    Ranges(Projection projection, List<Schema> written) {
-        List<FileField> fields = FileField.of(projection);
+    private final Map<Integer, Field> byColumn = new HashMap<>();
+
+    /**
+     * @param fields those of the projection's columns
+     * @param written every schema that the files may have been written under
+     */
+    Ranges(Projection projection, List<FileField> fields, List<Schema> written) {
         for (int i = 0; i < projection.size(); i++) {
             FileField field = fields.get(i);
             if (IcebergTypes.hasRange(field.type())
                     && written.stream().anyMatch(schema -> schema.findType(field.id()) != null)
                     && written.stream().allMatch(schema -> agrees(schema, field))) {
-                columns.add(new Bounded(projection.columns().get(i), field.id(), IcebergTypes.of(field.type())));
+                byColumn.put(
+                        projection.columns().get(i).id(),
+                        new Field(field.id(), field.type(), IcebergTypes.of(field.type())));
             }
         }
     }
@@ -46,21 +59,8 @@ final class Ranges {
                         .isPresent();
     }
 
-    boolean isEmpty() {
-        return columns.isEmpty();
-    }
-
-    Map<Integer, DataFile.Range> of(org.apache.iceberg.DataFile file) {
-        Map<Integer, DataFile.Range> ranges = new HashMap<>();
-        if (file.lowerBounds() != null && file.upperBounds() != null) {
-            for (Bounded bounded : columns) {
-                ByteBuffer least = file.lowerBounds().get(bounded.fieldId());
-                ByteBuffer most = file.upperBounds().get(bounded.fieldId());
-                if (least != null && most != null) {
-                    ranges.put(bounded.column().id(), new DataFile.Range(bounded.value(least), bounded.value(most)));
-                }
-            }
-        }
-        return ranges;
+    /** The fields whose bounds can be trusted, by the ids of their columns. */
+    Map<Integer, Field> byColumn() {
+        return byColumn;
     }
 }

@@ -17,6 +17,7 @@ import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.contract.Fixture;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
 import java.io.IOException;
@@ -67,6 +68,43 @@ class IcebergStoreTest {
                 table.newScan().filter(Expressions.greaterThan("id", 5)).planFiles()) {
             assertThat(tasks).extracting(task -> task.file().recordCount()).containsExactly(5L);
         }
+    }
+
+    @Test
+    void planningDecodesAManifestOnceForAllTheColumnsThatQueriesFilterOn() throws IOException {
+        Snapshot snapshot = store.fold(2, events.all(), bounds(null, write(rows(0, 3)), write(rows(3, 5))));
+        FileBounds bounds = bounds(snapshot, write(rows(5, 9)));
+        List<Projection> filtered = List.of(events.only("id"), events.only("note"), events.all());
+        List<List<DataFile>> listed = filtered.stream()
+                .map(columns -> store.list(bounds, columns).toList())
+                .toList();
+        assertThat(plan(bounds, filtered.get(0))).isEqualTo(listed.get(0));
+        assertThat(plan(bounds, filtered.get(1))).isEqualTo(listed.get(1));
+
+        for (Path file : files()) {
+            Files.delete(file);
+        }
+
+        assertThat(filtered.stream().map(columns -> plan(bounds, columns))).containsExactlyElementsOf(listed);
+        DataFile.Range wanted = new DataFile.Range(3L, 4L);
+        assertThat(store.plan(bounds, events.all(), events.all(), file -> wanted.equals(file.rangeOf(1))))
+                .extracting(DataFile::rows)
+                .containsExactly(2L);
+        assertMissing(bounds);
+    }
+
+    @Test
+    void planningDoesNotUseTheBoundsThatItDecodedForAnotherType() {
+        FileBounds bounds = bounds(null, write(rows(0, 3)));
+        assertThat(plan(bounds, events.all()).get(0).ranges()).containsOnlyKeys(1, 2);
+
+        events = events.change("note", "note", "long");
+
+        assertThat(plan(bounds, events.all()).get(0).ranges()).containsOnlyKeys(1);
+    }
+
+    private List<DataFile> plan(FileBounds bounds, Projection columns) {
+        return store.plan(bounds, columns, columns, any -> true).toList();
     }
 
     @Test

@@ -1,0 +1,138 @@
+package io.fedcat.stores.iceberg;
+
+import io.fedcat.model.table.FileBounds;
+import io.fedcat.model.table.Manifest;
+import io.fedcat.model.table.Snapshot;
+import io.fedcat.stores.ColumnRanges;
+import io.fedcat.stores.DataFile;
+import io.fedcat.stores.iceberg.parquet.FileField;
+import io.fedcat.stores.row.Projection;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.iceberg.Schema;
+import org.jspecify.annotations.Nullable;
+
+/** Lists the files within a file store's bounds for one scan, with or without the {@link ManifestCache}. */
+final class FileListing {
+    /** They are read in parallel, and held in memory until their files have been taken. */
+    private static final int MANIFESTS_AT_ONCE = 8;
+
+    /** @param schemas those that the files were written under. They are empty for an attached table. */
+    private record SnapshotManifests(List<Listing> listings, List<Schema> schemas) implements ManifestCache.Sized {
+        @Override
+        public long heapBytes() {
+            return 1024L * listings.size()
+                    + 256L
+                            * schemas.stream()
+                                    .mapToInt(schema -> schema.columns().size())
+                                    .sum();
+        }
+    }
+
+    /** @param ranges gives the ranges that can be trusted in this manifest, from the schema in its header */
+    private record Part(String path, Supplier<Listing> listing, Function<Schema, Ranges> ranges, boolean attached) {
+        boolean isServedBy(@Nullable DecodedManifest decoded) {
+            return decoded != null
+                    && decoded.fields()
+                            .containsAll(
+                                    ranges.apply(decoded.written()).byColumn().values());
+        }
+    }
+
+    private final IcebergStore store;
+    private final @Nullable ManifestCache cache;
+    private final List<FileField> rangedFields;
+    private final Projection ranged;
+    private final Projection read;
+
+    /** See {@link io.fedcat.stores.FileStore#list(FileBounds, Projection, Projection)} for the projections. */
+    FileListing(IcebergStore store, @Nullable ManifestCache cache, Projection ranged, Projection read) {
+        this.store = store;
+        this.cache = cache;
+        this.ranged = ranged;
+        this.rangedFields = FileField.of(ranged);
+        this.read = read;
+    }
+
+    Stream<DataFile> files(FileBounds bounds, Predicate<ColumnRanges> mayMatch) {
+        List<Part> parts = new ArrayList<>();
+        if (bounds.snapshot() != null) {
+            parts.addAll(partsOf(bounds.snapshot()));
+        }
+        bounds.manifests().forEach(manifest -> parts.add(partOf(manifest)));
+        return IntStream.iterate(0, first -> first < parts.size(), first -> first + MANIFESTS_AT_ONCE)
+                .mapToObj(first -> parts.subList(first, Math.min(first + MANIFESTS_AT_ONCE, parts.size())))
+                .flatMap(some -> (areWorthThreads(some) ? some.parallelStream() : some.stream())
+                        .map(part -> select(part, mayMatch)).toList().stream())
+                .flatMap(List::stream);
+    }
+
+    private List<Part> partsOf(Snapshot snapshot) {
+        SnapshotManifests manifests = cached(snapshot, SnapshotManifests.class, any -> true, none -> load(snapshot));
+        Ranges ranges = new Ranges(ranged, rangedFields, manifests.schemas());
+        // Each manifest of an attached table says what schema it was written under.
+        Function<Schema, Ranges> trusted = snapshot.wasAttached() ? this::rangesUnder : header -> ranges;
+        return manifests.listings().stream()
+                .map(listing -> new Part(listing.manifest().path(), () -> listing, trusted, snapshot.wasAttached()))
+                .toList();
+    }
+
+    private SnapshotManifests load(Snapshot snapshot) {
+        if (snapshot.wasAttached()) {
+            return new SnapshotManifests(store.attached(snapshot), List.of());
+        }
+        StoredSnapshot stored = store.load(snapshot);
+        return new SnapshotManifests(stored.listings(), stored.table().schemas());
+    }
+
+    private Part partOf(Manifest manifest) {
+        String path = store.layout().resolveManifest(manifest.path());
+        return new Part(path, () -> Listing.loose(store.io(), path, manifest.rows()), this::rangesUnder, false);
+    }
+
+    private Ranges rangesUnder(Schema written) {
+        return new Ranges(ranged, rangedFields, List.of(written));
+    }
+
+    private boolean areWorthThreads(List<Part> parts) {
+        return parts.stream()
+                        .filter(part ->
+                                cache == null || !part.isServedBy(cache.find(part.path(), DecodedManifest.class)))
+                        .count()
+                > 1;
+    }
+
+    private List<DataFile> select(Part part, Predicate<ColumnRanges> mayMatch) {
+        DecodedManifest decoded =
+                cached(part.path(), DecodedManifest.class, part::isServedBy, earlier -> decode(part, earlier));
+        if (part.attached() && !decoded.isEmpty()) {
+            store.requireFields(decoded.written(), ranged);
+            store.requireFields(decoded.written(), read);
+        }
+        return decoded.select(part.ranges().apply(decoded.written()), mayMatch).toList();
+    }
+
+    /** The earlier fields are kept, or two queries that filter on different columns would evict each other's. */
+    private DecodedManifest decode(Part part, @Nullable DecodedManifest earlier) {
+        Listing listing = part.listing().get();
+        Schema written = earlier == null ? listing.schema() : earlier.written();
+        Set<Ranges.Field> fields =
+                new HashSet<>(part.ranges().apply(written).byColumn().values());
+        if (earlier != null) {
+            fields.addAll(earlier.fields());
+        }
+        return new DecodedManifest(listing, written, fields, store.layout());
+    }
+
+    private <T extends ManifestCache.Sized> T cached(
+            Object name, Class<T> type, Predicate<T> suffices, Function<@Nullable T, T> load) {
+        return cache == null ? load.apply(null) : cache.get(name, type, suffices, load);
+    }
+}
