@@ -3,6 +3,7 @@ package io.fedcat.server.read;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.fedcat.server.runtime.CpuLoad;
 import io.fedcat.server.state.Checkpoint;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.ScheduledFuture;
@@ -10,15 +11,15 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
-/** Starts numbered rounds for as long as any are wanted. Any thread may want one; all else happens on the peer loop. */
+/**
+ * Starts numbered quorum rounds for as long as any read wants a round. Any thread may want a round, and everything else
+ * happens on the peer loop.
+ */
 final class RoundScheduler {
     /** A round that takes longer may be waiting for a frozen node, so another is started beside it. */
     private static final long STALL_NANOS = MILLISECONDS.toNanos(10);
 
     private static final long RETRY_NANOS = MILLISECONDS.toNanos(3);
-
-    /** On a slow network, this many rounds are spread over the time of one, so that no request waits out the round before. */
-    private static final int OVERLAP = 4;
 
     /** While any read waits, rounds start far more often than this. */
     private static final long IDLE_NANOS = MILLISECONDS.toNanos(200);
@@ -30,7 +31,7 @@ final class RoundScheduler {
     private final EventLoop loop;
     private final Rounds rounds;
     private final Listener listener;
-    private final RoundSpacing spacing = new RoundSpacing();
+    private final RoundSpacing spacing = new RoundSpacing(CpuLoad.OF_THIS_PROCESS::utilization);
     private final AtomicBoolean wanted = new AtomicBoolean();
     private final LongAdder reads = new LongAdder();
 
@@ -40,7 +41,6 @@ final class RoundScheduler {
     private @Nullable ScheduledFuture<?> nextStart;
     private long newestConfirmed;
     private long newestFailed = -1;
-    private long usualNanos;
     private long lastWantedNanos = System.nanoTime();
 
     RoundScheduler(EventLoop loop, Rounds rounds, Listener listener) {
@@ -72,10 +72,10 @@ final class RoundScheduler {
         if (newestFailed == started) {
             retryAfter(RETRY_NANOS);
         } else if (wanted.get() && unconfirmed == 0) {
-            startAfter(spacing.nanos(), false);
-        } else if (wanted.get() && unconfirmed <= OVERLAP) {
+            startAfter(spacing.afterAnsweredNanos(), false);
+        } else if (wanted.get() && unconfirmed <= spacing.maxInFlight()) {
             // A leader that is two rounds late may be collecting garbage. The others can often answer without it.
-            startAfter(Math.max(2 * spacing.nanos(), usualNanos / OVERLAP), unconfirmed > 1);
+            startAfter(spacing.overlappingNanos(), unconfirmed > 1);
         } else if (unconfirmed > 0) {
             retryAfter(STALL_NANOS);
         }
@@ -109,7 +109,7 @@ final class RoundScheduler {
         rounds.begin(troubled, reads.sumThenReset()).whenComplete((checkpoint, failure) -> {
             if (failure == null) {
                 newestConfirmed = Math.max(newestConfirmed, round);
-                usualNanos += (Math.min(System.nanoTime() - startNanos, STALL_NANOS) - usualNanos) / 16;
+                spacing.roundTook(System.nanoTime() - startNanos);
                 listener.confirmed(round, checkpoint);
             } else {
                 newestFailed = Math.max(newestFailed, round);

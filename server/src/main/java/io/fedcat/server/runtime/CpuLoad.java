@@ -39,7 +39,7 @@ public final class CpuLoad {
     private final int cores = Runtime.getRuntime().availableProcessors();
 
     private @Nullable Sample last;
-    private volatile double anyones;
+    private volatile double utilization;
     private volatile Listener listener = (allowedCores, ownShare) -> {};
 
     private CpuLoad() {
@@ -52,9 +52,9 @@ public final class CpuLoad {
         listener = next;
     }
 
-    /** With what others use of them. A node on a crowded machine uses little, and yet has nothing to spare. */
-    public double anyones() {
-        return anyones;
+    /** How busy the cores are, counting other processes: a node on a crowded machine uses little, and has nothing to spare. */
+    public double utilization() {
+        return utilization;
     }
 
     private void update() {
@@ -65,7 +65,7 @@ public final class CpuLoad {
         if (before != null) {
             double elapsed = now.atNanos - before.atNanos;
             double used = (now.usedNanos - before.usedNanos) / elapsed / cores;
-            anyones = now.idleNanos.isPresent() && before.idleNanos.isPresent()
+            utilization = now.idleNanos.isPresent() && before.idleNanos.isPresent()
                     ? Math.max(used, 1 - (now.idleNanos.getAsLong() - before.idleNanos.getAsLong()) / elapsed)
                     : used;
             listener.sampled(allowed, used);
