@@ -20,18 +20,20 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Fetches cuts, one request at a time. Cuts asked for meanwhile go together in the next request, never in the one under
- * way, which may have been answered before they were asked. Linearizable reads that do not overlap cannot go back in
- * version, so this also keeps the client's cuts in order whichever nodes serve them.
+ * Fetches a client's cuts, and delivers them in the order in which they were asked for, with versions that never go back.
+ *
+ * <p>A cut never joins a request that is in flight, because that request may have been answered before the cut was asked
+ * for. It goes in the next request, with all other waiting cuts, as soon as the {@link RequestPacer} allows. Replies are
+ * handled in the order of their requests. Overlapping requests may be served out of order by different nodes, so a reply
+ * that is older than a delivered cut is dropped. Its cuts, and all later cuts, are then asked for again.
  *
  * <p>When the nodes say that an overload has lasted, it rests: for a second or two, cuts fail without being sent.
  */
@@ -41,13 +43,32 @@ final class CutReader {
 
     private record Ask(List<TableName> tables, long askedAtNanos, CompletableFuture<PinnedCut> cut) {}
 
+    /**
+     * A request that has been sent, and whose reply has not been handled yet.
+     *
+     * @param bases what the client held of each table when it sent the request
+     * @param minVersion the highest version that had been delivered by then
+     * @param forgotten the tables that the reply must not bring back into {@link HeldTables}
+     */
+    private record Request(
+            List<Ask> batch,
+            Map<TableName, Table> bases,
+            long minVersion,
+            long sentAtNanos,
+            List<TableName> forgotten,
+            CompletableFuture<Reply> reply) {}
+
     private final Loop loop;
     private final Caller caller;
 
     private final HeldTables held;
-    private final Set<TableName> toForget = new HashSet<>();
+    private final RequestPacer pacer = new RequestPacer();
     private final Deque<Ask> waiting = new ArrayDeque<>(2);
-    private boolean underWay;
+    private final Deque<Request> inFlight = new ArrayDeque<>(2);
+    private boolean pacing;
+
+    /** Callers may ask for more cuts while they are handed one. Those cuts wait until the reply has been handled. */
+    private boolean handlingReply;
 
     /** How many of the first waiting cuts are asked for one by one, to find those that the grants do not allow. */
     private int suspects;
@@ -75,106 +96,165 @@ final class CutReader {
         return ask.cut;
     }
 
-    /** It takes effect with the next request, since the one under way would bring the table back. */
+    /** Makes the next request fetch the table whole. */
     void forget(TableName table) {
         loop.execute(() -> {
-            if (underWay) {
-                toForget.add(table);
-            } else {
-                held.remove(table);
-            }
+            held.remove(table);
+            inFlight.forEach(request -> request.forgotten.add(table));
         });
     }
 
     private void sendNext() {
-        if (underWay || waiting.isEmpty()) {
+        if (handlingReply || waiting.isEmpty()) {
             return;
         }
-        underWay = true;
+        long now = System.nanoTime();
+        long delayNanos = inFlight.isEmpty()
+                ? 0
+                : pacer.delayNanos(
+                        inFlight.size(), now - inFlight.getFirst().sentAtNanos, now - inFlight.getLast().sentAtNanos);
+        if (delayNanos == 0) {
+            send(now);
+        } else if (delayNanos != RequestPacer.UNTIL_A_REPLY && !pacing) {
+            pacing = true;
+            var unused = loop.after(delayNanos, NANOSECONDS, () -> {
+                pacing = false;
+                sendNext();
+            });
+        }
+    }
+
+    /**
+     * A request usually gets the time that its first cut has left. After an outage that is next to none, and each request
+     * would be given up just before its reply, for ever. So a late request gets the whole time, and its cuts fail on their own.
+     */
+    private void send(long nowNanos) {
         List<Ask> batch = new ArrayList<>(2);
-        Map<TableName, Table> tables = new LinkedHashMap<>(4);
-        while (!waiting.isEmpty() && tables.size() + waiting.element().tables.size() <= Limits.TABLES_PER_CUT) {
+        Map<TableName, Table> bases = new LinkedHashMap<>(4);
+        while (!waiting.isEmpty() && bases.size() + waiting.element().tables.size() <= Limits.TABLES_PER_CUT) {
             Ask ask = waiting.remove();
             batch.add(ask);
-            ask.tables.forEach(name -> tables.computeIfAbsent(name, held::get));
+            ask.tables.forEach(name -> bases.computeIfAbsent(name, held::get));
             if (suspects > 0) {
                 suspects--;
                 break;
             }
         }
-        List<Wanted> wanted = new ArrayList<>(tables.size());
-        tables.forEach((name, base) -> wanted.add(new Wanted(name, base.changedAt())));
-        send(Call.cut(wanted), batch).whenComplete((reply, failure) -> {
-            try {
-                if (failure == null && reply.status() == ErrorCode.FORBIDDEN.httpStatus() && batch.size() > 1) {
-                    suspects = batch.size();
-                    new ArrayDeque<>(batch).descendingIterator().forEachRemaining(waiting::addFirst);
-                } else if (failure == null) {
-                    deliver(batch, tables, reply);
-                } else if (Problem.of(failure).retryAfterMs() >= Problem.LASTING_MS) {
-                    rest(batch, Problem.of(failure).retryAfterMs());
-                } else {
-                    failOverdue(batch, failure);
-                }
-            } catch (CatalogException e) {
-                if (e.code() == ErrorCode.RESTORED) {
-                    // The callers are told once. Their next cuts begin afresh.
-                    held.clear();
-                }
-                batch.forEach(ask -> ask.cut.completeExceptionally(e));
-            } finally {
-                toForget.forEach(held::remove);
-                toForget.clear();
-                underWay = false;
-                sendNext();
+        List<Wanted> wanted = new ArrayList<>(bases.size());
+        bases.forEach((name, base) -> wanted.add(new Wanted(name, base.changedAt())));
+        long firstAskedAt = batch.get(0).askedAtNanos;
+        boolean late = nowNanos - firstAskedAt >= MILLISECONDS.toNanos(LATE_MS);
+        CompletableFuture<Reply> reply = caller.call(Call.cut(wanted), late ? nowNanos : firstAskedAt);
+        Request request = new Request(batch, bases, highestVersion, nowNanos, new ArrayList<>(0), reply);
+        inFlight.add(request);
+        if (late) {
+            failOverdueWhileInFlight(request);
+        }
+        reply.whenComplete((answer, failure) -> {
+            if (reply.isCancelled()) {
+                return;
             }
+            if (failure != null) {
+                pacer.failed(System.nanoTime() - nowNanos);
+            } else if (answer.status() == 200) {
+                pacer.served(System.nanoTime() - nowNanos);
+            }
+            handleReplies();
         });
     }
 
-    /**
-     * A request usually gets the time that its first cut has left. After an outage that is next to none, and each request
-     * would be given up just before its reply, for ever. So a late one gets the whole time, and its cuts fail on their own.
-     */
-    private CompletableFuture<Reply> send(Call call, List<Ask> batch) {
-        long firstAskedAt = batch.get(0).askedAtNanos;
-        if (System.nanoTime() - firstAskedAt < MILLISECONDS.toNanos(LATE_MS)) {
-            return caller.call(call, firstAskedAt);
-        }
-        CompletableFuture<Reply> reply = caller.call(call);
-        failOverdueUntil(reply, batch);
-        return reply;
-    }
-
-    private void failOverdueUntil(CompletableFuture<Reply> reply, List<Ask> batch) {
-        if (!reply.isDone()) {
+    private void failOverdueWhileInFlight(Request request) {
+        if (inFlight.stream().anyMatch(other -> other.reply == request.reply)) {
             CatalogException late = ErrorCode.UNAVAILABLE.exception("the catalog did not answer in time");
-            batch.stream()
+            request.batch.stream()
                     .takeWhile(ask -> !caller.hasTimeLeft(ask.askedAtNanos))
                     .forEach(ask -> ask.cut.completeExceptionally(late));
             failOverdueWaiting(late);
-            var unused = loop.after(LATE_MS, () -> failOverdueUntil(reply, batch));
+            var unused = loop.after(LATE_MS, () -> failOverdueWhileInFlight(request));
         }
     }
 
-    private void deliver(List<Ask> batch, Map<TableName, Table> bases, Reply reply) {
+    private void handleReplies() {
+        if (handlingReply) {
+            return;
+        }
+        handlingReply = true;
+        try {
+            while (!inFlight.isEmpty() && inFlight.getFirst().reply.isDone()) {
+                Request oldest = inFlight.removeFirst();
+                oldest.reply.whenComplete((reply, failure) -> handle(oldest, reply, failure));
+            }
+        } finally {
+            handlingReply = false;
+        }
+        sendNext();
+    }
+
+    private void handle(Request request, Reply reply, @Nullable Throwable failure) {
+        List<Ask> batch = request.batch;
+        if (failure != null || reply.status() != 200) {
+            recallLaterRequests();
+        }
+        try {
+            if (failure == null && reply.status() == ErrorCode.FORBIDDEN.httpStatus() && batch.size() > 1) {
+                suspects = batch.size();
+                askAgain(batch);
+            } else if (failure == null) {
+                deliver(request, reply);
+            } else if (Problem.of(failure).retryAfterMs() >= Problem.LASTING_MS) {
+                rest(batch, Problem.of(failure).retryAfterMs());
+            } else {
+                failOverdue(batch, failure);
+            }
+        } catch (CatalogException e) {
+            if (e.code() == ErrorCode.RESTORED) {
+                // The callers are told once. Their next cuts begin afresh.
+                held.clear();
+            }
+            batch.forEach(ask -> ask.cut.completeExceptionally(e));
+        }
+    }
+
+    /** Gives up the requests in flight and puts their cuts back in the queue, so that no cut overtakes an earlier cut. */
+    private void recallLaterRequests() {
+        while (!inFlight.isEmpty()) {
+            Request newest = inFlight.removeLast();
+            newest.reply.cancel(false);
+            askAgain(newest.batch);
+        }
+    }
+
+    private void askAgain(List<Ask> batch) {
+        for (int i = batch.size() - 1; i >= 0; i--) {
+            waiting.addFirst(batch.get(i));
+        }
+    }
+
+    private void deliver(Request request, Reply reply) {
         ByteReader in = new ByteReader(reply.bodyIfOk());
         long version = in.number();
         long pinnedForMs = in.number();
-        if (version < highestVersion) {
+        if (version < request.minVersion) {
             throw ErrorCode.UNAVAILABLE.exception(
                     "expected version %d or later, which this client has seen; found %d. Has the cluster been replaced?",
-                    highestVersion, version);
+                    request.minVersion, version);
+        }
+        if (version < highestVersion) {
+            recallLaterRequests();
+            askAgain(request.batch);
+            return;
         }
         highestVersion = version;
         servedSinceRest = true;
         Map<TableName, Table> found = new HashMap<>(4);
-        bases.forEach((name, base) -> {
+        request.bases.forEach((name, base) -> {
             Table table = held.receive(in, base);
             if (table != null) {
                 found.put(name, table);
             }
         });
-        for (Ask ask : batch) {
+        request.forgotten.forEach(held::remove);
+        for (Ask ask : request.batch) {
             complete(ask, version, pinnedForMs, found);
         }
     }

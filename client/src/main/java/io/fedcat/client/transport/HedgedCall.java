@@ -86,6 +86,10 @@ final class HedgedCall {
 
     /** Asks one more node, if any has not been asked yet, or gives up if the time is over. */
     void advance() {
+        if (result.isCancelled()) {
+            end();
+            return;
+        }
         if (System.nanoTime() - deadlineNanos >= 0) {
             giveUp();
             return;

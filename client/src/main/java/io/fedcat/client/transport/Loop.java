@@ -8,6 +8,7 @@ import io.vertx.core.internal.ContextInternal;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
 
 /** The one thread that touches a client's state. */
 public final class Loop {
@@ -37,7 +38,11 @@ public final class Loop {
     }
 
     public ScheduledFuture<?> after(long delayMs, Runnable task) {
-        return context.nettyEventLoop().schedule(() -> execute(task), delayMs, MILLISECONDS);
+        return after(delayMs, MILLISECONDS, task);
+    }
+
+    public ScheduledFuture<?> after(long delay, TimeUnit unit, Runnable task) {
+        return context.nettyEventLoop().schedule(() -> execute(task), delay, unit);
     }
 
     static CatalogException closed() {

@@ -25,7 +25,7 @@ final class RetryBudget {
         this.refilledAtNanos = nowNanos;
     }
 
-    /** A client has one request for cuts under way, and few other reads. One failover costs it three or four tokens. */
+    /** A client has few reads in flight, and one failover costs each of them two or three tokens. */
     static RetryBudget forReads(long nowNanos) {
         return new RetryBudget(12, 0.2, nowNanos);
     }
