@@ -395,6 +395,29 @@ paths:
         "409": {$ref: "#/components/responses/Conflict"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/tables/{table}/retention-update:
+    get:
+      operationId: getRetentionUpdate
+      tags: [pins]
+      summary: What a table's versions use since an earlier answer, for a collector that remembers its answers.
+      description: |
+        The catalog reads only the commits after `since`. If the answer's `since` is above its horizon, keep also what your
+        earlier answers name, until the horizon reaches their `version`. Otherwise the answer is complete, and replaces them.
+        That happens when the table's sources have changed. Start again from 0 if the `catalog_id` changes.
+      parameters:
+        - $ref: "#/components/parameters/Table"
+        - {name: since, in: query, description: The `version` of the last answer., schema: {$ref: "#/components/schemas/Version"}}
+      responses:
+        "200":
+          description: What the versions from `since` to the newest use.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/RetentionUpdate"}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
   /v1/stream:
     get:
       operationId: openCallStream
@@ -1273,6 +1296,12 @@ components:
         stores: {type: array, items: {$ref: "#/components/schemas/RetainedStore"}}
         departed: {type: array, items: {$ref: "#/components/schemas/DepartedSource"}}
         catalog_id: {$ref: "#/components/schemas/CatalogId"}
+    RetentionUpdate:
+      type: object
+      required: [since, recent]
+      properties:
+        since: {$ref: "#/components/schemas/Version", description: The first version that is covered.}
+        recent: {$ref: "#/components/schemas/Retention", description: Its `stores` cover only the versions from `since` on.}
     CatalogId:
       description: Drawn at random by a new cluster, and kept by a restore. Stores keep each catalog's data under its id.
       type: string

@@ -26,6 +26,7 @@ import io.fedcat.model.request.RequestId;
 import io.fedcat.model.request.RequestKind;
 import io.fedcat.model.retention.Pin;
 import io.fedcat.model.retention.Retention;
+import io.fedcat.model.retention.RetentionUpdate;
 import io.fedcat.model.table.CatalogId;
 import io.fedcat.model.table.Cut;
 import io.fedcat.model.table.Table;
@@ -209,23 +210,33 @@ public final class Catalog {
     }
 
     public Retention retention(TableName name) {
+        return retentionSince(name, 0).recent();
+    }
+
+    /**
+     * What the table's versions from {@code since} on use, for a collector that knows about the older versions already. The
+     * update reaches back to the horizon if the table's sources have changed meanwhile, because a relocation also changes
+     * where the older versions' data must be kept.
+     */
+    public RetentionUpdate retentionSince(TableName name, long since) {
         state.restores().requireNotQuarantined(name);
-        StoreUse use = new StoreUse(state.tables().find(name));
-        List<Retention.Departed> departed =
-                state.tables().departures().behind(state.horizon().version(), name);
+        long horizon = state.horizon().version();
+        TableState newest = state.tables().find(name);
+        long first = newest != null && horizon < since && since <= version() ? since : horizon;
+        StoreUse use = new StoreUse(newest);
+        List<Retention.Departed> departed = state.tables().departures().behind(horizon, name);
         if (departed.isEmpty() || state.tables().hasHistory(name)) {
-            timeline(name).forEachRetained(use::add);
+            timeline(name).forEachSince(first, use::add);
+        }
+        if (first > horizon && use.sourcesChanged()) {
+            return retentionSince(name, horizon);
         }
         List<Long> liveTokens =
                 state.claims().on(name).stream().map(Claim::token).toList();
-        return new Retention(
-                version(),
-                state.horizon().version(),
-                state.claims().lastToken(),
-                liveTokens,
-                use.stores(),
-                departed,
-                id());
+        return new RetentionUpdate(
+                first,
+                new Retention(
+                        version(), horizon, state.claims().lastToken(), liveTokens, use.stores(), departed, id()));
     }
 
     /** A page of the quarantined tables follows {@code after}. */

@@ -20,7 +20,9 @@ import io.fedcat.model.request.Receipt;
 import io.fedcat.model.request.Request;
 import io.fedcat.model.request.RequestId;
 import io.fedcat.model.request.TakePin;
+import io.fedcat.model.retention.IncrementalRetention;
 import io.fedcat.model.retention.Retention;
+import io.fedcat.model.retention.RetentionUpdate;
 import io.fedcat.model.table.Cut;
 import io.fedcat.model.table.TableName;
 import java.time.Duration;
@@ -178,6 +180,19 @@ public final class FedcatClient implements AutoCloseable {
     public CompletableFuture<Retention> retention(TableName table) {
         return caller.json(
                 Call.readOfThePast(Query.of(table, "retention")).taking(Duration.ofSeconds(5)), Retention.class);
+    }
+
+    /**
+     * The same for a collector that asks again and again. The catalog reads only the commits since the last call.
+     *
+     * @param known what the last call for this table gave, or {@link IncrementalRetention#NONE}
+     */
+    public CompletableFuture<IncrementalRetention> retention(TableName table, IncrementalRetention known) {
+        Query query = Query.of(table, "retention-update").with("since", known.version());
+        return caller.json(Call.readOfThePast(query).taking(Duration.ofSeconds(5)), RetentionUpdate.class)
+                .thenCompose(update -> known.accepts(update)
+                        ? CompletableFuture.completedFuture(known.plus(update))
+                        : retention(table, IncrementalRetention.NONE));
     }
 
     /** The access keys and grants that are this client's own, or that it may change with {@link ChangeAccess}. */

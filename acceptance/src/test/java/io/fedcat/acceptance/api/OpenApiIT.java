@@ -160,6 +160,7 @@ class OpenApiIT {
                         "/v1/tables?namespace=tidewater&after=tidewater.a&limit=1000",
                         OF_TABLE + "/claims",
                         OF_TABLE + "/retention",
+                        OF_TABLE + "/retention-update?since=1",
                         OF_TABLE + "/schemas",
                         OF_TABLE + "/activity",
                         OF_TABLE + "/history",
@@ -179,7 +180,7 @@ class OpenApiIT {
                         .split(",", -1))
                 .containsExactlyInAnyOrder(cluster.catalogUrl().split(",", -1));
 
-        Stream.of("cut", "claims", "retention", "history", "schemas", "activity")
+        Stream.of("cut", "claims", "retention", "retention-update", "history", "schemas", "activity")
                 .forEach(resource -> expect(404, Call.get("/v1/tables/no.such/" + resource)));
         expect(404, Call.get("/v1/cut?table=no.such"));
         expect(404, Call.get(OF_TABLE + "/cut?pin=none"));

@@ -29,15 +29,15 @@ public record Timeline(TableName name, @Nullable Table current, long lastChange,
         return table;
     }
 
-    /** Visits every value that the table has had from the horizon on, newest first. */
-    public void forEachRetained(Consumer<Table> visitor) {
-        rewind(horizon, visitor);
+    /** Visits every value that the table has had since a version from the horizon on, newest first. */
+    public void forEachSince(long version, Consumer<Table> visitor) {
+        rewind(version, visitor);
     }
 
     /** Of one table, and not of others that had its name. */
     public SchemaHistory schemasOf(long tableId) {
         Map<Long, Schema> schemas = new LinkedHashMap<>();
-        forEachRetained(table -> {
+        forEachSince(horizon, table -> {
             if (table.id() == tableId && schemas.size() < SchemaHistory.MAX_ENTRIES) {
                 schemas.putIfAbsent(table.schema().id(), table.schema());
             }

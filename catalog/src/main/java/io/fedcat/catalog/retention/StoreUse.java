@@ -27,12 +27,15 @@ public final class StoreUse {
 
     private final @Nullable TableState newest;
 
+    private boolean sourcesChanged;
+
     /** @param newest the table as it is now, or null if it was dropped */
     public StoreUse(@Nullable TableState newest) {
         this.newest = newest;
     }
 
     public void add(Table table) {
+        sourcesChanged |= newest == null || !hasSameStores(table, newest.table());
         for (Source source : table.sources()) {
             uses.computeIfAbsent(new Place(source.kind(), source.location()), Use::new)
                     .add(source);
@@ -59,6 +62,24 @@ public final class StoreUse {
                         || earlier.lanes().count() <= now.lanes().count());
     }
 
+    /** Whether a version that was added had other sources than the table has now, or had them elsewhere. */
+    public boolean sourcesChanged() {
+        return sourcesChanged;
+    }
+
+    private static boolean hasSameStores(Table earlier, Table now) {
+        boolean same = earlier.id() == now.id()
+                && earlier.sources().size() == now.sources().size();
+        for (int i = 0; same && i < now.sources().size(); i++) {
+            Source was = earlier.sources().get(i);
+            Source is = now.sources().get(i);
+            same = was.name().equals(is.name())
+                    && was.kind() == is.kind()
+                    && was.location().equals(is.location());
+        }
+        return same;
+    }
+
     public List<Retention.Store> stores() {
         return uses.values().stream()
                 .map(use -> use.toStore(attachedAt(use.place)))
@@ -74,19 +95,6 @@ public final class StoreUse {
                 .findAny()
                 .map(newest.intake()::attachedAt)
                 .orElse(LaneVector.EMPTY);
-    }
-
-    /** The lower of the two in each lane. It is built on {@code next}, to share its chunks with the one after that. */
-    private static LaneVector lowest(LaneVector soFar, LaneVector next) {
-        LaneVector.Editor lowest = next.edit(Math.max(soFar.size(), next.size()));
-        for (int lane = soFar.nextDifference(next, 0);
-                lane < soFar.size();
-                lane = soFar.nextDifference(next, lane + 1)) {
-            if (lane >= next.size() || soFar.get(lane) < next.get(lane)) {
-                lowest.set(lane, soFar.get(lane));
-            }
-        }
-        return lowest.build();
     }
 
     private static final class Use {
@@ -111,8 +119,8 @@ public final class StoreUse {
                 lastMapping = mapping;
             }
             if (source.bounds() instanceof LaneBounds lanes) {
-                start = lowest(start, lanes.start());
-                revision = lowest(revision, lanes.revision());
+                start = start.lowest(lanes.start());
+                revision = revision.lowest(lanes.revision());
                 return;
             }
             FileBounds files = source.files();

@@ -12,6 +12,7 @@ import io.fedcat.model.request.Receipt;
 import io.fedcat.model.request.ReleasePin;
 import io.fedcat.model.request.RenewPin;
 import io.fedcat.model.request.TakePin;
+import io.fedcat.model.retention.IncrementalRetention;
 import io.fedcat.model.retention.Pin;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.Source;
@@ -40,6 +41,7 @@ final class Past {
     private final Map<TableName, NavigableMap<Long, Copy>> copies = new TreeMap<>();
     private final List<Long> supersededAtMs = new ArrayList<>();
     private final Map<String, Pin> pins = new TreeMap<>();
+    private final Map<TableName, IncrementalRetention> followed = new TreeMap<>();
     private long horizon;
 
     Past(Replicas replicas) {
@@ -110,6 +112,7 @@ final class Past {
             return;
         }
         Retention retention = catalog.retention(name);
+        assertIncrementalCovers(name, retention);
         stores.collect(retention);
         long oldest = Objects.requireNonNullElse(all.floorKey(horizon), all.firstKey());
         all.tailMap(oldest).forEach((version, copy) -> {
@@ -135,6 +138,27 @@ final class Past {
             table.sources().forEach(source -> assertFieldsKept(retention, source));
         });
         assertHistory(name, all.navigableKeySet());
+    }
+
+    /** A collector that adds up updates must keep everything that the whole retention names. */
+    private void assertIncrementalCovers(TableName name, Retention whole) {
+        IncrementalRetention known = followed.getOrDefault(name, IncrementalRetention.NONE);
+        followed.put(name, known.plus(replicas.catalog().retentionSince(name, known.version())));
+        List<Retention.Store> kept = followed.get(name).total().stores();
+        for (Retention.Store needed : whole.stores()) {
+            assertThat(kept)
+                    .filteredOn(store ->
+                            store.kind() == needed.kind() && store.location().equals(needed.location()))
+                    .singleElement()
+                    .satisfies(store -> {
+                        assertThat(store.start().lowest(needed.start())).isEqualTo(store.start());
+                        assertThat(store.revision().lowest(needed.revision())).isEqualTo(store.revision());
+                        assertThat(store.fields()).containsAll(needed.fields());
+                        assertThat(store.snapshots()).containsAll(needed.snapshots());
+                        assertThat(store.manifests()).containsAll(needed.manifests());
+                        assertThat(store.attachedAt()).isEqualTo(needed.attachedAt());
+                    });
+        }
     }
 
     /** No run lasts the week for which they are listed. */

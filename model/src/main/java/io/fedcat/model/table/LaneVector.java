@@ -104,6 +104,17 @@ public final class LaneVector {
         return true;
     }
 
+    /** The lower of the two in each lane that either has. It is built on {@code next}, so it shares that vector's chunks. */
+    public LaneVector lowest(LaneVector next) {
+        Editor lowest = next.edit(Math.max(size(), next.size()));
+        for (int lane = nextDifference(next, 0); lane < size(); lane = nextDifference(next, lane + 1)) {
+            if (lane >= next.size() || get(lane) < next.get(lane)) {
+                lowest.set(lane, get(lane));
+            }
+        }
+        return lowest.build();
+    }
+
     /** Roughly the memory that it takes beyond what it shares with {@code other}. */
     public long bytesBeyond(LaneVector other) {
         long bytes = chunks == other.chunks ? 0 : (long) Long.BYTES * chunks.length;

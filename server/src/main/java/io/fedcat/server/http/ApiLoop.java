@@ -147,6 +147,7 @@ final class ApiLoop extends VerticleBase {
             case CLAIMS -> reads::claims;
             case HISTORY -> reads::history;
             case RETENTION -> reads::retention;
+            case RETENTION_UPDATE -> reads::retentionUpdate;
             case SCHEMAS -> reads::schemas;
             case ACTIVITY -> reads::activity;
             case PINS -> reads::pins;

@@ -179,6 +179,12 @@ final class ReadEndpoints {
         answer(exchange, catalog -> catalog.retention(table));
     }
 
+    void retentionUpdate(HttpExchange exchange) {
+        TableName table = exchange.table();
+        Long since = exchange.number("since", 0, Long.MAX_VALUE);
+        answer(exchange, catalog -> catalog.retentionSince(table, since == null ? 0 : since));
+    }
+
     void schemas(HttpExchange exchange) {
         TableName table = exchange.table();
         answer(exchange, catalog -> catalog.schemas(table));

@@ -13,6 +13,7 @@ public enum Route {
     CLAIMS("GET", "/v1/tables/{table}/claims", RouteAccess.READ_TABLE),
     HISTORY("GET", "/v1/tables/{table}/history", RouteAccess.READ_TABLE),
     RETENTION("GET", "/v1/tables/{table}/retention", RouteAccess.READ_TABLE),
+    RETENTION_UPDATE("GET", "/v1/tables/{table}/retention-update", RouteAccess.READ_TABLE),
     SCHEMAS("GET", "/v1/tables/{table}/schemas", RouteAccess.READ_TABLE),
     ACTIVITY("GET", "/v1/tables/{table}/activity", RouteAccess.READ_TABLE),
     PINS("GET", "/v1/pins", RouteAccess.ANY_GRANT),

@@ -10,6 +10,7 @@ import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.Receipt;
 import io.fedcat.model.request.Request;
 import io.fedcat.model.request.RequestId;
+import io.fedcat.model.retention.IncrementalRetention;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.Table;
 import io.fedcat.workers.WorkerContext;
@@ -20,6 +21,7 @@ import java.util.function.Consumer;
 /** The catalog as a worker uses it: one table, and calls that block. They throw {@link CatalogException}. */
 public final class TableClient {
     private final WorkerContext context;
+    private IncrementalRetention retained = IncrementalRetention.NONE;
 
     public TableClient(WorkerContext context) {
         this.context = context;
@@ -47,8 +49,10 @@ public final class TableClient {
                 .toList();
     }
 
+    /** Only the first call makes the catalog read all of the table's retained history. */
     public Retention retention() {
-        return await(context.client().retention(context.table()));
+        retained = await(context.client().retention(context.table(), retained));
+        return retained.total();
     }
 
     /** Sends a request, always under one id, until it is saved or refused or patience runs out. */

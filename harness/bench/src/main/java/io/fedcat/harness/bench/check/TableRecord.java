@@ -3,6 +3,7 @@ package io.fedcat.harness.bench.check;
 import io.fedcat.model.change.Change;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.table.Table;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -11,7 +12,7 @@ import java.util.Queue;
 import java.util.TreeSet;
 
 /**
- * Every version of one table, as a fingerprint, worked out from the commits that this generator sent and the versions
+ * Every recent version of one table, as a fingerprint, worked out from the commits that this generator sent and the versions
  * that their receipts gave.
  *
  * <p>Receipts come in any order, and a cut may show a commit before its receipt comes. One rule settles both without a
@@ -19,6 +20,9 @@ import java.util.TreeSet;
  * at that moment has its outcome, the record is complete up to that version.
  */
 public final class TableRecord {
+    /** How long a superseded version is remembered at least. A cut of a forgotten version counts as wrong. */
+    private static final Duration KEPT = Duration.ofMinutes(2);
+
     /** @param sentBefore how many commits had been sent when this arrived */
     private record Saved(Change change, long version, long sentBefore) {}
 
@@ -35,6 +39,11 @@ public final class TableRecord {
     private long[] fingerprints = new long[2];
     private int size;
     private long sent;
+
+    /** The place of the version that was the newest at {@link #markedAtNanos}. */
+    private int marked;
+
+    private long markedAtNanos = System.nanoTime();
 
     public TableRecord(Replay replay, Findings findings) {
         this.replay = replay;
@@ -107,11 +116,26 @@ public final class TableRecord {
 
     private void append(long version) {
         if (size == versions.length) {
+            forgetOld();
+        }
+        if (size == versions.length) {
             versions = Arrays.copyOf(versions, 2 * size);
             fingerprints = Arrays.copyOf(fingerprints, 2 * size);
         }
         versions[size] = version;
         fingerprints[size++] = newest.value();
+    }
+
+    /** Drops the versions that were superseded before the last mark, once that mark is old enough. */
+    private void forgetOld() {
+        long now = System.nanoTime();
+        if (now - markedAtNanos >= KEPT.toNanos()) {
+            size -= marked;
+            System.arraycopy(versions, marked, versions, 0, size);
+            System.arraycopy(fingerprints, marked, fingerprints, 0, size);
+            marked = size - 1;
+            markedAtNanos = now;
+        }
     }
 
     private void compare(Sighting sighting) {

@@ -8,7 +8,7 @@ import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.Receipt;
 import io.fedcat.model.request.Request;
 import io.fedcat.model.request.RequestId;
-import io.fedcat.model.retention.Retention;
+import io.fedcat.model.retention.IncrementalRetention;
 import io.fedcat.model.table.TableName;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -62,8 +62,8 @@ record FedcatSession(FedcatClient client) implements Session {
     }
 
     @Override
-    public CompletableFuture<Optional<Retention>> retention(TableName table) {
-        return client.retention(table).thenApply(Optional::of);
+    public CompletableFuture<Optional<IncrementalRetention>> retention(TableName table, IncrementalRetention known) {
+        return client.retention(table, known).thenApply(Optional::of);
     }
 
     @Override

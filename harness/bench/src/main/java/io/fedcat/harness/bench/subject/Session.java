@@ -6,7 +6,7 @@ import io.fedcat.model.claim.Claim;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.Receipt;
 import io.fedcat.model.request.Request;
-import io.fedcat.model.retention.Retention;
+import io.fedcat.model.retention.IncrementalRetention;
 import io.fedcat.model.table.TableName;
 import io.netty.util.internal.ThreadExecutorMap;
 import java.time.Duration;
@@ -43,7 +43,7 @@ public interface Session {
     Runnable keepRenewed(Claim claim);
 
     /** What the collector must keep. It is empty if the system does not say, and then nothing is collected. */
-    CompletableFuture<Optional<Retention>> retention(TableName table);
+    CompletableFuture<Optional<IncrementalRetention>> retention(TableName table, IncrementalRetention known);
 
     void close();
 }

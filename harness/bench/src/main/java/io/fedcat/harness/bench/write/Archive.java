@@ -1,20 +1,20 @@
 package io.fedcat.harness.bench.write;
 
+import io.fedcat.harness.bench.check.SimulatedStores;
 import io.fedcat.harness.bench.schedule.TablePlan;
 import io.fedcat.harness.bench.schedule.Timeline;
 import io.fedcat.model.change.Destination;
 import io.fedcat.model.change.Fold;
 import io.fedcat.model.change.HandOff;
 import io.fedcat.model.change.LaneRange;
-import io.fedcat.model.claim.FileToken;
 import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.retention.IncrementalRetention;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Table;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.UUID;
 
 /** One table's files: names them, folds their manifests and runs the collector, as the workers do in real use. */
 final class Archive {
@@ -26,6 +26,7 @@ final class Archive {
     private final KeptClaim claim;
     private final SplittableRandom random;
     private final CommitTimer timer;
+    private IncrementalRetention retained = IncrementalRetention.NONE;
     private int unfolded;
     private boolean folding;
 
@@ -42,8 +43,7 @@ final class Archive {
 
     /** Copies a range, and returns the change that would hand it off. */
     HandOff copy(String source, LaneRange range, long token, long schemaId) {
-        String manifest = fileName(token, ".avro");
-        desk.stores.writeManifest(manifest, source, range);
+        String manifest = SimulatedStores.manifestOf(token, source, range);
         Destination into = new Destination.ToFiles(TablePlan.FILES, manifest, range.to() - range.from());
         return new HandOff(desk.plan.name(), source, token, schemaId, List.of(range), into);
     }
@@ -71,7 +71,7 @@ final class Archive {
                 base == null ? null : base.id(),
                 files.manifests().stream().map(Manifest::path).toList(),
                 random.nextLong(Long.MAX_VALUE),
-                fileName(token, ".metadata.json"));
+                SimulatedStores.newSnapshotName(token, random));
         try {
             desk.stores.writeSnapshot(fold.metadata(), files);
         } catch (CatalogException e) {
@@ -91,15 +91,17 @@ final class Archive {
 
     private void collect() {
         desk.session
-                .retention(desk.plan.name())
-                .thenAccept(retention -> desk.execute(() -> retention.ifPresent(needed -> {
-                    desk.stores.collect(needed);
-                    desk.count("collections");
-                })));
+                .retention(desk.plan.name(), retained)
+                .thenAccept(answer ->
+                        desk.execute(() -> answer.filter(this::isNewest).ifPresent(known -> {
+                            retained = known;
+                            desk.stores.collect(known.total());
+                            desk.count("collections");
+                        })));
         desk.after(COLLECT_EVERY, this::collect);
     }
 
-    private String fileName(long token, String suffix) {
-        return "metadata/" + FileToken.prefix(token) + new UUID(random.nextLong(), random.nextLong()) + suffix;
+    private boolean isNewest(IncrementalRetention answer) {
+        return answer.version() >= retained.version();
     }
 }

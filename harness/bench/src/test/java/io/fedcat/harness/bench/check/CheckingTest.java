@@ -143,7 +143,6 @@ class CheckingTest {
     void aHeldCutCannotBeScannedOnceItsDataIsCollected() {
         SimulatedStores stores = new SimulatedStores(created);
         Table before = applied(publish(0), 2);
-        stores.writeManifest("t1-m", TablePlan.LOG, handOff().ranges().get(0));
         Table after = applied(handOff(), 3);
         stores.scan(before);
 
@@ -153,7 +152,7 @@ class CheckingTest {
         assertThatThrownBy(() -> stores.scan(before)).hasMessageContaining("log is gone");
 
         stores.collect(retention(SourceKind.FILES, LaneVector.EMPTY));
-        assertThatThrownBy(() -> stores.scan(after)).hasMessageContaining("t1-m is gone");
+        assertThatThrownBy(() -> stores.scan(after)).hasMessageContaining(".avro is gone");
     }
 
     private static Retention retention(SourceKind kind, LaneVector start) {
@@ -179,7 +178,11 @@ class CheckingTest {
                 1,
                 1,
                 publish(0).ranges(),
-                new Destination.ToFiles(TablePlan.FILES, "t1-m", 10));
+                new Destination.ToFiles(
+                        TablePlan.FILES,
+                        SimulatedStores.manifestOf(
+                                1, TablePlan.LOG, publish(0).ranges().get(0)),
+                        10));
     }
 
     private Table applied(Change change, long version) {

@@ -6,7 +6,7 @@ import io.fedcat.model.claim.Claim;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.Receipt;
 import io.fedcat.model.request.Request;
-import io.fedcat.model.retention.Retention;
+import io.fedcat.model.retention.IncrementalRetention;
 import io.fedcat.model.table.TableName;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -48,7 +48,7 @@ public final class KeyedSession implements Session {
     }
 
     @Override
-    public CompletableFuture<Optional<Retention>> retention(TableName table) {
+    public CompletableFuture<Optional<IncrementalRetention>> retention(TableName table, IncrementalRetention known) {
         return CompletableFuture.completedFuture(Optional.empty());
     }
 

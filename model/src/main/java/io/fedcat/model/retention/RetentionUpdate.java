@@ -1,0 +1,15 @@
+package io.fedcat.model.retention;
+
+/**
+ * What the versions of a table from {@code since} to the newest use. A collector must not act on it alone, because older
+ * versions may be pinned too. {@link IncrementalRetention} adds it to the updates before it.
+ *
+ * @param since the first version that is covered. It is the horizon if the update is complete by itself.
+ * @param recent a retention whose {@code stores} cover only those versions
+ */
+public record RetentionUpdate(long since, Retention recent) {
+    /** Whether the update covers every version from the horizon on. */
+    public boolean reachesHorizon() {
+        return since <= recent.horizon();
+    }
+}
