@@ -77,7 +77,7 @@ class BenchIT {
                 .hasSize(2);
     }
 
-    /** Twenty corrections fall due each second and at most five are done, so their queue grows all through the run. */
+    /** A commit of corrections takes 1.5 s. Those that fall due meanwhile wait for it, and then for their own batch. */
     @Test
     void aQueueOfCorrectionsIsTimedAndAStarvedWriteIsReported() throws IOException {
         Path workload = Files.writeString(dir.resolve("workload.json"), """
@@ -90,6 +90,7 @@ class BenchIT {
         JsonNode report = report();
         assertThat(report.at("/commits/by_kind/0/kind").asText()).isEqualTo("correct");
         assertThat(report.at("/commits/by_kind/0/p99_ms").asDouble()).isGreaterThan(2000);
+        assertThat(report.at("/background/by_kind").toString()).contains("correct_in_batch");
         assertThat(report.at("/sustained/longest_wait_ms").asDouble()).isInfinite();
         assertThat(report.at("/troubles").toString()).contains("never got an outcome");
         assertThat(out.toString().strip()).endsWith("commits stalled, 0 wrong answers");

@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** fedcat, behind clients that answer each correction late, and never learn the outcome of a change of schema. */
 public final class StarvingSubject extends InterceptingSubject {
-    private static final int CORRECTION_DELAY_MS = 200;
+    private static final int CORRECTION_DELAY_MS = 1500;
 
     @Override
     public String name() {

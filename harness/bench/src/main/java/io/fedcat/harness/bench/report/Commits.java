@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  */
 public record Commits(long saved, long refused, double perS, double p99Ms, double maxMs, List<Kind> byKind) {
     /** @param outcome {@code saved}, or the code of a refusal */
-    public record Kind(String kind, String outcome, long count, double perS, double p99Ms) {}
+    public record Kind(String kind, String outcome, long count, double perS, double p99Ms, double maxMs) {}
 
     static Commits of(Measurements measurements, Series.Measure measure, Window window) {
         List<Series> all = measurements.series(measure);
@@ -33,7 +33,8 @@ public record Commits(long saved, long refused, double perS, double p99Ms, doubl
                         series.part(),
                         times.count(),
                         window.perSecond(times.count()),
-                        times.percentile(99)));
+                        times.percentile(99),
+                        times.percentile(100)));
             }
         }
         kinds.sort(Comparator.comparing(Kind::kind).thenComparing(Kind::outcome));

@@ -8,15 +8,21 @@ import io.fedcat.model.change.Publish;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.table.LaneBounds;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Corrects one table's row store and tops it up. Each commit names the revision before it, so they go one at a time. */
+/**
+ * Corrects one table's row store and tops it up. Each commit names the revision before it, so commits go one at a time. As in
+ * the shipped corrector, a commit takes all the corrections that are waiting.
+ */
 final class RowWriter {
     private static final long ROWS = 10_000;
+    private static final int MAX_BATCH = 10_000;
 
     /** A sealed row leaves once it is copied, so asking again at once would be in vain. */
     private static final long SEALED_PAUSE = Timeline.millis(50);
@@ -84,7 +90,7 @@ final class RowWriter {
                 if (end - start < ROWS) {
                     topUp(token, schemaId);
                 } else {
-                    correct(toCorrect.remove(), token, schemaId);
+                    correct(nextBatch(), token, schemaId);
                 }
             });
         }
@@ -102,22 +108,38 @@ final class RowWriter {
         });
     }
 
-    private void correct(Correction correction, long token, long schemaId) {
-        Correct correct = new Correct(
-                desk.plan.name(), TablePlan.ROWS, token, schemaId, 0, end, revision, List.of(correction.row));
-        desk.commit(correction.timer, correct, refusal -> {
-            refusal.ifPresent(code -> {
-                switch (code) {
-                    case ROW_LEFT -> {
-                        desk.count("corrections_too_late");
-                        correction.timer.abandon();
-                    }
-                    case ROW_SEALED -> desk.after(SEALED_PAUSE, () -> enqueue(correction));
-                    default -> toCorrect.addFirst(correction);
-                }
-            });
+    private List<Correction> nextBatch() {
+        return Stream.generate(toCorrect::remove)
+                .limit(Math.min(MAX_BATCH, toCorrect.size()))
+                .toList();
+    }
+
+    private void correct(List<Correction> batch, long token, long schemaId) {
+        List<Long> rows = batch.stream().map(Correction::row).distinct().toList();
+        Correct correct = new Correct(desk.plan.name(), TablePlan.ROWS, token, schemaId, 0, end, revision, rows);
+        desk.commit(batch.get(0).timer, correct, refusal -> {
+            refusal.ifPresentOrElse(
+                    code -> refused(batch, code, Collections.min(rows)),
+                    () -> batch.stream().skip(1).forEach(other -> other.timer.savedInAnothersCommit()));
             ended(token, refusal);
         });
+    }
+
+    /** The catalog refuses a batch for its lowest row. The rows that a mover is not known to have taken go again at once. */
+    private void refused(List<Correction> batch, ErrorCode code, long lowest) {
+        long takenTo =
+                Math.max(lowest + 1, code == ErrorCode.ROW_SEALED && beingCopied != null ? beingCopied.to() : start);
+        for (int i = batch.size() - 1; i >= 0; i--) {
+            Correction correction = batch.get(i);
+            if (code == ErrorCode.ROW_LEFT && correction.row < takenTo) {
+                desk.count("corrections_too_late");
+                correction.timer.abandon();
+            } else if (code == ErrorCode.ROW_SEALED && correction.row < takenTo) {
+                desk.after(SEALED_PAUSE, () -> enqueue(correction));
+            } else {
+                toCorrect.addFirst(correction);
+            }
+        }
     }
 
     private void ended(long token, Optional<ErrorCode> refusal) {
