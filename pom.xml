@@ -31,6 +31,7 @@
     <module>engines/duckdb</module>
     <module>engines/spark</module>
     <module>engines/iceberg-rest</module>
+    <module>engines/flight-sql</module>
     <module>server</module>
     <module>local</module>
     <module>workers</module>

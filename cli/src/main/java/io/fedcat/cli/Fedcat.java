@@ -9,6 +9,7 @@ import io.fedcat.cli.cluster.ServerCommand;
 import io.fedcat.cli.cluster.VoterCommand;
 import io.fedcat.cli.query.IcebergRestCommand;
 import io.fedcat.cli.query.SqlCommand;
+import io.fedcat.cli.query.SqlServerCommand;
 import io.fedcat.cli.query.VerifyCommand;
 import io.fedcat.cli.security.GrantCommand;
 import io.fedcat.cli.security.KeyCommand;
@@ -68,6 +69,7 @@ public final class Fedcat {
     private static final List<Class<?>> COMMANDS = List.of(
             DemoCommand.class,
             SqlCommand.class,
+            SqlServerCommand.class,
             IcebergRestCommand.class,
             VerifyCommand.class,
             TableCommand.class,

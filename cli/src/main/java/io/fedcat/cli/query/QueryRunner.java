@@ -1,20 +1,14 @@
 package io.fedcat.cli.query;
 
-import static java.util.stream.Collectors.joining;
-
+import io.fedcat.cli.query.Backend.Rows;
 import io.fedcat.cli.support.Text;
-import io.fedcat.client.FedcatClient;
-import io.fedcat.engines.duckdb.QueryResult;
-import io.fedcat.engines.duckdb.SqlEngine;
-import io.fedcat.engines.splits.CutSource;
-import io.fedcat.engines.splits.TableNames;
-import io.fedcat.model.table.TableName;
+import io.fedcat.engines.flight.arrow.ParquetOutput;
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,18 +17,13 @@ final class QueryRunner {
     /** @param version null for the newest */
     record Settings(Format format, @Nullable Long version) {}
 
-    /** DuckDB would answer for its own database, which has only the tables that a query names. */
-    private static final Pattern SHOW_TABLES = Pattern.compile("(?i)SHOW\\s+(ALL\\s+)?TABLES");
-
-    private final SqlEngine engine;
-    private final Supplier<FedcatClient> catalog;
+    private final Backend backend;
     private final PrintWriter out;
     private final PrintWriter err;
-    private volatile @Nullable QueryResult running;
+    private volatile @Nullable Rows running;
 
-    QueryRunner(SqlEngine engine, Supplier<FedcatClient> catalog, PrintWriter out, PrintWriter err) {
-        this.engine = engine;
-        this.catalog = catalog;
+    QueryRunner(Backend backend, PrintWriter out, PrintWriter err) {
+        this.backend = backend;
         this.out = out;
         this.err = err;
     }
@@ -45,54 +34,55 @@ final class QueryRunner {
             if (out.checkError()) {
                 return;
             }
-            if (SHOW_TABLES.matcher(query).matches()) {
-                run(listing(tables()), settings);
-            } else {
-                run(query, settings);
-            }
+            run(query, settings);
+        }
+    }
+
+    void writeParquet(String query, @Nullable Long version, Path file) throws IOException {
+        long start = System.nanoTime();
+        try (Rows result = backend.query(query, version)) {
+            summarize(result, ParquetOutput.write(file, result.columns().get(), result.next()), start);
         }
     }
 
     /** Cancels the query under way, from any thread. */
     void cancel() {
-        QueryResult result = running;
+        Rows result = running;
         if (result != null) {
-            result.cancel();
+            result.cancel().run();
         }
     }
 
     List<String> tables() {
-        return TableNames.all(catalog.get()).map(TableName::toString).toList();
+        return backend.tables();
     }
 
     private void run(String query, Settings settings) {
         long start = System.nanoTime();
-        try (QueryResult result = engine.query(query, tables -> cuts(settings).take(tables))) {
+        try (Rows result = backend.query(query, settings.version())) {
             running = result;
-            long rows = print(result, settings.format().printer(result.columns(), out));
+            long rows = print(result, settings.format().printer(result.columns().get(), out));
             if (settings.format() == Format.TABLE && !out.checkError()) {
-                err.printf(
-                        "%s%s in %s%n",
-                        Text.count(rows, "row"),
-                        result.cut().map(cut -> " at version " + cut.version()).orElse(""),
-                        Text.duration(
-                                Duration.ofNanos(System.nanoTime() - start).toMillis()));
+                summarize(result, rows, start);
             }
         } finally {
             running = null;
         }
     }
 
-    private CutSource cuts(Settings settings) {
-        Long version = settings.version();
-        return version == null ? CutSource.newest(catalog.get()) : CutSource.at(catalog.get(), version);
+    private void summarize(Rows result, long rows, long start) {
+        err.printf(
+                "%s%s in %s%n",
+                Text.count(rows, "row"),
+                result.version().get().map(version -> " at version " + version).orElse(""),
+                Text.duration(Duration.ofNanos(System.nanoTime() - start).toMillis()));
     }
 
-    private long print(QueryResult result, Format.Printer printer) {
+    private long print(Rows result, Format.Printer printer) {
         long rows = 0;
         List<List<@Nullable Object>> page;
         do {
-            page = Stream.generate(result::next)
+            page = Stream.generate(result.next())
                     .takeWhile(Objects::nonNull)
                     .limit(Format.PAGE)
                     .toList();
@@ -101,12 +91,5 @@ final class QueryRunner {
             // A closed pipe, as after 'head', shows only as an error on the stream. Asking also flushes it.
         } while (!out.checkError() && page.size() == Format.PAGE);
         return rows;
-    }
-
-    /** Names hold only letters, digits and underscores, so they need no quoting. */
-    private static String listing(List<String> tables) {
-        return tables.stream()
-                .map(name -> "'" + name + "'")
-                .collect(joining(",", "SELECT unnest([", "]::varchar[]) AS name ORDER BY name"));
     }
 }

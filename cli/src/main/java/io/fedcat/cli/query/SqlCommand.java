@@ -5,8 +5,12 @@ import io.fedcat.cli.support.ExitCode;
 import io.fedcat.cli.support.UserText;
 import io.fedcat.engines.duckdb.SqlEngine;
 import io.fedcat.engines.duckdb.SqlOptions;
+import io.fedcat.engines.flight.client.SqlServerClient;
 import io.fedcat.stores.Stores;
 import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -31,38 +35,81 @@ public final class SqlCommand extends CatalogCommand implements Callable<Integer
     @Option(names = "--csv", description = "Print CSV.")
     boolean csv;
 
-    @Option(names = "--threads", paramLabel = "N", description = "Default: one for each core.")
-    int threads = Runtime.getRuntime().availableProcessors();
+    @Option(names = "--parquet", paramLabel = "FILE", description = "Write the result of one query to this file.")
+    @Nullable
+    Path parquet;
+
+    @Option(
+            names = "--server",
+            paramLabel = "URL",
+            defaultValue = "${env:FEDCAT_SQL_URL}",
+            description = "Run queries on this SQL server. Default: FEDCAT_SQL_URL, and without it this process.")
+    @Nullable
+    String server;
+
+    @Option(names = "--local", description = "Run queries in this process, where they may also read local files.")
+    boolean local;
+
+    @Option(names = "--threads", paramLabel = "N", description = "Implies --local. Default: one for each core.")
+    @Nullable
+    Integer threads;
 
     @Option(
             names = "--memory",
             paramLabel = "MIB",
-            description = "Sorts and joins spill to disk beyond this. Default: 256 a thread, and at least 1024.")
+            description = "Implies --local. Sorts and joins spill to disk beyond this."
+                    + " Default: 256 a thread, and at least 1024.")
     @Nullable
     Long memoryMib;
 
     @Override
-    @SuppressWarnings("SystemConsoleNull") // bin/fedcat tells JDKs 22 to 24 to have no console without a terminal, too.
     public Integer call() throws IOException {
-        try (Stores stores = new Stores()) {
-            QueryRunner runner = new QueryRunner(new SqlEngine(stores, options()), this::catalog, out(), err());
-            QueryRunner.Settings settings = new QueryRunner.Settings(format(), version);
-            if (sql != null) {
-                runner.runAll(sql, settings);
-            } else if (System.console() == null) {
-                runner.runAll(UserText.decode("standard input", System.in.readAllBytes()), settings);
-            } else {
-                Shell.openOnThisTerminal(runner, settings);
+        if (server == null || server.isBlank() || local || threads != null || memoryMib != null) {
+            try (Stores stores = new Stores()) {
+                runOn(new LocalBackend(new SqlEngine(stores, options()), this::catalog));
+            }
+        } else {
+            try (SqlServerClient client = connect(server)) {
+                runOn(new ServerBackend(client));
             }
         }
         return 0;
     }
 
+    @SuppressWarnings("SystemConsoleNull") // bin/fedcat tells JDKs 22 to 24 to have no console without a terminal, too.
+    private void runOn(Backend backend) throws IOException {
+        QueryRunner runner = new QueryRunner(backend, out(), err());
+        QueryRunner.Settings settings = new QueryRunner.Settings(format(), version);
+        if (sql == null && parquet == null && System.console() != null) {
+            Shell.openOnThisTerminal(runner, settings);
+            return;
+        }
+        String script = sql == null ? UserText.decode("standard input", System.in.readAllBytes()) : sql;
+        if (parquet == null) {
+            runner.runAll(script, settings);
+            return;
+        }
+        List<String> queries = Script.of(script).queries();
+        if (queries.size() != 1 || settings.format() != Format.TABLE) {
+            throw ExitCode.USAGE.failure("expected --parquet with one query, and with neither --json nor --csv");
+        }
+        runner.writeParquet(queries.get(0), version, parquet);
+    }
+
+    private SqlServerClient connect(String url) throws IOException {
+        try {
+            return new SqlServerClient(URI.create(url), credentials());
+        } catch (IllegalArgumentException e) {
+            throw ExitCode.USAGE.failure(String.valueOf(e.getMessage()));
+        }
+    }
+
     private SqlOptions options() {
-        if (threads < 1 || (memoryMib != null && memoryMib < 1)) {
+        int count = threads == null ? Runtime.getRuntime().availableProcessors() : threads;
+        if (count < 1 || (memoryMib != null && memoryMib < 1)) {
             throw ExitCode.USAGE.failure("expected --threads and --memory to be at least 1");
         }
-        return memoryMib == null ? SqlOptions.forThreads(threads) : new SqlOptions(threads, memoryMib);
+        return memoryMib == null ? SqlOptions.forThreads(count) : new SqlOptions(count, memoryMib);
     }
 
     private Format format() {

@@ -2,6 +2,7 @@ package io.fedcat.cli.support;
 
 import io.fedcat.demo.stage.DemoFailure;
 import io.fedcat.engines.duckdb.QueryException;
+import io.fedcat.engines.flight.client.SqlServerException;
 import io.fedcat.local.LocalClusterException;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.stores.error.StoreException;
@@ -78,6 +79,7 @@ public final class Failures {
         if (thrown instanceof IOException
                 || thrown instanceof LocalClusterException
                 || thrown instanceof QueryException
+                || thrown instanceof SqlServerException
                 || thrown instanceof DemoFailure
                 || thrown instanceof StoreException) {
             return Optional.of(ExitCode.FAILED.failure(String.valueOf(thrown.getMessage())));

@@ -52,7 +52,7 @@ class ShellIT {
                     .join()
                     .orThrow();
             PrintWriter out = new PrintWriter(results);
-            QueryRunner runner = new QueryRunner(new SqlEngine(stores), () -> client, out, out);
+            QueryRunner runner = new QueryRunner(new LocalBackend(new SqlEngine(stores), () -> client), out, out);
 
             new Shell(runner, new QueryRunner.Settings(Format.TABLE, null), terminal, dir.resolve("history")).run();
         }

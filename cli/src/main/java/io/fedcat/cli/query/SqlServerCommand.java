@@ -1,0 +1,125 @@
+package io.fedcat.cli.query;
+
+import io.fedcat.cli.support.CatalogCommand;
+import io.fedcat.cli.support.ExitCode;
+import io.fedcat.engines.duckdb.SqlOptions;
+import io.fedcat.engines.flight.server.AllowedLocations;
+import io.fedcat.engines.flight.server.Listener;
+import io.fedcat.engines.flight.server.QueryLimits;
+import io.fedcat.engines.flight.server.SqlServer;
+import io.fedcat.stores.Stores;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "sql-server",
+        description = {
+            "Serve SQL over Arrow Flight SQL, for JDBC, ADBC and 'fedcat sql', until stopped.",
+            "Each query reads one cut, under its own caller's credential."
+        })
+public final class SqlServerCommand extends CatalogCommand implements Callable<Integer> {
+    private static final Pattern ADDRESS = Pattern.compile("\\[?(.+?)]?:(\\d{1,5})");
+
+    @Option(
+            names = "--listen",
+            paramLabel = "HOST:PORT",
+            description = "Port 0 is any free port. Default: 127.0.0.1:32010.")
+    String address = "127.0.0.1:32010";
+
+    @Option(names = "--certificate", paramLabel = "FILE", description = "Serve TLS, with this certificate in PEM.")
+    @Nullable
+    Path certificate;
+
+    @Option(names = "--private-key", paramLabel = "FILE", description = "The certificate's key, in PEM.")
+    @Nullable
+    Path privateKey;
+
+    @Option(
+            names = "--unsecured",
+            description = "Listen beyond loopback without TLS, or for a catalog without security.")
+    boolean unsecured;
+
+    @Option(
+            names = "--locations",
+            paramLabel = "PREFIX",
+            description = "Read only sources below this location, in which {namespace} stands for their table's."
+                    + " A final * matches any text. May be repeated. Needed beyond loopback.")
+    @Nullable
+    List<String> locations;
+
+    @Option(names = "--max-queries", paramLabel = "N", description = "How many run at once. Others wait. Default: 8.")
+    int maxQueries = 8;
+
+    @Option(names = "--query-threads", paramLabel = "N", description = "Default: one for each core, and at most 8.")
+    int threads = Math.min(8, Runtime.getRuntime().availableProcessors());
+
+    @Option(
+            names = "--query-memory",
+            paramLabel = "MIB",
+            description = "A query spills to disk beyond this. Default: 256 a thread, and at least 1024.")
+    @Nullable
+    Long memoryMib;
+
+    @Option(
+            names = "--query-spill",
+            paramLabel = "MIB",
+            description = "A query that spills more than this fails. Default: 8192.")
+    long spillMib = 8192;
+
+    @Option(
+            names = "--query-timeout",
+            paramLabel = "TIME",
+            description = "A query that takes longer fails, also if its client reads slowly. Default: 10m.")
+    Duration queryTimeout = Duration.ofMinutes(10);
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        try (Stores stores = new Stores()) {
+            SqlServer server = new SqlServer(
+                    clientOptions(),
+                    stores,
+                    listener(),
+                    limits(),
+                    locations == null ? null : new AllowedLocations(locations));
+            Runtime.getRuntime().addShutdownHook(new Thread(server::close, "sql-server-stop"));
+            print(Map.of("url", server.url()), "Serving Arrow Flight SQL at " + server.url());
+            out().flush();
+            new CountDownLatch(1).await();
+        }
+        return 0;
+    }
+
+    private Listener listener() {
+        Matcher parts = ADDRESS.matcher(address);
+        if (!parts.matches()) {
+            throw ExitCode.USAGE.failure("expected --listen HOST:PORT; found " + address);
+        }
+        if ((certificate == null) != (privateKey == null)) {
+            throw ExitCode.USAGE.failure("expected --certificate and --private-key together; found only one of them");
+        }
+        Listener.Tls tls = certificate == null || privateKey == null ? null : new Listener.Tls(certificate, privateKey);
+        return new Listener(parts.group(1), Integer.parseInt(parts.group(2)), tls, unsecured);
+    }
+
+    private QueryLimits limits() {
+        if (maxQueries < 1
+                || threads < 1
+                || spillMib < 1
+                || (memoryMib != null && memoryMib < 1)
+                || queryTimeout.isZero()) {
+            throw ExitCode.USAGE.failure("expected --max-queries and each --query option to be at least 1");
+        }
+        SqlOptions perQuery = memoryMib == null ? SqlOptions.forThreads(threads) : new SqlOptions(threads, memoryMib);
+        return new QueryLimits(maxQueries, perQuery, spillMib, queryTimeout);
+    }
+}

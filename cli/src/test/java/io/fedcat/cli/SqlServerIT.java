@@ -1,0 +1,318 @@
+package io.fedcat.cli;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.fedcat.cli.support.ExitCode;
+import io.fedcat.client.Credentials;
+import io.fedcat.client.FedcatClient;
+import io.fedcat.local.LocalCluster;
+import io.fedcat.model.access.Grant;
+import io.fedcat.model.access.Privilege;
+import io.fedcat.model.access.Scope;
+import io.fedcat.model.request.ChangeAccess;
+import io.fedcat.stores.Stores;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DatabaseMetaData;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code fedcat sql-server} over TLS, on a secured catalog, as Arrow's own JDBC driver and {@code fedcat sql} see it. */
+@Timeout(180)
+@SuppressWarnings("NullAway.Init") // JUnit fills the fields.
+class SqlServerIT {
+    /** It sends some batches, and then computes for days. */
+    private static final String ENDLESS = "FROM range(100000000000000) WHERE range < 50000 OR hash(range) = 1";
+
+    @TempDir
+    static Path dir;
+
+    private static final Stores STORES = new Stores();
+    private static LocalCluster cluster;
+    private static FedcatClient client;
+    private static SqlServerProcess server;
+    private static MovingTable moves;
+
+    @BeforeAll
+    static void start() throws IOException {
+        cluster = LocalCluster.in(dir.resolve("cluster"))
+                .nodes(1)
+                .heap("256m")
+                .secured()
+                .start();
+        client = FedcatClient.connect(cluster.clientOptions().withTimeout(Duration.ofMinutes(1)));
+        // A credential gets one of the two slots, so a query that is not stopped blocks its caller's next.
+        server = new SqlServerProcess(cluster, "--max-queries 2 --locations " + dir + "/stores/{namespace}");
+        moves = new MovingTable(client, STORES, dir.resolve("stores/port"), dir + "/stores/port/files");
+        for (int step = 0; step < 5; step++) {
+            moves.step();
+        }
+        create("secret.pay", dir.resolve("stores/secret/log"));
+        Path row = Files.writeString(dir.resolve("pay.jsonl"), "{\"id\": 1, \"note\": \"confidential\"}");
+        run("ingest secret.pay", row).text();
+    }
+
+    @AfterAll
+    static void stop() {
+        server.close();
+        client.close();
+        cluster.close();
+        STORES.close();
+    }
+
+    @Test
+    void eachQueryReadsOneFreshCutWhileRowsMove() throws SQLException {
+        CompletableFuture<Void> moving = CompletableFuture.runAsync(() -> {
+            for (int step = 0; step < 4; step++) {
+                moves.step();
+            }
+        });
+        try (Connection jdbc = server.jdbc(reader("one_cut"))) {
+            do {
+                long saved = moves.rows();
+                List<String> counts = rows(jdbc, """
+                        SELECT count(*) >= %s, count(*) = count(DISTINCT id), count(*) = max(id) + 1,
+                               count(*) = (SELECT count(*) FROM port.moves)
+                        FROM port.moves""".formatted(saved));
+                assertThat(counts).containsExactly("true,true,true,true");
+            } while (!moving.isDone());
+        }
+        moving.join();
+    }
+
+    @Test
+    void aToolListsOnlyTheTablesThatItMayRead() throws SQLException {
+        try (Connection jdbc = server.jdbc(Map.of("user", "anything", "password", reader("lister")))) {
+            DatabaseMetaData about = jdbc.getMetaData();
+            assertThat(about.getDatabaseProductName()).isEqualTo("fedcat");
+            assertThat(columns(about.getSchemas(), 1)).containsExactly("port");
+            assertThat(columns(about.getTables(null, null, "%", null), 2, 3)).containsExactly("port,moves");
+            assertThat(columns(about.getTables(null, "secret", null, null), 3)).isEmpty();
+            assertThat(columns(about.getTables(null, "p_rt", "%o\\_es", null), 3))
+                    .isEmpty();
+            assertThat(columns(about.getColumns(null, "port", "m_ves", "%"), 4, 6))
+                    .hasSize(9)
+                    .contains("id,BIGINT", "price,DECIMAL(9,2)", "note,VARCHAR");
+            assertThat(columns(about.getColumns(null, "secret", "pay", "%"), 4)).isEmpty();
+            assertThat(columns(about.getPrimaryKeys(null, "port", "moves"), 4)).containsExactly("id");
+            assertThat(columns(about.getPrimaryKeys(null, "secret", "pay"), 4)).isEmpty();
+            assertThat(columns(about.getImportedKeys(null, "port", "moves"), 1)).isEmpty();
+            assertThat(rows(jdbc, "SHOW TABLES")).containsExactly("port.moves");
+        }
+    }
+
+    @Test
+    void aQueryHasItsCallersGrantsAndNeverTheServers() throws SQLException {
+        assertThatThrownBy(() -> rows(server.jdbc(Map.of()), "SELECT 1")).hasStackTraceContaining("found none");
+        assertThatThrownBy(() -> rows(server.jdbc("fedcat_key_guess"), "SELECT 1"))
+                .hasStackTraceContaining("UNAUTHENTICATED");
+        try (Connection jdbc = server.jdbc(reader("ana"));
+                PreparedStatement early = jdbc.prepareStatement("SELECT min(id) FROM port.moves")) {
+            assertThat(columns(early.executeQuery(), 1)).containsExactly("0");
+            for (String sql : List.of("FROM secret.pay", "DESCRIBE secret.pay", "FROM port.moves, secret.pay")) {
+                assertThatThrownBy(() -> rows(jdbc, sql)).hasStackTraceContaining("UNAUTHORIZED");
+            }
+
+            client.submit(ChangeAccess.addGrants(read("ana", "other"))).join().orThrow();
+            client.submit(ChangeAccess.removeGrants(read("ana", "port"))).join().orThrow();
+
+            assertThatThrownBy(() -> columns(early.executeQuery(), 1)).hasStackTraceContaining("UNAUTHORIZED");
+        }
+    }
+
+    /** {@code fedcat sql} makes its own tickets, so it also shows that skipping the step that describes a query gains nothing. */
+    @Test
+    void aQueryReadsNeitherTheServersFilesNorAnotherTablesStore() throws IOException {
+        Path key = Files.writeString(dir.resolve("mallory.secret"), reader("mallory"));
+        String mallory = "--credential-file %s --ca-file %s sql --server %s"
+                .formatted(key, cluster.keyring().orElseThrow().authority(), server.url());
+        Run.of(mallory, "FROM read_text('%s')".formatted(server.credentialFile()))
+                .assertFailed(ExitCode.FAILED, "read_text is not allowed");
+        Run.of(mallory, "FROM secret.pay").assertFailed(ExitCode.REFUSED, "secret.pay");
+
+        client.submit(ChangeAccess.addGrants(read("mallory", "mine"))).join().orThrow();
+        create("mine.alias", dir.resolve("stores/secret/log"));
+        run("publisher mine.alias --once").text();
+
+        assertThat(run("sql --local", "FROM mine.alias").text()).contains("confidential");
+        Run.of(mallory, "FROM mine.alias").assertFailed(ExitCode.REFUSED, "--locations");
+    }
+
+    @Test
+    void parametersAreValuesAndNeverSql() throws SQLException {
+        try (Connection jdbc = server.jdbc(reader("binder"));
+                PreparedStatement query = jdbc.prepareStatement(
+                        "SELECT id, price, '?' FROM port.moves WHERE id < ? AND label = ? AND sent > ? ORDER BY id")) {
+            query.setLong(1, 10);
+            query.setString(2, "l7");
+            query.setTimestamp(3, java.sql.Timestamp.valueOf("2026-01-01 00:00:00"));
+            assertThat(columns(query.executeQuery(), 1, 2, 3)).containsExactly("7,7.25,?");
+            query.setString(2, "l7') OR ('a' = 'a");
+            assertThat(columns(query.executeQuery(), 1)).isEmpty();
+        }
+    }
+
+    @Test
+    void aPreparedQueryNeverReturnsOtherColumnsThanItPromised() throws IOException, SQLException {
+        create("changing.calls", dir.resolve("stores/changing/log"));
+        try (Connection jdbc =
+                        server.jdbc(Files.readString(server.credentialFile()).strip());
+                PreparedStatement query = jdbc.prepareStatement("FROM changing.calls")) {
+            run("schema add-column changing.calls extra int").text();
+
+            assertThatThrownBy(() -> columns(query.executeQuery(), 1)).hasStackTraceContaining("Prepare it again");
+        }
+    }
+
+    @Test
+    void aCancelledQueryStopsAndFreesItsSlot() throws SQLException {
+        try (Connection jdbc = server.jdbc(reader("impatient"));
+                Connection other = server.jdbc(reader("patient"))) {
+            Statement statement = jdbc.createStatement();
+            ResultSet endless = statement.executeQuery(ENDLESS.replace("50000", "5000000"));
+            assertThat(endless.next()).isTrue();
+            assertThat(rows(other, "SELECT 1")).containsExactly("1");
+
+            statement.cancel();
+
+            assertThat(rows(jdbc, "SELECT 2")).containsExactly("2");
+        }
+    }
+
+    @Test
+    void aQueryThatFailsLateIsNeverTakenForComplete() throws SQLException {
+        try (Connection jdbc = server.jdbc(reader("unlucky"))) {
+            assertThatThrownBy(() -> rows(jdbc, "SELECT if(range < 900000, 1, error('late')) FROM range(1000000)"))
+                    .hasStackTraceContaining("late");
+        }
+        Path file = dir.resolve("late/result.parquet");
+        assertThat(requireNonNull(file.getParent()).toFile().mkdir()).isTrue();
+        remote("--parquet " + file, "SELECT if(range < 900000, 1, error('late')) FROM range(1000000)")
+                .assertFailed(ExitCode.FAILED, "late");
+        assertThat(file.getParent()).isEmptyDirectory();
+    }
+
+    @Test
+    void aQueryEndsAtItsLimits() throws IOException {
+        try (SqlServerProcess strict =
+                new SqlServerProcess(cluster, "--max-queries 1 --query-timeout 5s --query-memory 400")) {
+            String line = "sql --server " + strict.url();
+            run(line, "SELECT count(*) FROM (%s)".formatted(ENDLESS)).assertFailed(ExitCode.FAILED, "limit of 5 s");
+            await().atMost(Duration.ofMinutes(1))
+                    .untilAsserted(() -> assertThat(
+                                    run(line + " --csv", "SELECT 1 AS a").text())
+                            .isEqualTo("a\n1\n"));
+        }
+        // A row that is larger than the server's heap fails only its own query.
+        assertThat(remote("", "SELECT repeat('x', 300000000)").exitCode()).isEqualTo(ExitCode.FAILED.number());
+        assertThat(remote("--csv", "SELECT 1 AS a").text()).isEqualTo("a\n1\n");
+    }
+
+    @Test
+    void fedcatSqlPrintsTheSameThroughTheServerAndWritesParquet() {
+        String sql = """
+                SELECT id, rough, price, sent, label, sum(id) OVER () AS total, NULL AS nothing, true AS yes, 1::utinyint AS tiny,
+                       0.1::double AS tenth, DATE '0001-01-01' AS first, TIME '23:59:59.999999' AS last,
+                       TIMESTAMP '1500-06-01 01:02:03.000004' AS early, TIMESTAMP_NS '1969-12-31 23:59:59.999999999' AS fine,
+                       '\\x00\\xff'::blob AS bytes, '00000000-0000-0000-0000-000000000007'::uuid AS key,
+                       INTERVAL 36 HOUR AS span, 'b'::enum('a, (', 'b') AS kind, [[id], NULL, []] AS lists,
+                       {'a "b",': [1.5, NULL], 'c': NULL::struct(d int)} AS nested, MAP {'é': id} AS map
+                FROM port.moves WHERE id < 3 ORDER BY id""";
+        String expected = run("sql --local --json", sql).text();
+        assertThat(expected).hasLineCount(3);
+        assertThat(remote("--json", sql).text()).isEqualTo(expected);
+
+        for (String where : List.of("--local", "--server " + server.url())) {
+            Path file = dir.resolve("it's.parquet");
+            assertThat(run("sql " + where + " --parquet " + file, sql).err()).contains("3 rows at version");
+            assertThat(run(
+                                    "sql --local --json",
+                                    "FROM '%s'".formatted(file.toString().replace("'", "''")))
+                            .text())
+                    .isEqualTo(expected);
+        }
+        assertThat(remote("--at 0", "FROM port.moves").err()).contains("port.moves");
+    }
+
+    @Test
+    void itStaysOffTheNetworkWithoutSecurity() {
+        run("sql-server --listen 0.0.0.0:0").assertFailed(ExitCode.FAILED, "in the clear");
+        run("sql-server --listen 0.0.0.0:0 --certificate a --private-key b")
+                .assertFailed(ExitCode.FAILED, "--locations");
+        Run.of("--catalog http://127.0.0.1:1 sql-server --listen 0.0.0.0:0")
+                .assertFailed(ExitCode.FAILED, "has no security");
+        Run.of("sql --server grpc://127.0.0.1:1", "SELECT 1").assertFailed(ExitCode.FAILED, "give --local");
+    }
+
+    private static void create(String table, Path log) throws IOException {
+        Path file = Files.writeString(dir.resolve(table + ".yaml"), """
+                table: %s
+                columns: [{name: id, type: long, key: true}, {name: note, type: string}]
+                sources: [{name: log, kind: log, location: "%s", lanes: 1}]
+                """.formatted(table, log));
+        run("table create -f", file).text();
+    }
+
+    /** The secret of a new principal that may read the namespace {@code port}. */
+    private static String reader(String principal) {
+        return requireNonNull(cluster.addKey(read(principal, "port")).get(Credentials.CREDENTIAL));
+    }
+
+    private static Grant read(String principal, String namespace) {
+        return new Grant(principal, Privilege.READ, new Scope(namespace));
+    }
+
+    private static Run remote(String options, String sql) {
+        return run("sql --server " + server.url() + " " + options, sql);
+    }
+
+    private static Run run(String line, Object... more) {
+        return Run.of(
+                "--catalog %s %s %s".formatted(cluster.catalogUrl(), SqlServerProcess.asOperator(cluster), line), more);
+    }
+
+    private static List<String> rows(Connection jdbc, String sql) throws SQLException {
+        try (Statement statement = jdbc.createStatement()) {
+            ResultSet result = statement.executeQuery(sql);
+            return columns(
+                    result,
+                    Stream.iterate(1, column -> column + 1)
+                            .limit(result.getMetaData().getColumnCount())
+                            .mapToInt(Integer::intValue)
+                            .toArray());
+        }
+    }
+
+    /** Some columns of each row, between commas. */
+    private static List<String> columns(ResultSet result, int... columns) throws SQLException {
+        try (result) {
+            List<String> rows = new ArrayList<>();
+            while (result.next()) {
+                List<String> values = new ArrayList<>();
+                for (int column : columns) {
+                    values.add(result.getString(column));
+                }
+                rows.add(String.join(",", values));
+            }
+            return rows;
+        }
+    }
+}

@@ -1,0 +1,104 @@
+package io.fedcat.engines.flight.client;
+
+import io.fedcat.engines.duckdb.QueryResult.ResultColumn;
+import io.fedcat.engines.flight.Statement;
+import io.fedcat.engines.flight.arrow.ArrowTypes;
+import io.fedcat.engines.flight.arrow.ArrowValues;
+import io.fedcat.model.error.ErrorCode;
+import java.net.URI;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.apache.arrow.flight.CallStatus;
+import org.apache.arrow.flight.FlightRuntimeException;
+import org.apache.arrow.flight.FlightStatusCode;
+import org.apache.arrow.flight.FlightStream;
+import org.apache.arrow.vector.types.pojo.Schema;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of a query that a server runs. One thread may read them, and any other may {@link #cancel}. Reading throws a
+ * {@link io.fedcat.model.error.CatalogException} if the catalog refused, and otherwise a {@link SqlServerException}.
+ */
+public final class RemoteResult implements AutoCloseable {
+    private final URI server;
+    private final FlightStream stream;
+    private int rowsInBatch;
+    private int nextRow;
+
+    RemoteResult(URI server, FlightStream stream) {
+        this.server = server;
+        this.stream = stream;
+    }
+
+    public List<ResultColumn> columns() {
+        return ArrowTypes.columnsOf(schema());
+    }
+
+    /** The version of its cut. A query that names no table has none. */
+    public Optional<Long> version() {
+        return Optional.ofNullable(schema().getCustomMetadata().get(Statement.VERSION))
+                .map(Long::valueOf);
+    }
+
+    /** The next row, or null after the last. */
+    public @Nullable List<@Nullable Object> next() {
+        try {
+            while (nextRow == rowsInBatch) {
+                if (!stream.next()) {
+                    return null;
+                }
+                rowsInBatch = stream.getRoot().getRowCount();
+                nextRow = 0;
+            }
+            return ArrowValues.row(stream.getRoot(), nextRow++);
+        } catch (FlightRuntimeException e) {
+            throw explain(e);
+        }
+    }
+
+    public void cancel() {
+        stream.cancel("the query was cancelled", null);
+    }
+
+    @Override
+    public void close() {
+        try {
+            stream.close();
+        } catch (Exception alreadyReported) {
+            // Closing repeats the error that reading threw, or reports that unread rows were cancelled.
+        }
+    }
+
+    private Schema schema() {
+        try {
+            return stream.getSchema();
+        } catch (FlightRuntimeException e) {
+            throw explain(e);
+        }
+    }
+
+    private RuntimeException explain(FlightRuntimeException failure) {
+        CallStatus status = failure.status();
+        String code = status.metadata() == null || !status.metadata().containsKey(Statement.ERROR_CODE)
+                ? ""
+                : status.metadata().get(Statement.ERROR_CODE);
+        Optional<ErrorCode> refusal = Arrays.stream(ErrorCode.values())
+                .filter(known -> known.name().equals(code))
+                .findAny();
+        if (refusal.isPresent()) {
+            return refusal.get().exception("%s", status.description());
+        }
+        if (status.code() == FlightStatusCode.UNAVAILABLE) {
+            return new SqlServerException(
+                    "could not reach the SQL server at %s: %s. To run the query in this process, give --local"
+                            .formatted(
+                                    server,
+                                    status.cause() == null
+                                            ? status.description()
+                                            : status.cause().getMessage()),
+                    failure);
+        }
+        return new SqlServerException(status.description(), failure);
+    }
+}

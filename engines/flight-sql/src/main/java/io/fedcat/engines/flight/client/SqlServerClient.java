@@ -1,0 +1,71 @@
+package io.fedcat.engines.flight.client;
+
+import io.fedcat.client.Credentials;
+import io.fedcat.engines.flight.Statement;
+import io.fedcat.engines.flight.arrow.ArrowMemory;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.apache.arrow.flight.CallHeaders;
+import org.apache.arrow.flight.FlightCallHeaders;
+import org.apache.arrow.flight.FlightClient;
+import org.apache.arrow.flight.HeaderCallOption;
+import org.apache.arrow.flight.Location;
+import org.jspecify.annotations.Nullable;
+
+/** The client that {@code fedcat sql} uses. It makes its own tickets, so a query takes one round trip and is planned once. */
+public final class SqlServerClient implements AutoCloseable {
+    private final URI url;
+    private final Credentials credentials;
+    private final boolean showsCredential;
+    private final FlightClient flight;
+
+    /**
+     * @param url {@code grpc://HOST:PORT} or {@code grpc+tls://HOST:PORT}. Without TLS, a credential is shown only on loopback.
+     * @throws IllegalArgumentException if it is no such URL
+     */
+    public SqlServerClient(URI url, Credentials credentials) throws IOException {
+        boolean tls = "grpc+tls".equals(url.getScheme());
+        if ((!tls && !"grpc".equals(url.getScheme())) || url.getHost() == null || url.getPort() < 0) {
+            throw new IllegalArgumentException(
+                    "expected a SQL server as grpc://HOST:PORT or grpc+tls://HOST:PORT; found " + url);
+        }
+        this.url = url;
+        this.credentials = credentials;
+        this.showsCredential = tls || InetAddress.getByName(url.getHost()).isLoopbackAddress();
+        FlightClient.Builder builder = FlightClient.builder(ArrowMemory.newAllocator(), new Location(url));
+        Path authority = credentials.authority();
+        if (tls && authority != null) {
+            builder.trustedCertificates(new ByteArrayInputStream(Files.readAllBytes(authority)));
+        }
+        this.flight = builder.build();
+    }
+
+    /**
+     * Sends a query, and returns at once.
+     *
+     * @param version a retained version to read; null for the newest
+     */
+    public RemoteResult query(String sql, @Nullable Long version) {
+        CallHeaders headers = new FlightCallHeaders();
+        Optional<String> credential = showsCredential ? credentials.credential().get() : Optional.empty();
+        credential.ifPresent(secret -> headers.insert("authorization", "Bearer " + secret));
+        if (version != null) {
+            headers.insert(Statement.VERSION, version.toString());
+        }
+        return new RemoteResult(url, flight.getStream(Statement.ticket(sql, null), new HeaderCallOption(headers)));
+    }
+
+    @Override
+    public void close() {
+        try {
+            flight.close();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}

@@ -1,0 +1,24 @@
+package io.fedcat.engines.flight.server;
+
+import io.fedcat.client.FedcatClient;
+import io.fedcat.engines.splits.CutSource;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who makes a call.
+ *
+ * @param catalog a client that shows the caller's own credential
+ * @param slots the credential's share of the queries that may run at once
+ * @param version the retained version that the call asks for; null for the newest
+ */
+record Caller(
+        FedcatClient catalog, Semaphore slots, @Nullable Long version) {
+    CutSource cuts() {
+        return version == null ? CutSource.newest(catalog) : CutSource.at(catalog, version);
+    }
+
+    Caller at(@Nullable Long otherVersion) {
+        return new Caller(catalog, slots, otherVersion);
+    }
+}

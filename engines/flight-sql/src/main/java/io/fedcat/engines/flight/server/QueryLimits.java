@@ -1,0 +1,14 @@
+package io.fedcat.engines.flight.server;
+
+import io.fedcat.engines.duckdb.SqlOptions;
+import java.time.Duration;
+
+/**
+ * What a server lets its queries use.
+ *
+ * @param maxQueries how many run at once. With security, one credential gets half of these.
+ * @param perQuery the threads and the memory of each
+ * @param maxSpillMib how much each may write to the temporary directory
+ * @param timeout how long each may take, from its arrival until its client has been sent the last row
+ */
+public record QueryLimits(int maxQueries, SqlOptions perQuery, long maxSpillMib, Duration timeout) {}

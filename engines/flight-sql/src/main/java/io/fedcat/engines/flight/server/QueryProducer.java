@@ -1,0 +1,185 @@
+package io.fedcat.engines.flight.server;
+
+import com.google.protobuf.Any;
+import com.google.protobuf.ByteString;
+import io.fedcat.engines.duckdb.Description;
+import io.fedcat.engines.duckdb.QueryResult.ResultColumn;
+import io.fedcat.engines.flight.Statement;
+import io.fedcat.engines.flight.arrow.ArrowTypes;
+import io.fedcat.engines.flight.arrow.ArrowValues;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.apache.arrow.flight.CallStatus;
+import org.apache.arrow.flight.CancelFlightInfoRequest;
+import org.apache.arrow.flight.CancelStatus;
+import org.apache.arrow.flight.FlightDescriptor;
+import org.apache.arrow.flight.FlightEndpoint;
+import org.apache.arrow.flight.FlightInfo;
+import org.apache.arrow.flight.FlightStream;
+import org.apache.arrow.flight.PutResult;
+import org.apache.arrow.flight.Result;
+import org.apache.arrow.flight.SchemaResult;
+import org.apache.arrow.flight.sql.FlightSqlUtils;
+import org.apache.arrow.flight.sql.impl.FlightSql.ActionClosePreparedStatementRequest;
+import org.apache.arrow.flight.sql.impl.FlightSql.ActionCreatePreparedStatementRequest;
+import org.apache.arrow.flight.sql.impl.FlightSql.ActionCreatePreparedStatementResult;
+import org.apache.arrow.flight.sql.impl.FlightSql.CommandPreparedStatementQuery;
+import org.apache.arrow.flight.sql.impl.FlightSql.CommandStatementQuery;
+import org.apache.arrow.flight.sql.impl.FlightSql.DoPutPreparedStatementResult;
+import org.apache.arrow.flight.sql.impl.FlightSql.TicketStatementQuery;
+import org.apache.arrow.memory.ArrowBuf;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.vector.types.pojo.Schema;
+
+/** Flight SQL's calls about queries. Describing a query reads no row. Its rows, and their one cut, are taken by DoGet. */
+final class QueryProducer extends MetadataProducer {
+    private final Queries queries;
+    private final BufferAllocator memory;
+
+    QueryProducer(Queries queries, BufferAllocator memory, QueryLimits limits) {
+        super(queries, limits);
+        this.queries = queries;
+        this.memory = memory;
+    }
+
+    @Override
+    public FlightInfo getFlightInfoStatement(
+            CommandStatementQuery query, CallContext call, FlightDescriptor descriptor) {
+        return infoOf(query.getQuery(), describe(call, query.getQuery()).columns(), descriptor);
+    }
+
+    @Override
+    public SchemaResult getSchemaStatement(CommandStatementQuery query, CallContext call, FlightDescriptor descriptor) {
+        return new SchemaResult(
+                ArrowTypes.schemaOf(describe(call, query.getQuery()).columns()));
+    }
+
+    @Override
+    public void getStreamStatement(TicketStatementQuery ticket, CallContext call, ServerStreamListener client) {
+        queries.stream(Callers.of(call), Statement.of(ticket.getStatementHandle()), client);
+    }
+
+    @Override
+    public void createPreparedStatement(
+            ActionCreatePreparedStatementRequest request, CallContext call, StreamListener<Result> client) {
+        String sql = request.getQuery();
+        Description description = describe(call, sql);
+        List<ResultColumn> parameters = new ArrayList<>();
+        description
+                .parameterTypes()
+                .forEach(type -> parameters.add(new ResultColumn("$" + (parameters.size() + 1), type)));
+        // With parameters, the columns are known only once the values are.
+        Statement statement = new Statement("", sql, sql, parameters.isEmpty() ? description.columns() : null);
+        client.onNext(new Result(Any.pack(ActionCreatePreparedStatementResult.newBuilder()
+                        .setPreparedStatementHandle(statement.handle())
+                        .setDatasetSchema(bytesOf(ArrowTypes.schemaOf(description.columns())))
+                        .setParameterSchema(bytesOf(ArrowTypes.schemaOf(parameters)))
+                        .build())
+                .toByteArray()));
+        client.onCompleted();
+    }
+
+    /** Binds parameters, and answers with a new handle that holds their values. */
+    @Override
+    public Runnable acceptPutPreparedStatementQuery(
+            CommandPreparedStatementQuery query,
+            CallContext call,
+            FlightStream values,
+            StreamListener<PutResult> client) {
+        return () -> {
+            Statement prepared = Statement.of(query.getPreparedStatementHandle());
+            String sql = translating(
+                    () -> queries.withParameters(Callers.of(call), prepared.template(), constantsIn(values)));
+            byte[] reply = DoPutPreparedStatementResult.newBuilder()
+                    .setPreparedStatementHandle(new Statement("", prepared.template(), sql, null).handle())
+                    .build()
+                    .toByteArray();
+            try (ArrowBuf buffer = memory.buffer(reply.length)) {
+                buffer.writeBytes(reply);
+                client.onNext(PutResult.metadata(buffer));
+            }
+            client.onCompleted();
+        };
+    }
+
+    @Override
+    public FlightInfo getFlightInfoPreparedStatement(
+            CommandPreparedStatementQuery query, CallContext call, FlightDescriptor descriptor) {
+        Statement statement = Statement.of(query.getPreparedStatementHandle());
+        return infoOf(statement.sql(), columnsOf(statement, call), descriptor);
+    }
+
+    @Override
+    public SchemaResult getSchemaPreparedStatement(
+            CommandPreparedStatementQuery query, CallContext call, FlightDescriptor descriptor) {
+        return new SchemaResult(ArrowTypes.schemaOf(columnsOf(Statement.of(query.getPreparedStatementHandle()), call)));
+    }
+
+    @Override
+    public void closePreparedStatement(
+            ActionClosePreparedStatementRequest request, CallContext call, StreamListener<Result> client) {
+        client.onCompleted();
+    }
+
+    @Override
+    public void cancelFlightInfo(
+            CancelFlightInfoRequest request, CallContext call, StreamListener<CancelStatus> client) {
+        boolean found = false;
+        for (FlightEndpoint endpoint : request.getInfo().getEndpoints()) {
+            Any ticket = FlightSqlUtils.parseOrThrow(endpoint.getTicket().getBytes());
+            ByteString handle = FlightSqlUtils.unpackOrThrow(ticket, TicketStatementQuery.class)
+                    .getStatementHandle();
+            found |= queries.cancel(Callers.of(call), Statement.of(handle).id());
+        }
+        client.onNext(found ? CancelStatus.CANCELLED : CancelStatus.NOT_CANCELLABLE);
+        client.onCompleted();
+    }
+
+    private Description describe(CallContext call, String sql) {
+        return translating(() -> queries.describe(Callers.of(call), sql));
+    }
+
+    private List<ResultColumn> columnsOf(Statement statement, CallContext call) {
+        List<ResultColumn> known = statement.columns();
+        return known == null ? describe(call, statement.sql()).columns() : known;
+    }
+
+    private static FlightInfo infoOf(String sql, List<ResultColumn> columns, FlightDescriptor descriptor) {
+        return new FlightInfo(
+                ArrowTypes.schemaOf(columns),
+                descriptor,
+                List.of(new FlightEndpoint(Statement.ticket(sql, columns))),
+                -1,
+                -1);
+    }
+
+    private static List<String> constantsIn(FlightStream values) {
+        List<String> constants = List.of();
+        int rows = 0;
+        while (values.next()) {
+            rows += values.getRoot().getRowCount();
+            if (rows > 1) {
+                throw Statuses.of(CallStatus.INVALID_ARGUMENT, "expected one row of parameters; found more");
+            }
+            if (values.getRoot().getRowCount() == 1) {
+                constants = ArrowValues.row(values.getRoot(), 0).stream()
+                        .map(Constants::of)
+                        .toList();
+            }
+        }
+        return constants;
+    }
+
+    private static ByteString bytesOf(Schema schema) {
+        return ByteString.copyFrom(schema.serializeAsMessage());
+    }
+
+    private static <T> T translating(Supplier<T> work) {
+        try {
+            return work.get();
+        } catch (RuntimeException | OutOfMemoryError | StackOverflowError e) {
+            throw Statuses.of(e);
+        }
+    }
+}
