@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  * #changesAfter}, {@link #schemas} and {@link #retention}) take time in proportion to the table's commits that they pass,
  * and may block on the {@link HistoryArchive}.
  */
-public final class Catalog {
+public final class Catalog implements CatalogView {
     public static final Catalog EMPTY = new Catalog(State.EMPTY);
 
     /** The leader's clock is ahead of the last stamp that was applied here, by a tick and its way through the log. */
@@ -116,6 +116,7 @@ public final class Catalog {
         return state.tables().catalogId();
     }
 
+    @Override
     public long version() {
         return state.version();
     }
@@ -125,6 +126,7 @@ public final class Catalog {
         return state.outcomes().contains(id);
     }
 
+    @Override
     public Clock clock() {
         return new Clock(
                 version(),
@@ -133,12 +135,18 @@ public final class Catalog {
                 state.horizon().retentionMs());
     }
 
-    /** The table as it is now. It is the same instance until the table changes. */
+    @Override
+    public boolean covers(TableName name) {
+        return true;
+    }
+
+    @Override
     public @Nullable Table find(TableName name) {
         TableState found = state.tables().find(name);
         return found == null ? null : found.table();
     }
 
+    @Override
     public Cut cut(List<TableName> names) {
         return cut(
                 version(),
@@ -244,7 +252,7 @@ public final class Catalog {
         return state.restores().report(after, pageSize(limit));
     }
 
-    /** Fails if a restore has lost that version, so that a client which holds it learns that its table went back. */
+    @Override
     public void requireNotLost(long version) {
         state.restores().requireNotLost(version);
     }
@@ -259,6 +267,7 @@ public final class Catalog {
         return new Catalog(state.with(state.versions().archivedThrough(version, archive)));
     }
 
+    @Override
     public Access access() {
         return state.access();
     }

@@ -1,9 +1,7 @@
 package io.fedcat.server;
 
 import io.fedcat.model.cluster.NodeConfig;
-import io.fedcat.server.audit.Auditor;
 import io.fedcat.server.directory.NodeDirectory;
-import io.fedcat.server.history.RemoteHistory;
 import io.fedcat.server.http.HttpApi;
 import io.fedcat.server.http.Services;
 import io.fedcat.server.http.ThisNode;
@@ -11,6 +9,7 @@ import io.fedcat.server.monitor.NodeMonitor;
 import io.fedcat.server.peer.MessageType;
 import io.fedcat.server.peer.Peers;
 import io.fedcat.server.read.ReadBarrier;
+import io.fedcat.server.replica.RemoteQueries;
 import io.fedcat.server.replica.Subscription;
 import io.fedcat.server.runtime.Usage;
 import io.fedcat.server.state.ReplicatedCatalog;
@@ -21,7 +20,7 @@ import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Wires together a node that never votes. It keeps the catalog in memory only, and is fed by a voter. */
+/** Wires together a node that never votes. It caches the tables that its clients read, in memory only, and is fed by a voter. */
 final class ReadReplica {
     private static final Logger LOG = LoggerFactory.getLogger(ReadReplica.class);
 
@@ -36,8 +35,7 @@ final class ReadReplica {
     static ReadReplica start(NodeConfig config) throws IOException {
         Peers peers = new Peers(config);
         NodeDirectory nodeDirectory = NodeDirectory.ofReplica(config, peers);
-        RemoteHistory history = new RemoteHistory(peers, nodeDirectory::votersByNearness);
-        ReplicatedCatalog machine = new ReplicatedCatalog(config.member(), System::nanoTime, history::offload);
+        ReplicatedCatalog machine = new ReplicatedCatalog(config.member(), System::nanoTime);
         Subscription subscription = new Subscription(config, peers, nodeDirectory, machine);
         ReadBarrier barrier = new ReadBarrier(peers.loop(), subscription, machine);
         ThisNode node = new ThisReplica(config, machine, subscription, nodeDirectory);
@@ -48,6 +46,7 @@ final class ReadReplica {
                 new Services(
                         machine,
                         barrier,
+                        new RemoteQueries(peers, nodeDirectory::votersByNearness, barrier),
                         new Forwarder(config.member(), peers, machine, null),
                         node,
                         nodeDirectory,
@@ -55,7 +54,6 @@ final class ReadReplica {
                         watch));
         nodeDirectory.start(node::status);
         subscription.start();
-        new Auditor(config.member(), peers, machine, nodeDirectory::voters, 0).start();
         barrier.keepUpWhileIdle();
         LOG.info(
                 "{} of cluster {} is listening at {}, as a read replica",

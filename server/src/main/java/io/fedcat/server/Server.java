@@ -2,13 +2,13 @@ package io.fedcat.server;
 
 import static java.util.Map.entry;
 
+import io.fedcat.catalog.Catalog;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.server.audit.Auditor;
 import io.fedcat.server.directory.NodeDirectory;
 import io.fedcat.server.election.ClassPreloader;
 import io.fedcat.server.election.LeaderFailureDetector;
 import io.fedcat.server.health.HealthMonitor;
-import io.fedcat.server.history.HistoryService;
 import io.fedcat.server.http.HttpApi;
 import io.fedcat.server.http.Services;
 import io.fedcat.server.http.ThisNode;
@@ -16,16 +16,19 @@ import io.fedcat.server.monitor.NodeMonitor;
 import io.fedcat.server.peer.MessageType;
 import io.fedcat.server.peer.Peers;
 import io.fedcat.server.peer.Relay;
+import io.fedcat.server.query.LocalQueries;
+import io.fedcat.server.query.QueryRunner;
 import io.fedcat.server.raft.RaftCandidacy;
 import io.fedcat.server.raft.RaftNode;
 import io.fedcat.server.read.ReadBarrier;
 import io.fedcat.server.read.ReadIndexProtocol;
+import io.fedcat.server.read.ReadQueue;
 import io.fedcat.server.read.VoterRounds;
 import io.fedcat.server.recovery.Recovery;
 import io.fedcat.server.rejoin.RejoinGate;
 import io.fedcat.server.rejoin.Witness;
 import io.fedcat.server.replica.Feed;
-import io.fedcat.server.replica.RecentEntries;
+import io.fedcat.server.replica.RecentChanges;
 import io.fedcat.server.runtime.Usage;
 import io.fedcat.server.storage.DataDirectory;
 import io.fedcat.server.storage.DiskProbe;
@@ -38,6 +41,8 @@ import io.fedcat.server.write.Proposer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -65,8 +70,7 @@ final class Server {
                 new RejoinGate(Witness.at(config.witnessFile()), GenerationStore.in(directory.subdirectory("gate")));
         DiskState disk = new DiskState(directory.founders(), gate);
 
-        RecentEntries tail = new RecentEntries();
-        RaftNode raft = RaftNode.start(config, directory, disk, gate, peers, tail);
+        RaftNode raft = RaftNode.start(config, directory, disk, gate, peers);
         Auditor auditor = new Auditor(
                 config.member(),
                 peers,
@@ -79,7 +83,6 @@ final class Server {
         ReadBarrier barrier = new ReadBarrier(peers.loop(), rounds, raft.machine());
         NodeDirectory nodeDirectory = NodeDirectory.ofVoter(config, peers, disk::voters);
         ThisNode node = new ThisVoter(config, gate, disk, recovery, raft, rounds, nodeDirectory);
-        Feed feed = new Feed(peers, barrier, raft.machine(), tail, node::requireServing);
         LeaderFailureDetector failureDetector =
                 new LeaderFailureDetector(config, peers, disk, new RaftCandidacy(raft, gate, config.member()));
         HealthMonitor health = new HealthMonitor(config.member(), peers, gate, disk);
@@ -88,8 +91,15 @@ final class Server {
                 config.member(),
                 peers,
                 raft.machine(),
-                new LeaderServices(proposer, new Membership(configFile, raft, proposer, recovery)));
+                new LeaderServices(
+                        proposer,
+                        new Membership(configFile, raft, proposer, recovery),
+                        confirmedCatalog(peers, barrier)));
         NodeMonitor watch = NodeMonitor.start(config, peers, node::status, raft.machine());
+        QueryRunner queries = new LocalQueries(config.cluster(), barrier, watch);
+        RecentChanges changes = new RecentChanges(nodeDirectory::mayHaveReplicas);
+        raft.machine().onChange(changes);
+        Feed feed = new Feed(peers, barrier, readIndex, raft.machine(), changes, queries, node::requireServing);
 
         gate.start(disk.term(), disk.position(), disk.voters().isEmpty());
         peers.listen(Map.ofEntries(
@@ -104,7 +114,8 @@ final class Server {
                 entry(MessageType.ANNOUNCE, nodeDirectory::answer),
                 entry(MessageType.FEED, feed::answerPull),
                 entry(MessageType.COPY, feed::answerCopy),
-                entry(MessageType.HISTORY, new HistoryService(raft.machine()::catalog)::answer),
+                entry(MessageType.QUERY, feed::answerQuery),
+                entry(MessageType.CHUNK, feed::answerChunk),
                 entry(MessageType.HEALTH, health::answer),
                 entry(MessageType.RELAY, new Relay(peers, disk::voters)::answer)));
         recovery.start();
@@ -121,6 +132,7 @@ final class Server {
                 new Services(
                         raft.machine(),
                         barrier,
+                        queries,
                         forwarder,
                         node,
                         nodeDirectory,
@@ -134,6 +146,20 @@ final class Server {
                 disk.term(),
                 disk.position());
         return new Server(directory, raft, api);
+    }
+
+    private static Supplier<CompletableFuture<Catalog>> confirmedCatalog(Peers peers, ReadBarrier barrier) {
+        ReadQueue reads = new ReadQueue(peers.loop(), barrier, Long.MAX_VALUE);
+        return () -> {
+            CompletableFuture<Catalog> confirmed = new CompletableFuture<>();
+            peers.loop()
+                    .execute(() -> reads.enter(
+                            ReadQueue.NODE,
+                            0,
+                            fresh -> confirmed.complete((Catalog) fresh),
+                            confirmed::completeExceptionally));
+            return confirmed;
+        };
     }
 
     /** It goes on voting while it drains, and nothing is closed: the disk must be right after a kill anyway. */

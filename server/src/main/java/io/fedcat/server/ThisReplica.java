@@ -4,6 +4,7 @@ import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.cluster.NodeStatus;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.table.TableName;
 import io.fedcat.server.directory.NodeDirectory;
 import io.fedcat.server.http.ThisNode;
 import io.fedcat.server.replica.Subscription;
@@ -26,7 +27,7 @@ record ThisReplica(NodeConfig config, ReplicatedCatalog machine, Subscription su
                 nodeDirectory.voters(),
                 nodeDirectory.replicas(),
                 subscription.waitingFor(),
-                machine.catalog().version(),
+                machine.view().version(),
                 0,
                 machine.appliedIndex());
     }
@@ -41,6 +42,13 @@ record ThisReplica(NodeConfig config, ReplicatedCatalog machine, Subscription su
         if (!isCleared()) {
             throw ErrorCode.UNAVAILABLE.exception(
                     "this read replica is catching up; GET /v1/node says what it waits for");
+        }
+    }
+
+    @Override
+    public void prefetch(TableName table) {
+        if (!machine.view().covers(table)) {
+            subscription.load(table);
         }
     }
 

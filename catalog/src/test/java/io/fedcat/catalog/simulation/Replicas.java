@@ -30,6 +30,7 @@ final class Replicas {
     private final List<Sent> sent = new ArrayList<>();
     private Catalog restored = Catalog.EMPTY;
     private Catalog untouched = Catalog.EMPTY;
+    private final ReadReplica readReplica = new ReadReplica();
     private long clockMs;
 
     Catalog catalog() {
@@ -102,6 +103,7 @@ final class Replicas {
         Step step = restored.apply(command);
         Step twin = untouched.apply(command);
         assertThat(step.answer()).isEqualTo(twin.answer());
+        readReplica.follow(command, twin);
         restored = step.catalog();
         untouched = twin.catalog();
         return step;

@@ -105,6 +105,16 @@ public final class NodeDirectory {
         return serving().map(NodeAnnouncement::member).toList();
     }
 
+    /** Whether a read replica, or a node that is catching up and may be one, was heard from lately. */
+    public boolean mayHaveReplicas() {
+        for (NodeAnnouncement node : present) {
+            if (node.role() == NodeStatus.Role.REPLICA || node.role() == NodeStatus.Role.CATCHING_UP) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** All who were heard from lately, by name. The list is replaced when something in it changes, and only then. */
     public List<NodeAnnouncement> present() {
         return present;

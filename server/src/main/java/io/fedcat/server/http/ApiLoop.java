@@ -7,6 +7,7 @@ import io.fedcat.model.Headers;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.RequestKind;
+import io.fedcat.server.query.QueryPool;
 import io.fedcat.server.read.ReadQueue;
 import io.fedcat.server.security.RouteAccess;
 import io.fedcat.server.security.Security;
@@ -154,7 +155,7 @@ final class ApiLoop extends VerticleBase {
             case ACCESS -> reads::access;
             case CLOCK -> reads::clock;
             case READY -> reads::ready;
-            case BACKUP -> exchange -> reads.whenFresh(exchange, catalog -> shared.backups.send(exchange, catalog));
+            case BACKUP -> exchange -> reads.whenFresh(exchange, confirmed -> shared.backups.send(exchange));
             case RESTORES -> reads::restores;
             case VOTERS -> writes::listVoters;
             case ADD_VOTER -> writes::addVoter;

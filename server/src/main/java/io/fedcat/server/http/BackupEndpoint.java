@@ -2,9 +2,10 @@ package io.fedcat.server.http;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.fedcat.catalog.Backup;
-import io.fedcat.catalog.Catalog;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.server.query.Payload;
+import io.fedcat.server.query.Query;
+import io.fedcat.server.query.QueryRunner;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
@@ -27,31 +28,39 @@ final class BackupEndpoint {
     /** A frozen client must not keep an old catalog in memory. */
     private static final long PATIENCE_SECONDS = 30;
 
-    private final String cluster;
+    private final QueryRunner queries;
     private final Semaphore room = new Semaphore(MAX_AT_ONCE);
 
-    BackupEndpoint(String cluster) {
-        this.cluster = cluster;
+    BackupEndpoint(QueryRunner queries) {
+        this.queries = queries;
     }
 
-    void send(HttpExchange exchange, Catalog fresh) {
+    /** @param exchange a request that has passed the read barrier */
+    void send(HttpExchange exchange) {
         if (!room.tryAcquire()) {
             throw ErrorCode.OVERLOADED.exception("this node is sending %d backups already", MAX_AT_ONCE);
         }
-        Backup backup = Backup.of(fresh, cluster, System.currentTimeMillis());
-        HttpServerResponse response = exchange.request().response();
-        Thread sender = new Thread(() -> stream(backup, response), "fedcat-backup");
+        Thread sender = new Thread(() -> stream(exchange), "fedcat-backup");
         sender.setDaemon(true);
         sender.start();
     }
 
-    private void stream(Backup backup, HttpServerResponse response) {
+    private void stream(HttpExchange exchange) {
+        HttpServerResponse response = exchange.request().response();
+        Payload backup;
+        try {
+            backup = queries.run(Query.of(Query.Kind.BACKUP), exchange.rights());
+        } catch (RuntimeException e) {
+            room.release();
+            exchange.fail(e);
+            return;
+        }
         try {
             response.setChunked(true)
                     .putHeader(HttpHeaders.CONTENT_TYPE, "application/octet-stream")
                     .putHeader(HttpHeaders.CACHE_CONTROL, "no-store");
             try (OutputStream out = new BufferedOutputStream(new Chunks(response), CHUNK_BYTES)) {
-                backup.write(out);
+                backup.writeTo(out);
             }
             response.end();
         } catch (IOException | RuntimeException e) {

@@ -182,6 +182,7 @@ final class CallStream extends ChannelInboundHandlerAdapter {
         endpoints.reads.whenFresh(
                 principal,
                 2L * request.body().length + (long) BYTES_PER_WANTED * tables.size(),
+                CutEndpoints.namesOf(tables),
                 fresh -> {
                     if (!channel.isWritable()) {
                         throw ErrorCode.OVERLOADED.exception("this connection has not read its earlier cuts");

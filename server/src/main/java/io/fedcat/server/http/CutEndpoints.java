@@ -1,6 +1,6 @@
 package io.fedcat.server.http;
 
-import io.fedcat.catalog.Catalog;
+import io.fedcat.catalog.CatalogView;
 import io.fedcat.catalog.access.Rights;
 import io.fedcat.model.Limits;
 import io.fedcat.model.access.Privilege;
@@ -9,6 +9,7 @@ import io.fedcat.model.delta.CutPart;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.stream.Wanted;
 import io.fedcat.model.table.TableName;
+import io.fedcat.server.query.Query;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import java.util.ArrayList;
@@ -37,9 +38,9 @@ final class CutEndpoints {
         List<TableName> name = List.of(exchange.table());
         String pin = exchange.parameters().get("pin");
         if (pin != null) {
-            reads.answer(exchange, catalog -> JsonCuts.Shape.FLAT.of(catalog.cutAtPin(pin, name)));
+            reads.answer(exchange, Query.flatCutAtPin(pin, exchange.table()));
         } else {
-            reads.whenFresh(exchange, catalog -> json.send(exchange, catalog.cut(name), JsonCuts.Shape.FLAT));
+            reads.whenFresh(exchange, name, catalog -> json.send(exchange, catalog.cut(name), JsonCuts.Shape.FLAT));
         }
     }
 
@@ -51,28 +52,28 @@ final class CutEndpoints {
             wanted.add(parseWanted(table));
         }
         requireDistinct(wanted);
+        List<TableName> names = namesOf(wanted);
         String pin = exchange.parameters().get("pin");
         if (pin == null && CutPart.MEDIA_TYPE.equals(exchange.request().getHeader(HttpHeaders.ACCEPT))) {
-            reads.whenFresh(exchange, catalog -> {
+            reads.whenFresh(exchange, names, catalog -> {
                 ByteWriter out = new ByteWriter();
                 writeBinary(catalog, wanted, exchange.rights(), out, exchange.replyMemory());
                 exchange.send(200, BINARY, Buffer.buffer(out.size()).appendBytes(out.array(), 0, out.size()));
             });
             return;
         }
-        List<TableName> names = wanted.stream().map(Wanted::table).toList();
-        reads.whenFresh(exchange, catalog -> {
+        reads.whenFresh(exchange, pin == null ? names : List.of(), catalog -> {
             names.forEach(name -> exchange.rights().require(Privilege.READ, name));
             if (pin == null) {
                 json.send(exchange, catalog.cut(names), JsonCuts.Shape.LIST);
             } else {
-                reads.answerFromLatest(exchange, latest -> latest.cutAtPin(pin, names));
+                reads.answerFromLatest(exchange, Query.cutAtPin(pin, names));
             }
         });
     }
 
     void writeBinary(
-            Catalog catalog, List<Wanted> wanted, Rights rights, ByteWriter out, ReplyMemory.Reservation memory) {
+            CatalogView catalog, List<Wanted> wanted, Rights rights, ByteWriter out, ReplyMemory.Reservation memory) {
         // All the grants come first, so that a forbidden cut costs no encoding.
         for (int i = 0; i < wanted.size(); i++) {
             rights.require(Privilege.READ, wanted.get(i).table());
@@ -84,6 +85,12 @@ final class CutEndpoints {
             encoded.writeBinary(catalog.find(each.table()), each.held(), out, memory);
         }
         metrics.cutServed(out.size() - start);
+    }
+
+    static List<TableName> namesOf(List<Wanted> wanted) {
+        return wanted.size() == 1
+                ? List.of(wanted.get(0).table())
+                : wanted.stream().map(Wanted::table).toList();
     }
 
     private static Wanted parseWanted(String text) {

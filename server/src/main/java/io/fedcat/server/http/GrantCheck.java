@@ -35,7 +35,7 @@ final class GrantCheck {
 
     boolean passesLocally(Requester requester, Consumer<Rights> check) {
         try {
-            check.accept(requester.rightsIn(machine.catalog()));
+            check.accept(requester.rightsIn(machine.view()));
             return true;
         } catch (CatalogException perhapsStale) {
             return false;

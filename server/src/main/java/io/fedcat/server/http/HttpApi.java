@@ -1,6 +1,7 @@
 package io.fedcat.server.http;
 
 import io.fedcat.model.cluster.NodeConfig;
+import io.fedcat.server.query.QueryPool;
 import io.fedcat.server.security.Security;
 import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Vertx;
@@ -38,7 +39,7 @@ public final class HttpApi {
                 services,
                 metrics,
                 drain,
-                new BackupEndpoint(config.cluster()),
+                new BackupEndpoint(services.queries()),
                 new RequestMemoryLimiter(),
                 connectionLimiter,
                 ReplyMemory.forThisProcess(),

@@ -2,7 +2,7 @@ package io.fedcat.server.http;
 
 import static java.util.Objects.requireNonNull;
 
-import io.fedcat.catalog.Catalog;
+import io.fedcat.catalog.CatalogView;
 import io.fedcat.catalog.access.Rights;
 import io.fedcat.model.Limits;
 import io.fedcat.model.codec.Json;
@@ -87,7 +87,7 @@ final class HttpExchange {
     }
 
     /** Checks the sender against what the route needs, by this catalog's keys and grants. */
-    void authorize(Catalog catalog) {
+    void authorize(CatalogView catalog) {
         rights = requester.rightsIn(catalog);
         need.require(rights, this::table);
     }

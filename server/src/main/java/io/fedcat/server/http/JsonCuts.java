@@ -2,11 +2,11 @@ package io.fedcat.server.http;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.fedcat.model.Headers;
 import io.fedcat.model.delta.Lineage;
 import io.fedcat.model.table.Cut;
 import io.fedcat.model.table.Table;
+import io.fedcat.server.query.FlatCut;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
@@ -41,12 +41,9 @@ final class JsonCuts {
 
         /** The value whose JSON has this shape. */
         Object of(Cut cut) {
-            return this == FLAT ? new FlatCut(cut.version(), cut.pinnedForMs(), cut.table()) : cut;
+            return this == FLAT ? FlatCut.of(cut) : cut;
         }
     }
-
-    record FlatCut(
-            long version, long pinnedForMs, @JsonUnwrapped Table table) {}
 
     private final ReadEndpoints reads;
     private final Metrics metrics;

@@ -2,8 +2,11 @@ package io.fedcat.server.http;
 
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.CatalogException;
+import io.fedcat.server.query.Payload;
 import io.vertx.core.buffer.Buffer;
+import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 
 /** Encodes a JSON reply of unknown size, and reserves memory for it as it grows. */
 final class JsonReply extends OutputStream {
@@ -18,6 +21,17 @@ final class JsonReply extends OutputStream {
     static Buffer encode(Object value, ReplyMemory.Reservation memory) {
         JsonReply reply = new JsonReply(memory);
         Json.write(value, reply);
+        return reply.body;
+    }
+
+    /** Likewise, for JSON that a query writes. */
+    static Buffer collect(Payload json, ReplyMemory.Reservation memory) {
+        JsonReply reply = new JsonReply(memory);
+        try {
+            json.writeTo(reply);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
         return reply.body;
     }
 

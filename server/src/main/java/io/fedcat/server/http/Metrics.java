@@ -24,6 +24,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -101,16 +102,21 @@ final class Metrics {
                 "The catalog clock, which stands still without a majority",
                 () -> clock().clockMs() / 1000.0);
         gauge("fedcat.horizon", "The oldest version that may be pinned", () -> clock().horizon());
-        gauge("fedcat.tables", "Tables", () -> machine.catalog().tableCount());
-        gauge("fedcat.claims", "Live claims", () -> machine.catalog().claimCount());
+        gauge("fedcat.tables", "Tables", ofVoter(Catalog::tableCount));
+        gauge("fedcat.claims", "Live claims", ofVoter(Catalog::claimCount));
         gauge(
                 "fedcat.pins",
                 "Live named pins",
-                () -> machine.catalog().pins().pins().size());
+                ofVoter(catalog -> catalog.pins().pins().size()));
         gauge(
                 "fedcat.pins.holding.horizon",
                 "Named pins that keep the horizon from moving",
-                () -> pinsHoldingTheHorizon(machine.catalog()));
+                ofVoter(Metrics::pinsHoldingTheHorizon));
+    }
+
+    /** A figure of the whole catalog. A read replica does not know it, and reports that it is not a number. */
+    private Supplier<Number> ofVoter(ToDoubleFunction<Catalog> figure) {
+        return () -> machine.view() instanceof Catalog whole ? figure.applyAsDouble(whole) : Double.NaN;
     }
 
     private void ofReplication(Services services) {
@@ -159,7 +165,7 @@ final class Metrics {
     }
 
     private Clock clock() {
-        return machine.catalog().clock();
+        return machine.view().clock();
     }
 
     private Counter counter(String name, String description, String... tags) {

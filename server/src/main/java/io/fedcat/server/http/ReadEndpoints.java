@@ -3,18 +3,18 @@ package io.fedcat.server.http;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.fedcat.catalog.Catalog;
-import io.fedcat.catalog.access.Rights;
+import io.fedcat.catalog.CatalogView;
+import io.fedcat.catalog.access.Access;
 import io.fedcat.model.Limits;
-import io.fedcat.model.access.Privilege;
-import io.fedcat.model.access.Scope;
+import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
-import io.fedcat.model.report.PinList;
+import io.fedcat.model.report.History;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
-import io.fedcat.server.monitor.NodeMonitor;
-import io.fedcat.server.read.ReadBarrier;
+import io.fedcat.server.query.Query;
+import io.fedcat.server.query.QueryPool;
+import io.fedcat.server.query.QueryRunner;
 import io.fedcat.server.read.ReadQueue;
 import io.fedcat.server.state.ReplicatedCatalog;
 import io.netty.channel.ChannelFuture;
@@ -22,10 +22,10 @@ import io.netty.channel.ChannelFutureListener;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,12 +37,14 @@ final class ReadEndpoints {
     /** A node that is cut off hears of no change, so a waiting request passes the barrier again this often. */
     private static final long RECHECK_MS = 500;
 
+    /** A read replica tries this long to get a read's tables into its cache, round after round. */
+    private static final long LOAD_TIMEOUT_NANOS = MILLISECONDS.toNanos(700);
+
     private final Context loop;
     private final ReadQueue readQueue;
-    private final ReadBarrier barrier;
     private final ReplicatedCatalog machine;
     private final ThisNode node;
-    private final NodeMonitor watch;
+    private final QueryRunner runner;
     private final Drain drain;
     private final QueryPool queries;
 
@@ -50,18 +52,23 @@ final class ReadEndpoints {
         this.queries = queries;
         this.loop = loop;
         this.readQueue = readQueue;
-        this.barrier = services.barrier();
         this.machine = services.machine();
         this.node = services.node();
-        this.watch = services.watch();
+        this.runner = services.queries();
         this.drain = drain;
     }
 
     /** Runs {@code reader} on the event loop, with a catalog that includes every commit saved before now. */
-    void whenFresh(HttpExchange exchange, Consumer<Catalog> reader) {
+    void whenFresh(HttpExchange exchange, Consumer<CatalogView> reader) {
+        whenFresh(exchange, List.of(), reader);
+    }
+
+    /** Likewise, with a catalog that covers these tables. */
+    void whenFresh(HttpExchange exchange, List<TableName> tables, Consumer<CatalogView> reader) {
         whenFresh(
                 exchange.principal(),
                 0,
+                tables,
                 fresh -> {
                     exchange.authorize(fresh);
                     reader.accept(fresh);
@@ -70,14 +77,59 @@ final class ReadEndpoints {
     }
 
     /** For the cheap reads that a write needs. They share one line, which no principal's cuts can hold up. */
-    void whenFresh(Consumer<Catalog> reader, Consumer<Throwable> fail) {
+    void whenFresh(Consumer<CatalogView> reader, Consumer<Throwable> fail) {
         whenFresh(ReadQueue.NODE, 0, reader, fail);
     }
 
     /** @param bytes the memory that the read holds while it waits, unless that is counted elsewhere */
-    void whenFresh(String principal, long bytes, Consumer<Catalog> reader, Consumer<Throwable> fail) {
+    void whenFresh(String principal, long bytes, Consumer<CatalogView> reader, Consumer<Throwable> fail) {
         node.requireServing();
         readQueue.enter(principal, bytes, reader, fail);
+    }
+
+    /** Likewise, with a catalog that covers these tables. On a read replica, the read's round brings those that are missing. */
+    void whenFresh(
+            String principal,
+            long bytes,
+            List<TableName> tables,
+            Consumer<CatalogView> reader,
+            Consumer<Throwable> fail) {
+        whenCovered(principal, bytes, tables, System.nanoTime() + LOAD_TIMEOUT_NANOS, reader, fail);
+    }
+
+    private void whenCovered(
+            String principal,
+            long bytes,
+            List<TableName> tables,
+            long deadlineNanos,
+            Consumer<CatalogView> reader,
+            Consumer<Throwable> fail) {
+        // Before the ticket, so that the ticket's round asks for them.
+        for (int i = 0; i < tables.size(); i++) {
+            node.prefetch(tables.get(i));
+        }
+        whenFresh(
+                principal,
+                bytes,
+                fresh -> {
+                    if (coversAll(fresh, tables)) {
+                        reader.accept(fresh);
+                    } else if (System.nanoTime() - deadlineNanos < 0) {
+                        whenCovered(principal, bytes, tables, deadlineNanos, reader, fail);
+                    } else {
+                        throw ErrorCode.UNAVAILABLE.exception("this read replica could not load the tables in time");
+                    }
+                },
+                fail);
+    }
+
+    private static boolean coversAll(CatalogView catalog, List<TableName> tables) {
+        for (int i = 0; i < tables.size(); i++) {
+            if (!catalog.covers(tables.get(i))) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** @throws CatalogException {@code overloaded} */
@@ -86,22 +138,16 @@ final class ReadEndpoints {
     }
 
     /** Answers with the JSON of a query on a fresh catalog. */
-    void answer(HttpExchange exchange, Function<Catalog, Object> query) {
+    void answer(HttpExchange exchange, Query query) {
         whenFresh(exchange, confirmed -> answerFromLatest(exchange, query));
     }
 
     /** Likewise, for a request that has passed the barrier already. */
-    void answerFromLatest(HttpExchange exchange, Function<Catalog, Object> query) {
-        answerOffLoop(exchange, () -> query.apply(latestConfirmed()));
-    }
-
-    /**
-     * The catalog on which a query runs once its turn has come. A quorum has confirmed it, and it is no older than the one with
-     * which the request passed the barrier, so the read stays linearizable. If every waiting query kept its own catalog
-     * instead, a queue of them would keep every value that the tables had meanwhile in the heap.
-     */
-    private Catalog latestConfirmed() {
-        return barrier.fresh().catalog();
+    void answerFromLatest(HttpExchange exchange, Query query) {
+        ReplyMemory.Reservation memory = exchange.replyMemory();
+        offLoop(exchange, () -> JsonReply.collect(runner.run(query, exchange.rights()), memory))
+                .onFailure(exchange::fail)
+                .onSuccess(body -> exchange.send(200, HttpExchange.JSON, body));
     }
 
     /** Runs the query and encodes its result on another thread, so that a long walk or a large reply delays no cut. */
@@ -132,28 +178,17 @@ final class ReadEndpoints {
         }
         TableName after = tableAfter(exchange);
         int limit = limit(exchange);
-        answer(exchange, catalog -> catalog.tables(namespace, after, limit, exchange.rights()));
+        answer(exchange, Query.tables(namespace, after, limit));
     }
 
     void pins(HttpExchange exchange) {
-        answer(exchange, catalog -> {
-            PinList all = catalog.pins();
-            Rights rights = exchange.rights();
-            return rights.has(Privilege.MONITOR, Scope.ALL)
-                    ? all
-                    : new PinList(
-                            all.clockMs(),
-                            all.horizon(),
-                            all.pins().stream()
-                                    .filter(pin -> rights.owns(pin.principal()))
-                                    .toList());
-        });
+        answer(exchange, Query.of(Query.Kind.PINS));
     }
 
     void restores(HttpExchange exchange) {
         TableName after = tableAfter(exchange);
         int limit = limit(exchange);
-        answer(exchange, catalog -> catalog.restores(after, limit));
+        answer(exchange, Query.restores(after, limit));
     }
 
     void clock(HttpExchange exchange) {
@@ -166,33 +201,32 @@ final class ReadEndpoints {
     }
 
     void access(HttpExchange exchange) {
-        answer(exchange, catalog -> catalog.access().listFor(exchange.rights()));
+        whenFresh(exchange, confirmed -> {
+            Access access = confirmed.access();
+            answerOffLoop(exchange, () -> access.listFor(exchange.rights()));
+        });
     }
 
     void claims(HttpExchange exchange) {
-        TableName table = exchange.table();
-        answer(exchange, catalog -> catalog.claims(table));
+        answer(exchange, Query.of(Query.Kind.CLAIMS, exchange.table()));
     }
 
     void retention(HttpExchange exchange) {
-        TableName table = exchange.table();
-        answer(exchange, catalog -> catalog.retention(table));
+        answer(exchange, Query.of(Query.Kind.RETENTION, exchange.table()));
     }
 
     void retentionUpdate(HttpExchange exchange) {
         TableName table = exchange.table();
         Long since = exchange.number("since", 0, Long.MAX_VALUE);
-        answer(exchange, catalog -> catalog.retentionSince(table, since == null ? 0 : since));
+        answer(exchange, Query.retentionSince(table, since == null ? 0 : since));
     }
 
     void schemas(HttpExchange exchange) {
-        TableName table = exchange.table();
-        answer(exchange, catalog -> catalog.schemas(table));
+        answer(exchange, Query.of(Query.Kind.SCHEMAS, exchange.table()));
     }
 
     void activity(HttpExchange exchange) {
-        TableName table = exchange.table();
-        answer(exchange, catalog -> watch.activity(catalog, table));
+        answer(exchange, Query.of(Query.Kind.ACTIVITY, exchange.table()));
     }
 
     void history(HttpExchange exchange) {
@@ -206,7 +240,7 @@ final class ReadEndpoints {
                     "expected either before, or after with an optional wait_ms; found a mix");
         }
         if (after == null) {
-            answer(exchange, catalog -> catalog.history(table, before, limit));
+            answer(exchange, Query.history(table, before, limit));
         } else {
             awaitChanges(
                     exchange,
@@ -218,9 +252,18 @@ final class ReadEndpoints {
     }
 
     private void awaitChanges(HttpExchange exchange, TableName table, long after, int limit, long deadlineNanos) {
-        whenFresh(exchange, confirmed -> {
+        whenFresh(exchange, List.of(table), confirmed -> {
             Table seen = confirmed.find(table);
-            offLoop(exchange, () -> latestConfirmed().changesAfter(table, after, limit))
+            Query query = Query.changes(table, after, limit);
+            if (seen != null && (after < seen.changedAt() || after > confirmed.version())) {
+                answerFromLatest(exchange, query);
+                return;
+            }
+            confirmed.requireNotLost(after);
+            // Only history can say whether a name without a table has had one since.
+            (seen == null
+                            ? changesOffLoop(exchange, query)
+                            : Future.succeededFuture(new History(confirmed.version(), List.of())))
                     .onFailure(exchange::fail)
                     .onSuccess(changes -> {
                         long leftMs = NANOSECONDS.toMillis(deadlineNanos - System.nanoTime());
@@ -239,12 +282,23 @@ final class ReadEndpoints {
         });
     }
 
+    private Future<History> changesOffLoop(HttpExchange exchange, Query query) {
+        ReplyMemory.Reservation memory = exchange.replyMemory();
+        return offLoop(
+                exchange,
+                () -> Json.readReply(
+                        JsonReply.collect(runner.run(query, exchange.rights()), memory)
+                                .getBytes(),
+                        History.class));
+    }
+
     /** Completes when the table is no longer {@code seen} on this node, or the time is up. */
     private Future<Void> nextChange(TableName table, @Nullable Table seen, long withinMs) {
         CompletableFuture<Void> change = new CompletableFuture<>();
         Runnable wake = () -> change.complete(null);
         machine.watchers().add(table, wake);
-        if (!Objects.equals(machine.catalog().find(table), seen)) {
+        CatalogView applied = machine.view();
+        if (!applied.covers(table) || !Objects.equals(applied.find(table), seen)) {
             wake.run();
         }
         return Future.fromCompletionStage(change.completeOnTimeout(null, withinMs, MILLISECONDS), loop)

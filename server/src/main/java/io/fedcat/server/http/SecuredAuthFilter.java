@@ -132,7 +132,7 @@ final class SecuredAuthFilter implements AuthFilter {
 
     @Override
     public Identity senderOfWrite(Requester requester, RequestKind kind, int bytes) {
-        Identity sender = requester.rightsIn(machine.catalog()).identity();
+        Identity sender = requester.rightsIn(machine.view()).identity();
         security.quotas().writes(sender, kind, bytes);
         return sender;
     }
@@ -170,7 +170,7 @@ final class SecuredAuthFilter implements AuthFilter {
     /** What an admin does passes no barrier or log of its own, so only the operator's key will do without a round. */
     private boolean passesUnconfirmed(HttpExchange exchange, RouteAccess need) {
         try {
-            exchange.authorize(machine.catalog());
+            exchange.authorize(machine.view());
             return need != RouteAccess.ADMIN || exchange.rights().identity().equals(Identity.OPERATOR);
         } catch (CatalogException perhapsStale) {
             return false;

@@ -2,6 +2,7 @@ package io.fedcat.server.http;
 
 import io.fedcat.server.directory.NodeDirectory;
 import io.fedcat.server.monitor.NodeMonitor;
+import io.fedcat.server.query.QueryRunner;
 import io.fedcat.server.read.ReadBarrier;
 import io.fedcat.server.runtime.Usage;
 import io.fedcat.server.state.ReplicatedCatalog;
@@ -11,6 +12,7 @@ import io.fedcat.server.write.Forwarder;
 public record Services(
         ReplicatedCatalog machine,
         ReadBarrier barrier,
+        QueryRunner queries,
         Forwarder forwarder,
         ThisNode node,
         NodeDirectory nodeDirectory,

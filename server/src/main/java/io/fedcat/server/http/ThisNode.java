@@ -1,6 +1,7 @@
 package io.fedcat.server.http;
 
 import io.fedcat.model.cluster.NodeStatus;
+import io.fedcat.model.table.TableName;
 import io.fedcat.server.storage.DiskHealth;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +15,9 @@ public interface ThisNode {
 
     /** Turns a client's request away, unless this node has caught up and belongs to the cluster. */
     void requireServing();
+
+    /** Has the next round bring this table, if this node keeps only some tables and lacks it. */
+    default void prefetch(TableName table) {}
 
     /** Empty on a read replica, which has no disk. */
     Optional<DiskHealth> diskHealth();

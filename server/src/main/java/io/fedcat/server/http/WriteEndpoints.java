@@ -72,7 +72,7 @@ final class WriteEndpoints {
         String given = exchange.request().getHeader(Headers.REQUEST_ID);
         RequestId id = given != null
                 ? RequestId.parse(given)
-                : RequestId.random(services.machine().catalog().clock().clockMs());
+                : RequestId.random(services.machine().view().clock().clockMs());
         exchange.request().response().putHeader(Headers.REQUEST_ID, id.toString());
         Body.of(exchange.request(), kind.maxBytes(), shareFor(exchange))
                 .compose(body -> submit(
@@ -85,7 +85,7 @@ final class WriteEndpoints {
     Future<EncodedOutcome> submit(Requester requester, RequestKind kind, int bytes, Supplier<Submission> parse) {
         Identity sender = authFilter.senderOfWrite(requester, kind, bytes);
         RequestMemoryLimiter.Share share =
-                requestMemory.shareFor(requester.rightsIn(services.machine().catalog()));
+                requestMemory.shareFor(requester.rightsIn(services.machine().view()));
         share.hold(bytes);
         return grants.require(requester, RouteAccess.of(kind)::require)
                 .compose(allowed -> bytes <= LARGEST_ON_LOOP
@@ -158,13 +158,14 @@ final class WriteEndpoints {
     /**
      * A retry whose outcome is in the catalog already is answered as a read is, behind the barrier. If it went through the
      * log again, then on disks that are slower than {@link #TIMEOUT_MS} no attempt would ever learn the outcome.
+     * A read replica keeps no outcomes, and leaves this to the leader.
      */
     private CompletableFuture<EncodedOutcome> decide(Identity sender, Submission submission) {
-        if (!services.machine().catalog().remembers(submission.id())) {
+        if (!(services.machine().view() instanceof Catalog applied && applied.remembers(submission.id()))) {
             return forwarder().submit(sender, submission, onLoop);
         }
         CompletableFuture<Catalog> confirmed = new CompletableFuture<>();
-        reads.whenFresh(confirmed::complete, confirmed::completeExceptionally);
+        reads.whenFresh(fresh -> confirmed.complete((Catalog) fresh), confirmed::completeExceptionally);
         return confirmed.thenCompose(fresh -> fresh.remembers(submission.id())
                 ? CompletableFuture.completedFuture(EncodedOutcome.ofRetry(fresh, sender, submission))
                 : forwarder().submit(sender, submission, onLoop));

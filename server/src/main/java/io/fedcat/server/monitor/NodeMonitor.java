@@ -16,7 +16,9 @@ public record NodeMonitor(StatusCollector roll, HandOffLags lags, Refusals refus
     public static NodeMonitor start(
             NodeConfig config, Peers peers, Supplier<NodeStatus> ownStatus, ReplicatedCatalog machine) {
         HandOffLags lags = new HandOffLags();
-        lags.watch(machine::catalog);
+        if (!config.replica()) {
+            lags.watch(machine::catalog);
+        }
         return new NodeMonitor(new StatusCollector(config, peers, ownStatus), lags, machine.refusals());
     }
 

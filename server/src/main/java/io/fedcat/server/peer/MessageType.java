@@ -18,12 +18,14 @@ public enum MessageType {
     STATUS,
     /** Any node's word to a voter that it is there, and its question: who else is? */
     ANNOUNCE,
-    /** A read replica's round: what has been committed since the last entry that I have? */
+    /** A read replica's round: what has changed since the last entry that I have, and what are these tables? */
     FEED,
-    /** A read replica's request for the whole catalog. */
+    /** A read replica's request for the keys and grants with which it starts. */
     COPY,
-    /** A read replica's request for entries of the sealed history, which it does not keep. */
-    HISTORY,
+    /** A client's read that needs the whole catalog, passed on by a read replica. */
+    QUERY,
+    /** A read replica's request for the next part of a large reply. */
+    CHUNK,
     /** A follower's question: do you lead, or have you too lost sight of the leader? */
     LOOK,
     /** A voter's question to another: how fast is your disk, and which voters do you reach? */

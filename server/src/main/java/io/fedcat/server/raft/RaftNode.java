@@ -21,7 +21,6 @@ import io.fedcat.model.request.Submission;
 import io.fedcat.server.history.HistoryFiles;
 import io.fedcat.server.peer.Peers;
 import io.fedcat.server.rejoin.RejoinGate;
-import io.fedcat.server.replica.RecentEntries;
 import io.fedcat.server.state.Leadership;
 import io.fedcat.server.state.ReplicatedCatalog;
 import io.fedcat.server.state.Result;
@@ -61,12 +60,7 @@ public final class RaftNode {
 
     /** Loads the disk. No message passes until the gate opens. */
     public static RaftNode start(
-            NodeConfig config,
-            DataDirectory directory,
-            DiskState disk,
-            RejoinGate gate,
-            Peers peers,
-            RecentEntries tail)
+            NodeConfig config, DataDirectory directory, DiskState disk, RejoinGate gate, Peers peers)
             throws IOException {
         System.setProperty("jraft.available_processors", Integer.toString(LIBRARY_THREADS));
         // It reads a snapshot into a buffer that grows by this much. At its default of 1 KiB that sent 6 MB a second.
@@ -78,8 +72,7 @@ public final class RaftNode {
         RaftOutbox outbox = new RaftOutbox(config.member(), peers, gate, disk);
         NodeOptions options = new RaftClient.Options(outbox, disk.health());
         SkipList skipList = new SkipList(Path.of(config.dataDir()));
-        options.setFsm(
-                new StateMachineDriver(machine, skipList, history, tail, node, disk, outbox, config.snapshotEvery()));
+        options.setFsm(new StateMachineDriver(machine, skipList, history, node, disk, outbox, config.snapshotEvery()));
         options.setServiceFactory(new Stores(config.member(), disk, gate));
         options.setInitialConf(PeerIds.configuration(directory.founders()));
         options.setLogUri(directory.subdirectory(LOG).toString());

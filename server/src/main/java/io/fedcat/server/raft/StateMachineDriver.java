@@ -15,7 +15,6 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import io.fedcat.catalog.Catalog;
 import io.fedcat.catalog.Command;
 import io.fedcat.server.history.HistoryFiles;
-import io.fedcat.server.replica.RecentEntries;
 import io.fedcat.server.runtime.Halt;
 import io.fedcat.server.state.Applied;
 import io.fedcat.server.state.Entries;
@@ -52,7 +51,6 @@ final class StateMachineDriver extends StateMachineAdapter {
     private final ReplicatedCatalog machine;
     private final SkipList skipList;
     private final HistoryFiles history;
-    private final RecentEntries tail;
     private final Node node;
     private final DiskState disk;
     private final RaftOutbox outbox;
@@ -68,7 +66,6 @@ final class StateMachineDriver extends StateMachineAdapter {
             ReplicatedCatalog machine,
             SkipList skipList,
             HistoryFiles history,
-            RecentEntries tail,
             Node node,
             DiskState disk,
             RaftOutbox outbox,
@@ -76,7 +73,6 @@ final class StateMachineDriver extends StateMachineAdapter {
         this.machine = machine;
         this.skipList = skipList;
         this.history = history;
-        this.tail = tail;
         this.node = node;
         this.disk = disk;
         this.outbox = outbox;
@@ -122,11 +118,8 @@ final class StateMachineDriver extends StateMachineAdapter {
         Proposal own = entry.done() instanceof Proposal proposal ? proposal : null;
         List<Command> commands;
         if (skipList.concerns(entry.getIndex(), entry.getData())) {
-            // Read replicas have no skip list. They never see the entry, and take a new copy of the catalog instead.
-            tail.restartAfter(entry.getIndex());
             commands = skipList.commandsOf(entry.getIndex(), entry.getData());
         } else {
-            tail.add(entry.getIndex(), entry.getData());
             commands = Entries.decode(entry.getData(), own == null ? List.of() : own.parsed());
         }
         commandsSinceSnapshot += commands.size();
@@ -161,7 +154,6 @@ final class StateMachineDriver extends StateMachineAdapter {
         try {
             SnapshotMeta meta = SnapshotStore.checkedMeta(reader);
             snapshotBytes = Files.size(file);
-            tail.restartAfter(meta.getLastIncludedIndex());
             Applied loaded = SnapshotFile.read(meta.getLastIncludedIndex(), reader);
             machine.restore(loaded.with(history.adopt(Path.of(reader.getPath()), loaded.catalog())));
             disk.snapshotStored(

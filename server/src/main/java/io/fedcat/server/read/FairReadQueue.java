@@ -1,6 +1,6 @@
 package io.fedcat.server.read;
 
-import io.fedcat.catalog.Catalog;
+import io.fedcat.catalog.CatalogView;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -16,7 +16,7 @@ import java.util.function.Consumer;
 final class FairReadQueue {
     private static final int MAX_WAITING = 50_000;
 
-    record Waiting(long ticket, long sinceNanos, long bytes, Consumer<Catalog> read, Consumer<Throwable> fail) {}
+    record Waiting(long ticket, long sinceNanos, long bytes, Consumer<CatalogView> read, Consumer<Throwable> fail) {}
 
     private static final class Line {
         private final Deque<Waiting> waiting = new ArrayDeque<>(2);

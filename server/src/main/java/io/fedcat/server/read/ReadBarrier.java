@@ -108,7 +108,8 @@ public final class ReadBarrier {
         long before = passed;
         while (!unapplied.isEmpty() && unapplied.getFirst().index <= recent.newestIndex()) {
             Confirmed oldest = unapplied.removeFirst();
-            Applied confirmed = oldest.index <= fresh.index() ? fresh : recent.advanceTo(oldest.index);
+            Applied kept = oldest.index < fresh.index() ? null : recent.advanceTo(oldest.index);
+            Applied confirmed = kept == null && oldest.index <= fresh.index() ? fresh : kept;
             if (confirmed == null) {
                 // This node has only later catalogs. Another round will find one of them revealed.
                 ticket();

@@ -65,6 +65,22 @@ public final class ReadIndexProtocol {
         return CompletableFuture.completedFuture(standing(cleared, disk.view()).encode());
     }
 
+    /** The leader's reply in a {@link ReplicaRound}, with a catalog that is at least as new as the entry that the reply names. */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    public record LeaderReply(byte[] encoded, Applied revealed) {}
+
+    /** Null unless this node would answer a round as the established leader. */
+    public @Nullable LeaderReply replyAsLeader() {
+        Leadership leadership = machine.leadership();
+        if (leadership == null || !gate.isOpen()) {
+            return null;
+        }
+        ReadIndexReply reply = standing(gate.isCleared(), disk.view());
+        return reply.leads() && reply.term() == leadership.term()
+                ? new LeaderReply(reply.encode(), leadership.revealPolicy().revealed())
+                : null;
+    }
+
     /** A round among those who made the majority last time, if there was one with a leader, and otherwise among all. */
     CompletableFuture<Confirmation> confirmAfter(@Nullable Confirmation last, long reads) {
         List<Member> voters = disk.voters();

@@ -2,7 +2,7 @@ package io.fedcat.server.read;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.fedcat.catalog.Catalog;
+import io.fedcat.catalog.CatalogView;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
@@ -86,7 +86,7 @@ public final class ReadQueue {
     }
 
     /** Calls {@code read} with a catalog that holds every commit saved before now; or, if that fails, {@code fail}. */
-    public void enter(String principal, long bytes, Consumer<Catalog> read, Consumer<Throwable> fail) {
+    public void enter(String principal, long bytes, Consumer<CatalogView> read, Consumer<Throwable> fail) {
         // Before the ticket, so that its round cannot pass unnoticed.
         if (!needsWaking.get()) {
             needsWaking.set(true);
@@ -105,7 +105,7 @@ public final class ReadQueue {
     private void serveSlice() {
         needsWaking.set(true);
         long passed = barrier.passed();
-        Catalog fresh = barrier.fresh().catalog();
+        CatalogView fresh = barrier.fresh().view();
         long startNanos = System.nanoTime();
         long sinceNanos = fullSlices > 0 ? sliceEndedAtNanos : startNanos;
         int served = 0;
@@ -144,7 +144,7 @@ public final class ReadQueue {
         }
     }
 
-    private static void serve(Waiting request, Catalog fresh) {
+    private static void serve(Waiting request, CatalogView fresh) {
         try {
             request.read().accept(fresh);
         } catch (RuntimeException e) {

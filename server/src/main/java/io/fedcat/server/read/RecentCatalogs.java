@@ -32,7 +32,10 @@ final class RecentCatalogs {
     }
 
     void add(Applied entry, long nowNanos, boolean hasReaders) {
-        if (entry.index() > newest.index()) {
+        if (entry.index() == newest.index()) {
+            // A read replica has cached other tables of the same version.
+            newest = entry;
+        } else if (entry.index() > newest.index()) {
             older.add(new Superseded(newest, nowNanos));
             newest = entry;
             while (nowNanos - older.getFirst().atNanos > (hasReaders ? KEPT_FOR_READERS_NANOS : KEPT_NANOS)) {

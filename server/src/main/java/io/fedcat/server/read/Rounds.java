@@ -3,7 +3,7 @@ package io.fedcat.server.read;
 import io.fedcat.server.state.Checkpoint;
 import java.util.concurrent.CompletableFuture;
 
-/** How a node learns which catalog it must answer from. A voter asks a majority; a read replica asks a voter. */
+/** How a node learns which catalog it must answer from. Voters and read replicas run their rounds differently. */
 public interface Rounds {
     /**
      * Begins a round, on the peer loop.

@@ -1,57 +1,78 @@
 package io.fedcat.server.replica;
 
 import io.fedcat.model.cluster.Member;
+import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
 import io.fedcat.server.peer.MessageType;
 import io.fedcat.server.peer.Network;
-import java.io.IOException;
+import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.Supplier;
+import java.util.function.Function;
 
-/** A copy of the catalog as it arrives from a voter. It asks ahead, so that a long way costs little speed. */
+/** A large payload as it arrives from a voter's {@link Transfers}. It asks ahead, so that a long way costs little speed. */
 final class Download extends InputStream {
     private static final int ASKED_AHEAD = 16;
     private static final long TIMEOUT_MS = 5000;
 
-    private final Supplier<CompletableFuture<byte[]>> ask;
+    private final Function<Boolean, CompletableFuture<byte[]>> ask;
     private final Deque<CompletableFuture<byte[]>> asked = new ArrayDeque<>();
     private ByteBuffer chunk = ByteBuffer.allocate(0);
+    private boolean ended;
 
-    Download(Network peers, Member voter, long id) {
-        byte[] request = new ByteWriter().number(id).toArray();
-        this.ask = () -> peers.call(voter, MessageType.COPY, request, TIMEOUT_MS);
+    private Download(Network peers, Member voter, long id) {
+        this.ask = wantsMore -> peers.call(
+                voter,
+                MessageType.CHUNK,
+                new ByteWriter().number(id).flag(wantsMore).toArray(),
+                TIMEOUT_MS);
+    }
+
+    /** The payload that {@link Transfers#offer} wrote. Reading it may block, and may fail as {@code unavailable}. */
+    static InputStream of(ByteReader offer, Network peers, Member voter) {
+        return offer.flag() ? new ByteArrayInputStream(offer.rest()) : new Download(peers, voter, offer.number());
     }
 
     @Override
-    public int read() throws IOException {
-        return unread().get() & 0xff;
+    public int read() {
+        return hasMore() ? chunk.get() & 0xff : -1;
     }
 
     @Override
-    public int read(byte[] into, int from, int most) throws IOException {
-        // A snapshot knows its own end, and there is no chunk after it to wait for.
-        int count = most == 0 ? 0 : Math.min(most, unread().remaining());
+    public int read(byte[] into, int from, int maxCount) {
+        if (maxCount > 0 && !hasMore()) {
+            return -1;
+        }
+        int count = Math.min(maxCount, chunk.remaining());
         chunk.get(into, from, count);
         return count;
     }
 
-    private ByteBuffer unread() throws IOException {
-        while (!chunk.hasRemaining()) {
+    /** Frees the voter's transfer at once, if it has not ended. */
+    @Override
+    public void close() {
+        var unused = ask.apply(false);
+    }
+
+    private boolean hasMore() {
+        if (!chunk.hasRemaining() && !ended) {
             while (asked.size() < ASKED_AHEAD) {
-                asked.add(ask.get());
+                asked.add(ask.apply(true));
             }
             try {
                 chunk = ByteBuffer.wrap(asked.removeFirst().join());
             } catch (CompletionException e) {
-                throw new IOException(Problem.of(e).message(), e);
+                throw ErrorCode.UNAVAILABLE.exception(
+                        "a voter's reply broke off: %s", Problem.of(e).message());
             }
+            ended = !chunk.hasRemaining();
         }
-        return chunk;
+        return !ended;
     }
 }

@@ -1,14 +1,22 @@
 package io.fedcat.server.replica;
 
+import io.fedcat.catalog.CachedCatalog;
+import io.fedcat.catalog.CachedTable;
+import io.fedcat.catalog.access.Rights;
+import io.fedcat.model.access.Identity;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.table.TableName;
 import io.fedcat.server.peer.Network;
+import io.fedcat.server.query.Query;
+import io.fedcat.server.query.QueryPool;
+import io.fedcat.server.query.QueryRunner;
 import io.fedcat.server.read.ReadBarrier;
+import io.fedcat.server.read.ReadIndexProtocol;
 import io.fedcat.server.read.ReadQueue;
 import io.fedcat.server.state.Applied;
-import io.fedcat.server.state.Checkpoint;
 import io.fedcat.server.state.ReplicatedCatalog;
 import java.util.HashMap;
 import java.util.Map;
@@ -17,68 +25,115 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * A voter's service to read replicas, on the peer loop. It sends nothing unasked and keeps nothing for a replica's sake,
- * so a slow one costs it less than a quick one.
+ * A voter's service to read replicas, on the peer loop. It sends nothing unasked, and it does not know which tables a replica
+ * has cached. So a slow replica costs it less than a quick one.
  */
 public final class Feed {
     /** Barriers run on this loop too, so a replica that is behind catches up in small steps. */
     static final int ENOUGH_BYTES = 512 << 10;
 
     private static final int MAX_CURSORS = 1024;
+    private static final int QUERY_THREADS_PER_PRINCIPAL = 2;
+    private static final byte[] NOTHING = new byte[0];
 
     private record Cursor(long series, long sent) {}
 
     private final ReadBarrier barrier;
+    private final ReadIndexProtocol readIndex;
     private final ReplicatedCatalog machine;
-    private final RecentEntries tail;
+    private final RecentChanges changes;
+    private final QueryRunner queries;
     private final Runnable requireServing;
     private final ReadQueue readQueue;
-    private final SnapshotSender copies;
+    private final QueryPool queryPool = new QueryPool(QUERY_THREADS_PER_PRINCIPAL);
+    private final Transfers transfers = new Transfers();
     private final Map<Member, Cursor> cursors = new HashMap<>();
 
     /** @param requireServing throws while this voter may not answer clients */
     public Feed(
             Network peers,
             ReadBarrier barrier,
+            ReadIndexProtocol readIndex,
             ReplicatedCatalog machine,
-            RecentEntries tail,
+            RecentChanges changes,
+            QueryRunner queries,
             Runnable requireServing) {
         this.barrier = barrier;
+        this.readIndex = readIndex;
         this.machine = machine;
-        this.tail = tail;
+        this.changes = changes;
+        this.queries = queries;
         this.requireServing = requireServing;
         this.readQueue = new ReadQueue(peers.loop(), barrier, Long.MAX_VALUE);
-        this.copies = new SnapshotSender(peers.loop());
     }
 
+    /** A leader answers at once if the replica counts the quorum itself. Otherwise the pull waits for this voter's barrier. */
     public CompletableFuture<byte[]> answerPull(Member replica, byte[] request) {
         Pull pull = Pull.decode(request);
-        return whenFresh(() -> deliver(replica, pull).encode());
+        ReadIndexProtocol.LeaderReply asLeader = pull.countsQuorum() ? readIndex.replyAsLeader() : null;
+        return asLeader == null
+                ? whenFresh(() -> deliver(replica, pull, barrier.fresh(), NOTHING))
+                : CompletableFuture.completedFuture(deliver(replica, pull, asLeader.revealed(), asLeader.encoded()));
     }
 
-    /** An empty request opens a copy of the catalog. Each further one names that copy, and gets its next bytes. */
-    public CompletableFuture<byte[]> answerCopy(Member unusedReplica, byte[] request) {
-        return request.length == 0
-                ? whenFresh(() -> {
-                    Applied fresh = barrier.fresh();
-                    long id = copies.open(fresh.catalog());
-                    return fresh.checkpoint().write(new ByteWriter().number(id)).toArray();
-                })
-                : copies.next(new ByteReader(request).number());
+    /** Gives a confirmed entry, and the {@link CachedCatalog} with which a replica starts from there. */
+    public CompletableFuture<byte[]> answerCopy(Member unusedReplica, byte[] unusedRequest) {
+        return whenFresh(() -> {
+            Applied fresh = barrier.fresh();
+            return transfers
+                    .offer(fresh.checkpoint().write(new ByteWriter()), out -> CachedCatalog.write(fresh.catalog(), out))
+                    .toArray();
+        });
     }
 
-    private Delivery deliver(Member replica, Pull pull) {
+    public CompletableFuture<byte[]> answerChunk(Member unusedReplica, byte[] request) {
+        return transfers.answerChunk(request);
+    }
+
+    /**
+     * Answers {@link RemoteQueries}. The request has passed the replica's barrier, so any confirmed catalog from that entry on
+     * will do. An empty request is a ping.
+     */
+    public CompletableFuture<byte[]> answerQuery(Member unusedReplica, byte[] request) {
+        if (request.length == 0) {
+            return CompletableFuture.completedFuture(NOTHING);
+        }
+        ByteReader in = new ByteReader(request);
+        long confirmedIndex = in.number();
+        Identity asker = Identity.read(in);
+        Query query = Query.read(in);
+        CompletableFuture<byte[]> ready = barrier.fresh().index() >= confirmedIndex
+                ? CompletableFuture.completedFuture(NOTHING)
+                : whenFresh(() -> NOTHING);
+        return ready.thenCompose(unused -> queryPool.submit(asker.principal(), () -> {
+            Rights rights = barrier.fresh().view().access().rightsOf(asker);
+            return transfers.offer(new ByteWriter(), queries.run(query, rights)).toArray();
+        }));
+    }
+
+    private byte[] deliver(Member replica, Pull pull, Applied revealed, byte[] leaderReply) {
         Cursor cursor = cursors.get(replica);
-        long after =
-                cursor != null && cursor.series == pull.series() ? Math.max(cursor.sent, pull.after()) : pull.after();
-        Checkpoint confirmed = barrier.fresh().checkpoint();
-        // Entries that are still held back go too, so that the replica has applied them by the time they are revealed.
-        RecentEntries.Run run = tail.read(after, machine.appliedIndex(), ENOUGH_BYTES);
+        long applied = pull.after().index();
+        long after = cursor != null && cursor.series == pull.series() ? Math.max(cursor.sent, applied) : applied;
+        RecentChanges.Run run = changes.read(after, revealed.index(), ENOUGH_BYTES);
         if (cursors.size() >= MAX_CURSORS) {
             cursors.clear();
         }
         cursors.put(replica, new Cursor(pull.series(), run == null ? after : run.through()));
-        return new Delivery(confirmed, Objects.toString(machine.leader(), ""), after, run);
+        boolean forked = machine.checkpoints()
+                .at(applied)
+                .filter(own -> !own.equals(pull.after()))
+                .isPresent();
+        ByteWriter tables = new ByteWriter();
+        if (run != null && run.through() == revealed.index()) {
+            for (TableName name : pull.wanted()) {
+                if (run.entries().limit() + tables.size() < ENOUGH_BYTES) {
+                    CachedTable.write(tables, revealed.catalog(), name);
+                }
+            }
+        }
+        String leader = Objects.toString(machine.leader(), "");
+        return new Delivery(revealed.checkpoint(), leaderReply, leader, forked, tables.toArray(), after, run).encode();
     }
 
     private CompletableFuture<byte[]> whenFresh(Supplier<byte[]> answer) {

@@ -15,11 +15,13 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the voter that feeds a replica: one in its zone, a follower if it can, and neither one that has just failed it
- * nor one that is much slower than another in the same zone.
+ * Chooses the voter that feeds a replica. The leader comes first while it has few replicas to feed, since a round with it takes
+ * one round trip. Otherwise it is a voter in the replica's zone, and a follower if possible. A voter is passed over if it has
+ * just failed the replica, or is much slower than another in the same zone.
  */
 final class UpstreamSelector {
     /** Long enough to wait out three other voters, which is as many as can be cut off from a majority. */
@@ -30,6 +32,9 @@ final class UpstreamSelector {
 
     /** What is known of a voter's speed is dropped after this long without a pull, so that it gets another try. */
     private static final long PACE_LASTS_NANOS = SECONDS.toNanos(30);
+
+    /** With more replicas than this, their rounds would take too much of the leader's time, so the followers feed them. */
+    static final int MAX_FED_BY_LEADER = 12;
 
     private record Pace(long usualNanos, long atNanos) {}
 
@@ -48,7 +53,7 @@ final class UpstreamSelector {
         long seed = ThreadLocalRandom.current().nextLong();
         this.preference = Comparator.<NodeAnnouncement, Boolean>comparing(
                         voter -> !voter.zone().equals(zone))
-                .thenComparing(voter -> voter.role() == NodeStatus.Role.LEADER)
+                .thenComparing(UpstreamSelector::isLeader)
                 .thenComparingLong(
                         voter -> new SplittableRandom(seed + voter.member().hashCode()).nextLong());
     }
@@ -58,9 +63,14 @@ final class UpstreamSelector {
     Member best(Predicate<Member> free) {
         if (!nodeDirectory.get().equals(present)) {
             present = nodeDirectory.get();
+            boolean leaderFirst = present.stream()
+                            .filter(node -> node.role() == NodeStatus.Role.REPLICA)
+                            .count()
+                    <= MAX_FED_BY_LEADER;
             List<NodeAnnouncement> able = present.stream()
                     .filter(NodeAnnouncement::canFeed)
-                    .sorted(preference)
+                    .sorted(Comparator.<NodeAnnouncement, Boolean>comparing(voter -> !(leaderFirst && isLeader(voter)))
+                            .thenComparing(preference))
                     .toList();
             // After a partition, the voters of before are worth a try ahead of the next announcement.
             ranked = able.isEmpty() ? ranked : able;
@@ -79,6 +89,17 @@ final class UpstreamSelector {
         return null;
     }
 
+    /** Whether this voter led when it was last heard from. */
+    boolean leads(Member member) {
+        return ranked.stream()
+                .anyMatch(voter -> isLeader(voter) && voter.member().equals(member));
+    }
+
+    /** The voters that have not failed this replica lately, the best first. */
+    Stream<Member> trusted() {
+        return ranked.stream().filter(voter -> !isShunned(voter)).map(NodeAnnouncement::member);
+    }
+
     void answered(Member voter, long nanos) {
         long usual = usualNanos(voter);
         // Capped, so that one pause does not make a voter look slow.
@@ -91,6 +112,10 @@ final class UpstreamSelector {
 
     void shun(Member voter) {
         shunnedAtNanos.put(voter, clockNanos.getAsLong());
+    }
+
+    private static boolean isLeader(NodeAnnouncement voter) {
+        return voter.role() == NodeStatus.Role.LEADER;
     }
 
     private boolean isShunned(NodeAnnouncement voter) {

@@ -1,6 +1,6 @@
 /**
- * How a read replica follows the catalog. It is a reader like any other: its request passes a voter's barrier, and the
- * reply brings the entries that it lacks. See {@code journal/read-replicas.md}.
+ * Read replicas. A replica is a coherent cache of the tables that its clients read: each of its rounds brings it the
+ * changes up to a confirmed entry, and the tables that it lacks. See {@code journal/thin-replicas.md}.
  *
  * <p>{@link io.fedcat.server.replica.Feed} is the voter's end, and {@link io.fedcat.server.replica.Subscription} the replica's.
  */

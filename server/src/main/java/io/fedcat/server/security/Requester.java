@@ -1,6 +1,6 @@
 package io.fedcat.server.security;
 
-import io.fedcat.catalog.Catalog;
+import io.fedcat.catalog.CatalogView;
 import io.fedcat.catalog.access.Access;
 import io.fedcat.catalog.access.Rights;
 import io.fedcat.model.error.ErrorCode;
@@ -40,7 +40,7 @@ public final class Requester {
 
     /** @throws CatalogException {@code unauthenticated}, if its credential is unknown there, or has expired */
     @SuppressWarnings("ReferenceEquality") // Each stays the same instance until it changes.
-    public Rights rightsIn(Catalog catalog) {
+    public Rights rightsIn(CatalogView catalog) {
         if (proof == null) {
             return rights;
         }

@@ -1,10 +1,16 @@
 package io.fedcat.server.state;
 
 import io.fedcat.catalog.Catalog;
+import io.fedcat.catalog.CatalogView;
 
 /** A catalog, the last entry that it includes, and the running hash of the entries and outcomes that led to it. */
-public record Applied(long index, long hash, Catalog catalog) {
+public record Applied(long index, long hash, CatalogView view) {
     public static final Applied NOTHING = new Applied(0, 0, Catalog.EMPTY);
+
+    /** The whole catalog, which only a voter has. */
+    public Catalog catalog() {
+        return (Catalog) view;
+    }
 
     /** Replaces the catalog by an equal one that keeps its history elsewhere. */
     public Applied with(Catalog equal) {

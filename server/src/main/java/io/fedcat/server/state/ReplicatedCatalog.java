@@ -1,6 +1,8 @@
 package io.fedcat.server.state;
 
 import io.fedcat.catalog.Catalog;
+import io.fedcat.catalog.CatalogChanges;
+import io.fedcat.catalog.CatalogView;
 import io.fedcat.catalog.Command;
 import io.fedcat.catalog.Step;
 import io.fedcat.model.cluster.Member;
@@ -24,6 +26,14 @@ public final class ReplicatedCatalog {
         void changed(@Nullable Member old, @Nullable Member leader);
     }
 
+    /** Is told what each entry changed, on the apply thread, before any reader can see that entry. */
+    public interface ChangeListener {
+        /** Whether the next entry's changes are wanted. Collecting them takes time. */
+        boolean isListening();
+
+        void changed(long previousIndex, Checkpoint entry, CatalogChanges changes);
+    }
+
     private final Member self;
     private final LongSupplier nanos;
     private final UnaryOperator<Catalog> offloadHistory;
@@ -34,6 +44,7 @@ public final class ReplicatedCatalog {
 
     private volatile Runnable applyListener = () -> {};
 
+    private volatile @Nullable ChangeListener changeListener;
     private volatile Applied applied = Applied.NOTHING;
     private volatile boolean corroborated = true;
     private volatile @Nullable Member leader;
@@ -53,6 +64,11 @@ public final class ReplicatedCatalog {
     }
 
     /** It may be stale, or not revealed yet. Clients get theirs from the read barrier. */
+    public CatalogView view() {
+        return applied.view();
+    }
+
+    /** Likewise, but the whole catalog, which only a voter has. */
     public Catalog catalog() {
         return applied.catalog();
     }
@@ -110,6 +126,10 @@ public final class ReplicatedCatalog {
         applyListener = listener;
     }
 
+    public void onChange(ChangeListener listener) {
+        changeListener = listener;
+    }
+
     /** Returns once no round that begins can confirm less than this entry, which has been applied. */
     public void awaitRevealed(long index) throws InterruptedException {
         Leadership own = leadership;
@@ -132,22 +152,36 @@ public final class ReplicatedCatalog {
         List<Result> results = new ArrayList<>(commands.size());
         List<TableName> changed = new ArrayList<>(commands.size());
         Catalog next = catalog();
+        ChangeListener listener = changeListener;
+        CatalogChanges changes = listener != null && listener.isListening() ? new CatalogChanges(next) : null;
         long hash = RunningHash.withEntry(applied.hash(), index, logged);
         for (Command command : commands) {
             Step step = next.apply(command);
             refusals.note(command, step);
+            if (changes != null) {
+                changes.add(command, step);
+            }
             next = step.catalog();
             hash = RunningHash.withOutcome(hash, step);
             results.add(new Result(step.answer(), next.clock().clockMs()));
             step.changed().forEach(changed::add);
         }
         Applied entry = new Applied(index, hash, offloadHistory.apply(next));
+        if (listener != null && changes != null) {
+            listener.changed(applied.index(), entry.checkpoint(), changes);
+        }
         if (own != null) {
             own.applied(entry);
         }
         publish(entry);
         changed.forEach(watchers::wake);
         return results;
+    }
+
+    /** On a read replica, publishes a later entry, or the same entry with other tables cached. */
+    public void publishCached(Applied entry, List<TableName> changed) {
+        publish(entry);
+        changed.forEach(watchers::wake);
     }
 
     public void restore(Applied restored) {

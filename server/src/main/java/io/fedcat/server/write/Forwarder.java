@@ -14,7 +14,6 @@ import io.fedcat.model.request.Submission;
 import io.fedcat.server.peer.MessageType;
 import io.fedcat.server.peer.Peers;
 import io.fedcat.server.state.ReplicatedCatalog;
-import io.fedcat.server.state.Result;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -80,7 +79,7 @@ public final class Forwarder {
     public CompletableFuture<byte[]> receiveSubmission(Member unusedSender, byte[] bytes) {
         return CompletableFuture.completedFuture(new ByteReader(bytes))
                 .thenComposeAsync(in -> proposeForwarded(Identity.read(in), Submission.decode(in.rest())), worker)
-                .thenApplyAsync(result -> EncodedOutcome.of(result).encode(), worker);
+                .thenApply(EncodedOutcome::encode);
     }
 
     public CompletableFuture<byte[]> receiveVoterChange(Member unusedSender, byte[] json) {
@@ -88,11 +87,27 @@ public final class Forwarder {
     }
 
     /** The node that forwarded the write has checked its grants, but may lag and not know of a revocation. */
-    private CompletableFuture<Result> proposeForwarded(Identity sender, Submission submission) {
+    private CompletableFuture<EncodedOutcome> proposeForwarded(Identity sender, Submission submission) {
         if (machine.leadership() != null) {
             RequiredGrants.check(machine.catalog().access().rightsOf(sender), submission.request());
         }
-        return leaderServices().proposer().submit(sender, submission);
+        if (!machine.catalog().remembers(submission.id())) {
+            return propose(sender, submission);
+        }
+        // A read replica keeps no outcomes, so it forwards retries too. Like any voter, the leader answers them as
+        // reads.
+        return leaderServices()
+                .confirmedCatalog()
+                .get()
+                .thenComposeAsync(
+                        fresh -> fresh.remembers(submission.id())
+                                ? CompletableFuture.completedFuture(EncodedOutcome.ofRetry(fresh, sender, submission))
+                                : propose(sender, submission),
+                        worker);
+    }
+
+    private CompletableFuture<EncodedOutcome> propose(Identity sender, Submission submission) {
+        return leaderServices().proposer().submit(sender, submission).thenApplyAsync(EncodedOutcome::of, worker);
     }
 
     private CompletableFuture<Voters> changeHere(VoterChange change) {

@@ -1,4 +1,13 @@
 package io.fedcat.server.write;
 
-/** What a voter does writes with while it leads. */
-public record LeaderServices(Proposer proposer, Membership membership) {}
+import io.fedcat.catalog.Catalog;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * What a voter does writes with while it leads.
+ *
+ * @param confirmedCatalog gives a catalog that includes every commit saved before the call
+ */
+public record LeaderServices(
+        Proposer proposer, Membership membership, Supplier<CompletableFuture<Catalog>> confirmedCatalog) {}

@@ -17,7 +17,6 @@ import io.fedcat.server.read.VoterRounds;
 import io.fedcat.server.recovery.Recovery;
 import io.fedcat.server.rejoin.RejoinGate;
 import io.fedcat.server.rejoin.Witness;
-import io.fedcat.server.replica.RecentEntries;
 import io.fedcat.server.state.Checkpoint;
 import io.fedcat.server.state.Entries;
 import io.fedcat.server.state.Leadership;
@@ -90,7 +89,7 @@ final class Voter {
         witness = Witness.at(config.witnessFile());
         gate = new RejoinGate(witness, GenerationStore.in(directory.subdirectory("gate")));
         disk = new DiskState(directory.founders(), gate);
-        raft = RaftNode.start(config, directory, disk, gate, peers, new RecentEntries());
+        raft = RaftNode.start(config, directory, disk, gate, peers);
         ReadIndexProtocol readIndex = new ReadIndexProtocol(config.member(), peers, gate, disk, raft.machine());
         recovery = new Recovery(config, peers, gate, disk, readIndex);
         rounds = new VoterRounds(config.member(), readIndex, raft.machine(), raft.inbox()::learnCommit);
@@ -131,8 +130,8 @@ final class Voter {
     /** The way in for clients' requests. */
     Forwarder forwarder() {
         Proposer proposer = new Proposer(config, raft);
-        LeaderServices leaderServices =
-                new LeaderServices(proposer, new Membership(Path.of("unread"), raft, proposer, recovery));
+        LeaderServices leaderServices = new LeaderServices(
+                proposer, new Membership(Path.of("unread"), raft, proposer, recovery), CompletableFuture::new);
         return new Forwarder(config.member(), peers, raft.machine(), leaderServices);
     }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.fedcat.catalog.Catalog;
+import io.fedcat.catalog.CatalogView;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
@@ -133,7 +134,7 @@ class ReadQueueTest {
         peerLoop.submit(() -> loop.submit(entering).get()).get();
     }
 
-    private void enter(Consumer<Catalog> read) {
+    private void enter(Consumer<CatalogView> read) {
         readQueue.enter("mallory", 0, read, failure -> {});
     }
 

@@ -4,10 +4,13 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fedcat.catalog.CachedCatalog;
+import io.fedcat.catalog.Catalog;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeStatus;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.table.TableName;
 import io.fedcat.server.directory.NodeAnnouncement;
 import io.fedcat.server.peer.MessageType;
 import io.fedcat.server.peer.Network;
@@ -35,10 +38,15 @@ class SubscriptionTest implements Network {
 
     private static final int WIDE = 1000 * ENTRY_BYTES;
 
+    /** A hash and a clock of zeros, no change of the grants, and a long delta of a table that is not cached. */
+    private static final byte[] ENTRY = TableName.write(new ByteWriter().raw(new byte[6]), TableName.parse("a.b"))
+            .bytes(new byte[ENTRY_BYTES - 12])
+            .toArray();
+
     private record Reply(Member voter, ByteBuffer unsent, Runnable arrive) {}
 
     private final EmbeddedChannel loop = new EmbeddedChannel();
-    private final RecentEntries tail = new RecentEntries(64 << 20, () -> 0);
+    private final RecentChanges tail = new RecentChanges(64 << 20, () -> 0, () -> true);
     private final Map<Long, Long> cursors = new HashMap<>();
     private final Deque<Reply> onTheirWay = new ArrayDeque<>();
     private final Set<Member> frozen = new HashSet<>();
@@ -58,7 +66,12 @@ class SubscriptionTest implements Network {
         loop.freezeTime();
         ReplicatedCatalog machine = new ReplicatedCatalog(Member.parse("replica@127.0.0.1:3:4"), this::nowNanos);
         subscription = new Subscription(
-                this, new UpstreamSelector("", () -> voters, this::nowNanos), machine, unapplied -> {}, this::nowNanos);
+                this,
+                new UpstreamSelector("", () -> voters, this::nowNanos),
+                voters::size,
+                machine,
+                Runnable::run,
+                this::nowNanos);
         subscription.start();
         run(500, WIDE);
     }
@@ -96,7 +109,7 @@ class SubscriptionTest implements Network {
 
     private void run(long ms, int linkBytesPerMs) {
         for (long end = nowMs + ms; nowMs < end; ) {
-            tail.add(++nowMs, ByteBuffer.allocate(ENTRY_BYTES));
+            tail.add(++nowMs, ByteBuffer.wrap(ENTRY));
             loop.advanceTimeBy(1, MILLISECONDS);
             loop.runPendingTasks();
             if (nowMs % 10 == 0) {
@@ -121,8 +134,11 @@ class SubscriptionTest implements Network {
     @Override
     public CompletableFuture<byte[]> call(Member voter, MessageType verb, byte[] request, long timeoutMs) {
         if (verb == MessageType.COPY) {
-            return CompletableFuture.completedFuture(
-                    new Checkpoint(nowMs, 0).write(new ByteWriter().number(1)).toArray());
+            return CompletableFuture.completedFuture(new Transfers()
+                    .offer(
+                            new Checkpoint(nowMs, 0).write(new ByteWriter()),
+                            out -> CachedCatalog.write(Catalog.EMPTY, out))
+                    .toArray());
         }
         lastAsked = voter;
         CompletableFuture<byte[]> call = new CompletableFuture<>();
@@ -136,10 +152,10 @@ class SubscriptionTest implements Network {
     }
 
     private byte[] answer(Pull pull) {
-        long after = Math.max(pull.after(), cursors.getOrDefault(pull.series(), 0L));
-        RecentEntries.Run run = requireNonNull(tail.read(after, nowMs, Feed.ENOUGH_BYTES));
+        long after = Math.max(pull.after().index(), cursors.getOrDefault(pull.series(), 0L));
+        RecentChanges.Run run = requireNonNull(tail.read(after, nowMs, Feed.ENOUGH_BYTES));
         cursors.put(pull.series(), run.through());
-        return new Delivery(new Checkpoint(nowMs, 0), "", after, run).encode();
+        return new Delivery(new Checkpoint(nowMs, 0), new byte[0], "", false, new byte[0], after, run).encode();
     }
 
     /** The connection is closed, and what it still carried is lost. */

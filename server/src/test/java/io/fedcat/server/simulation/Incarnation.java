@@ -8,6 +8,7 @@ import io.fedcat.server.peer.MessageType;
 import io.fedcat.server.peer.Network;
 import io.fedcat.server.read.Confirmation;
 import io.fedcat.server.read.ReadIndexProtocol;
+import io.fedcat.server.read.ReplicaRound;
 import io.fedcat.server.recovery.Recount;
 import io.fedcat.server.recovery.Recovery;
 import io.fedcat.server.rejoin.RejoinGate;
@@ -57,6 +58,7 @@ final class Incarnation implements Network {
     private final Wire wire;
     private final Ledger ledger;
     private final List<Read> reads = new ArrayList<>();
+    private final List<Runnable> confirmedReplicaReads = new ArrayList<>();
     private long nanos;
 
     /** Only for its event loop, whose clock stands still until it is moved. */
@@ -103,8 +105,33 @@ final class Incarnation implements Network {
         return read;
     }
 
+    /**
+     * A read replica's round, in which it counts the quorum itself. This process only lends the replica its place on the wire,
+     * and adds no answer. The replica may be wrong about who leads and who votes.
+     */
+    Read readAsReplica(Member leader, List<Member> followers) {
+        Read read = new Read(ledger.shown());
+        ReplicaRound round = new ReplicaRound(leader, 1 + followers.size());
+        for (Member follower : followers) {
+            call(follower, MessageType.CONFIRM, ReplicaRound.question(), 0)
+                    .thenAccept(reply -> round.answered(follower, reply));
+        }
+        wire.ask(Wire.Kind.CONFIRM, this, leader, other -> Optional.ofNullable(other.readIndex.replyAsLeader()))
+                .thenAccept(reply -> {
+                    round.answered(leader, reply.encoded());
+                    round.confirmed()
+                            .thenRun(() -> confirmedReplicaReads.add(() -> {
+                                ledger.served(reply.revealed().index(), read.shownBefore);
+                                read.served = true;
+                            }));
+                });
+        return read;
+    }
+
     /** Does what the barrier does with each confirmed round. */
     void serveReads() {
+        confirmedReplicaReads.forEach(Runnable::run);
+        confirmedReplicaReads.clear();
         for (Read read : reads) {
             Confirmation confirmation = read.confirmation;
             if (confirmation == null || !confirmation.voters().contains(self.name())) {

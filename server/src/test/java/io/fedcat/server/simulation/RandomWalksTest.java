@@ -26,6 +26,25 @@ class RandomWalksTest {
         walk(founders, true, witnesses);
     }
 
+    @ParameterizedTest(name = "{0} founders")
+    @ValueSource(ints = {2, 3, 5})
+    void noReadReplicaServesAStaleCut(int founders, @TempDir Path witnesses) {
+        long served = 0;
+        for (long seed = 0; seed < WALKS / 2; seed++) {
+            Walk walk = new Walk(seed, founders, seed % 4 > 1, witnesses).withReplicas();
+            try {
+                walk.run();
+            } catch (AssertionError | RuntimeException e) {
+                throw new AssertionError("With seed " + seed + ": " + e.getMessage() + walk.cluster, e);
+            }
+            served += walk.replicaReads.stream()
+                    .filter(Incarnation.Read::isServed)
+                    .count();
+            walk.cluster.nodes.forEach(Node::kill);
+        }
+        assertThat(served).isPositive();
+    }
+
     private static void walk(int founders, boolean movesHosts, Path witnesses) {
         long reads = 0;
         long leaderlessReads = 0;

@@ -21,6 +21,7 @@ final class Walk {
 
     final Cluster cluster;
     final List<Incarnation.Read> reads = new ArrayList<>();
+    final List<Incarnation.Read> replicaReads = new ArrayList<>();
     int badDisks;
     int voterChanges;
 
@@ -64,6 +65,21 @@ final class Walk {
             allow(1, 8, this::returnWithOldDisk);
             allowIfUp(0, 8, Node::killAfterTruncating);
         }
+    }
+
+    /** Adds the rounds of read replicas, which ask any node that thinks it leads, and any others. */
+    Walk withReplicas() {
+        allowIfUp(
+                40,
+                120,
+                host -> cluster.nodes.stream().filter(Node::leads).forEach(leader -> {
+                    List<Member> followers = cluster.nodes.stream()
+                            .filter(other -> !other.equals(leader) && random.nextBoolean())
+                            .map(other -> other.member)
+                            .toList();
+                    replicaReads.add(host.process().readAsReplica(leader.member, followers));
+                }));
+        return this;
     }
 
     void run() {

@@ -11,11 +11,11 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-class RecentEntriesTest {
+class RecentChangesTest {
     private static final int PLENTY = Integer.MAX_VALUE;
 
     private long nanos;
-    private final RecentEntries tail = new RecentEntries(1 << 20, () -> nanos);
+    private final RecentChanges tail = new RecentChanges(1 << 20, () -> nanos, () -> true);
 
     @Test
     void everyRangeComesBackWholeAcrossPagesAndGapsInTheIndexes() {
@@ -36,7 +36,7 @@ class RecentEntriesTest {
     void aRunThatIsCutShortSaysWhereItEnds() {
         LongStream.rangeClosed(1, 40).forEach(index -> add(index, 9000));
 
-        RecentEntries.Run run = requireNonNull(tail.read(5, 40, 20_000));
+        RecentChanges.Run run = requireNonNull(tail.read(5, 40, 20_000));
 
         assertThat(indexes(run)).containsExactly(6L, 7L, 8L);
         assertThat(run.through()).isEqualTo(8);
@@ -71,7 +71,7 @@ class RecentEntriesTest {
         tail.add(index, ByteBuffer.allocate(size).putLong(size - Long.BYTES, index));
     }
 
-    private static List<Long> indexes(RecentEntries.@Nullable Run run) {
+    private static List<Long> indexes(RecentChanges.@Nullable Run run) {
         List<Long> indexes = new ArrayList<>();
         requireNonNull(run).forEach(0, (index, entry) -> {
             assertThat(entry.getLong(entry.limit() - Long.BYTES)).isEqualTo(index);

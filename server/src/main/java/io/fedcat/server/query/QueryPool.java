@@ -1,4 +1,4 @@
-package io.fedcat.server.http;
+package io.fedcat.server.query;
 
 import io.fedcat.model.error.ErrorCode;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -16,7 +16,7 @@ import java.util.function.Supplier;
  * turns, and each may use all the threads but one, so one principal's flood of slow queries delays only that principal.
  * The queue needs no limit, because a connection has only one request under way, and withdraws it when it closes.
  */
-final class QueryPool {
+public final class QueryPool {
     private final int threads;
     private final Executor executor;
 
@@ -27,12 +27,12 @@ final class QueryPool {
     private int running;
 
     /** @param threadsPerPrincipal how many queries of one principal may run at once */
-    QueryPool(int threadsPerPrincipal) {
+    public QueryPool(int threadsPerPrincipal) {
         this.threads = threadsPerPrincipal + 1;
         this.executor = Executors.newFixedThreadPool(threads, new DefaultThreadFactory("fedcat-queries", true));
     }
 
-    synchronized <T> CompletableFuture<T> submit(String principal, Supplier<T> query) {
+    public synchronized <T> CompletableFuture<T> submit(String principal, Supplier<T> query) {
         Map<CompletableFuture<?>, Runnable> queue = waiting.computeIfAbsent(principal, first -> new LinkedHashMap<>());
         CompletableFuture<T> result = new CompletableFuture<>();
         var unused = result.completeAsync(query, task -> queue.put(result, task));
@@ -41,7 +41,7 @@ final class QueryPool {
     }
 
     /** Drops a query whose client has left, and fails its result. A query that has started runs to its end. */
-    void withdraw(String principal, CompletableFuture<?> result) {
+    public void withdraw(String principal, CompletableFuture<?> result) {
         if (removeWaiting(principal, result)) {
             result.completeExceptionally(ErrorCode.UNAVAILABLE.exception("the client has left"));
         }

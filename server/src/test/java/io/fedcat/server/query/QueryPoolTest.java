@@ -1,4 +1,4 @@
-package io.fedcat.server.http;
+package io.fedcat.server.query;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;

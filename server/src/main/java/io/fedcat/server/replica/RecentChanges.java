@@ -2,20 +2,25 @@ package io.fedcat.server.replica;
 
 import static java.util.concurrent.TimeUnit.MINUTES;
 
+import io.fedcat.catalog.CatalogChanges;
+import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.server.state.Checkpoint;
+import io.fedcat.server.state.ReplicatedCatalog;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The entries that a voter applied last, for its replicas. They are packed into pages, so that they cost the collector
+ * What the entries that a voter applied last have changed, for its replicas. They are packed into pages, so that they cost the collector
  * nothing. A replica that falls off the end holds nothing back: it starts again from a copy.
  */
-public final class RecentEntries {
+public final class RecentChanges implements ReplicatedCatalog.ChangeListener {
     private static final int PAGE_BYTES = 256 << 10;
     private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
 
@@ -32,10 +37,10 @@ public final class RecentEntries {
         }
 
         /** Visits the entries above {@code after}. */
-        void forEach(long after, Visitor requester) {
+        void forEach(long after, Visitor visitor) {
             for (int at = 0; at < entries.limit(); at = next(entries, at)) {
                 if (entries.getLong(at) > after) {
-                    requester.visit(
+                    visitor.visit(
                             entries.getLong(at),
                             entries.slice(at + HEADER_BYTES, next(entries, at) - at - HEADER_BYTES));
                 }
@@ -43,27 +48,46 @@ public final class RecentEntries {
         }
     }
 
-    private final int mostBytes;
+    private final int maxBytes;
     private final LongSupplier nanos;
+    private final BooleanSupplier hasReplicas;
     private final Deque<Page> pages = new ArrayDeque<>();
     private long lastIndex;
     private long bytes;
 
-    public RecentEntries() {
-        this((int) Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 32), System::nanoTime);
+    /** @param hasReplicas while it is false, nothing is recorded */
+    public RecentChanges(BooleanSupplier hasReplicas) {
+        this((int) Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 32), System::nanoTime, hasReplicas);
     }
 
-    RecentEntries(int mostBytes, LongSupplier nanos) {
+    RecentChanges(int maxBytes, LongSupplier nanos, BooleanSupplier hasReplicas) {
+        this.hasReplicas = hasReplicas;
         this.nanos = nanos;
-        this.mostBytes = mostBytes;
+        this.maxBytes = maxBytes;
     }
 
-    /** Call it before the entry is applied, so that whoever sees it applied finds it here. */
-    public synchronized void add(long index, ByteBuffer entry) {
+    @Override
+    public boolean isListening() {
+        return hasReplicas.getAsBoolean();
+    }
+
+    @Override
+    public void changed(long previousIndex, Checkpoint entry, CatalogChanges changes) {
+        byte[] encoded =
+                new ByteWriter().signed(entry.hash()).raw(changes.encode()).toArray();
+        synchronized (this) {
+            if (previousIndex != lastIndex) {
+                restartAfter(previousIndex);
+            }
+            add(entry.index(), ByteBuffer.wrap(encoded));
+        }
+    }
+
+    synchronized void add(long index, ByteBuffer entry) {
         int size = HEADER_BYTES + entry.remaining();
         if (pages.isEmpty() || pages.getLast().buffer.remaining() < size) {
             long now = nanos.getAsLong();
-            while (!pages.isEmpty() && (bytes >= mostBytes || isFirstPageOld(now))) {
+            while (!pages.isEmpty() && (bytes >= maxBytes || isFirstPageOld(now))) {
                 bytes -= pages.removeFirst().buffer.capacity();
             }
             pages.add(new Page(lastIndex, ByteBuffer.allocate(Math.max(PAGE_BYTES, size)), now));
@@ -73,8 +97,8 @@ public final class RecentEntries {
         lastIndex = index;
     }
 
-    /** The node has loaded a snapshot, and so skipped the entries up to this one. */
-    public synchronized void restartAfter(long index) {
+    /** The entries up to this one were not recorded, since the node had no replicas or loaded a snapshot. */
+    synchronized void restartAfter(long index) {
         pages.clear();
         bytes = 0;
         lastIndex = index;
@@ -83,7 +107,7 @@ public final class RecentEntries {
     /** The entries above {@code after}, up to {@code through} or until they pass that size. Null if some are gone. */
     @Nullable
     Run read(long after, long through, int enoughBytes) {
-        Deque<ByteBuffer> written = pagesAbove(after);
+        Deque<ByteBuffer> written = pagesAbove(after, through);
         if (written == null) {
             return null;
         }
@@ -116,7 +140,10 @@ public final class RecentEntries {
         return pages.stream().skip(1).limit(1).anyMatch(second -> now - second.begunAtNanos > KEPT_NANOS);
     }
 
-    private synchronized @Nullable Deque<ByteBuffer> pagesAbove(long after) {
+    private synchronized @Nullable Deque<ByteBuffer> pagesAbove(long after, long through) {
+        if (Math.max(after, lastIndex) < through) {
+            return null;
+        }
         Deque<ByteBuffer> written = new ArrayDeque<>(2);
         long heldAbove = lastIndex;
         for (Iterator<Page> back = pages.descendingIterator(); heldAbove > after && back.hasNext(); ) {

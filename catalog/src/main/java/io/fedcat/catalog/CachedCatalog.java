@@ -1,0 +1,133 @@
+package io.fedcat.catalog;
+
+import io.fedcat.catalog.access.Access;
+import io.fedcat.catalog.collections.ShardedMap;
+import io.fedcat.catalog.error.BrokenInvariant;
+import io.fedcat.catalog.restore.Restores;
+import io.fedcat.catalog.snapshot.FrameReader;
+import io.fedcat.catalog.snapshot.FrameWriter;
+import io.fedcat.catalog.tables.Tables;
+import io.fedcat.model.Limits;
+import io.fedcat.model.codec.ByteReader;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.report.Clock;
+import io.fedcat.model.table.Cut;
+import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.TreePSet;
+
+/**
+ * The part of one version of the catalog that a read replica keeps: the clock, the keys and grants, and the tables that
+ * its clients read. It has no history, claims, pins or outcomes. It is an immutable value, and {@link CatalogChanges} takes
+ * it from one version to the next.
+ */
+public final class CachedCatalog implements CatalogView {
+    private final Clock clock;
+    private final Access access;
+    private final Restores restores;
+    private final ShardedMap<TableName, CachedTable> tables;
+
+    private CachedCatalog(Clock clock, Access access, Restores restores, ShardedMap<TableName, CachedTable> tables) {
+        this.clock = clock;
+        this.access = access;
+        this.restores = restores;
+        this.tables = tables;
+    }
+
+    /** Writes what a replica starts from, which includes no table. The stream stays open. */
+    public static void write(Catalog catalog, OutputStream stream) throws IOException {
+        FrameWriter out = new FrameWriter(stream);
+        CatalogChanges.writeClock(out.item(), catalog.clock());
+        catalog.access().write(out);
+        new Restores(catalog.state().restores().past(), TreePSet.empty()).write(out);
+        out.finish();
+    }
+
+    /** @throws BrokenInvariant if the bytes are damaged or cut short */
+    public static CachedCatalog read(InputStream stream) throws IOException {
+        FrameReader in = new FrameReader(stream);
+        ByteReader header = in.item();
+        CachedCatalog read = new CachedCatalog(
+                CatalogChanges.readClock(header), Access.read(in), Restores.read(in), ShardedMap.empty());
+        in.finish();
+        return read;
+    }
+
+    /** @param table what the catalog has under that name at this very version */
+    public CachedCatalog with(TableName name, CachedTable table) {
+        return new CachedCatalog(clock, access, restores, tables.plus(name, table));
+    }
+
+    public CachedCatalog without(TableName name) {
+        return new CachedCatalog(clock, access, restores, tables.minus(name));
+    }
+
+    CachedCatalog with(Clock newClock, Access newAccess) {
+        return new CachedCatalog(newClock, newAccess, restores, tables);
+    }
+
+    /** What is cached under this name, or null if the name is not covered. */
+    public @Nullable CachedTable cached(TableName name) {
+        return tables.get(name);
+    }
+
+    @Override
+    public long version() {
+        return clock.version();
+    }
+
+    @Override
+    public Clock clock() {
+        return clock;
+    }
+
+    @Override
+    public Access access() {
+        return access;
+    }
+
+    @Override
+    public boolean covers(TableName name) {
+        return tables.get(name) != null;
+    }
+
+    @Override
+    public @Nullable Table find(TableName name) {
+        CachedTable cached = tables.get(name);
+        if (cached == null) {
+            throw new IllegalStateException("expected the name of a cached table; found " + name);
+        }
+        if (cached.oversized()) {
+            throw ErrorCode.UNAVAILABLE.exception("%s is too large for a read replica. Ask a voter", name);
+        }
+        return cached.table();
+    }
+
+    @Override
+    public Cut cut(List<TableName> names) {
+        return new Cut(
+                version(),
+                clock.retentionMs(),
+                Limits.some("tables", names, Limits.TABLES_PER_CUT).stream()
+                        .map(this::get)
+                        .toList());
+    }
+
+    @Override
+    public void requireNotLost(long version) {
+        restores.requireNotLost(version);
+    }
+
+    private Table get(TableName name) {
+        Table table = find(name);
+        if (table == null) {
+            throw Tables.unknown(name);
+        }
+        return table;
+    }
+}

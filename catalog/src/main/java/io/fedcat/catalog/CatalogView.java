@@ -1,0 +1,34 @@
+package io.fedcat.catalog;
+
+import io.fedcat.catalog.access.Access;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.report.Clock;
+import io.fedcat.model.table.Cut;
+import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node needs of one version of the catalog in order to authorize and serve cuts. A voter has the whole {@link
+ * Catalog}, and a read replica has a {@link CachedCatalog}. Reads throw {@link CatalogException}.
+ */
+public sealed interface CatalogView permits Catalog, CachedCatalog {
+    long version();
+
+    Clock clock();
+
+    Access access();
+
+    /** Whether {@link #find} and {@link #cut} may be asked about this name. */
+    boolean covers(TableName name);
+
+    /** The table as it is now, or null if there is none. It is the same instance until the table changes. */
+    @Nullable
+    Table find(TableName name);
+
+    Cut cut(List<TableName> names);
+
+    /** Fails if a restore has lost that version, so that a client which holds it learns that its table went back. */
+    void requireNotLost(long version);
+}

@@ -1,0 +1,55 @@
+package io.fedcat.server.query;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fedcat.catalog.Backup;
+import io.fedcat.catalog.Catalog;
+import io.fedcat.catalog.access.Rights;
+import io.fedcat.model.access.Privilege;
+import io.fedcat.model.access.Scope;
+import io.fedcat.model.codec.Json;
+import io.fedcat.model.report.PinList;
+import io.fedcat.server.monitor.NodeMonitor;
+import io.fedcat.server.read.ReadBarrier;
+
+/**
+ * Runs queries on a voter's own catalog. Each query takes the newest confirmed catalog once its turn has come. If every
+ * waiting query kept the catalog with which it passed the barrier, a queue of them would keep every value that the tables
+ * had meanwhile in the heap.
+ */
+public record LocalQueries(String cluster, ReadBarrier barrier, NodeMonitor monitor) implements QueryRunner {
+    @Override
+    public Payload run(Query query, Rights asker) {
+        Catalog catalog = barrier.fresh().catalog();
+        return switch (query.kind()) {
+            case TABLES -> json(catalog.tables(query.name(), query.pageAfter(), query.limit(), asker));
+            case PINS -> json(visibleTo(asker, catalog.pins()));
+            case RESTORES -> json(catalog.restores(query.pageAfter(), query.limit()));
+            case CLAIMS -> json(catalog.claims(query.table()));
+            case RETENTION -> json(catalog.retention(query.table()));
+            case RETENTION_SINCE -> json(catalog.retentionSince(query.table(), query.version()));
+            case SCHEMAS -> json(catalog.schemas(query.table()));
+            case ACTIVITY -> json(monitor.activity(catalog, query.table()));
+            case HISTORY -> json(catalog.history(query.table(), query.version(), query.limit()));
+            case CHANGES -> json(catalog.changesAfter(query.table(), query.version(), query.limit()));
+            case CUT_AT_PIN -> json(catalog.cutAtPin(requireNonNull(query.name()), query.tables()));
+            case FLAT_CUT_AT_PIN -> json(FlatCut.of(catalog.cutAtPin(requireNonNull(query.name()), query.tables())));
+            case BACKUP -> Backup.of(catalog, cluster, System.currentTimeMillis())::write;
+        };
+    }
+
+    private static PinList visibleTo(Rights asker, PinList all) {
+        return asker.has(Privilege.MONITOR, Scope.ALL)
+                ? all
+                : new PinList(
+                        all.clockMs(),
+                        all.horizon(),
+                        all.pins().stream()
+                                .filter(pin -> asker.owns(pin.principal()))
+                                .toList());
+    }
+
+    private static Payload json(Object value) {
+        return out -> Json.write(value, out);
+    }
+}

@@ -1,0 +1,89 @@
+package io.fedcat.server.query;
+
+import io.fedcat.model.codec.ByteReader;
+import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.table.TableName;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A read that needs the whole catalog, as a value that a read replica can send to a voter. The factory methods say what
+ * the fields mean for each kind.
+ */
+public record Query(
+        Kind kind, List<TableName> tables, @Nullable String name, long version, int limit) {
+    private static final List<Kind> KINDS = List.of(Kind.values());
+
+    public enum Kind {
+        TABLES,
+        PINS,
+        RESTORES,
+        CLAIMS,
+        RETENTION,
+        RETENTION_SINCE,
+        SCHEMAS,
+        ACTIVITY,
+        HISTORY,
+        CHANGES,
+        CUT_AT_PIN,
+        FLAT_CUT_AT_PIN,
+        BACKUP
+    }
+
+    /** A query with no parameter but these tables. */
+    public static Query of(Kind kind, TableName... tables) {
+        return new Query(kind, List.of(tables), null, 0, 0);
+    }
+
+    public static Query tables(@Nullable String namespace, @Nullable TableName after, int limit) {
+        return new Query(Kind.TABLES, Stream.ofNullable(after).toList(), namespace, 0, limit);
+    }
+
+    public static Query restores(@Nullable TableName after, int limit) {
+        return new Query(Kind.RESTORES, Stream.ofNullable(after).toList(), null, 0, limit);
+    }
+
+    public static Query history(TableName table, @Nullable Long before, int limit) {
+        return new Query(Kind.HISTORY, List.of(table), null, before == null ? Long.MAX_VALUE : before, limit);
+    }
+
+    public static Query changes(TableName table, long after, int limit) {
+        return new Query(Kind.CHANGES, List.of(table), null, after, limit);
+    }
+
+    public static Query retentionSince(TableName table, long version) {
+        return new Query(Kind.RETENTION_SINCE, List.of(table), null, version, 0);
+    }
+
+    public static Query cutAtPin(String pin, List<TableName> tables) {
+        return new Query(Kind.CUT_AT_PIN, tables, pin, 0, 0);
+    }
+
+    public static Query flatCutAtPin(String pin, TableName table) {
+        return new Query(Kind.FLAT_CUT_AT_PIN, List.of(table), pin, 0, 0);
+    }
+
+    public static Query read(ByteReader in) {
+        return new Query(
+                in.oneOf(KINDS),
+                in.list(TableName::read),
+                in.flag() ? in.text() : null,
+                in.number(),
+                in.upTo(Integer.MAX_VALUE));
+    }
+
+    public ByteWriter write(ByteWriter out) {
+        out.number(KINDS.indexOf(kind)).list(tables, TableName::write).flag(name != null);
+        return (name == null ? out : out.text(name)).number(version).number(limit);
+    }
+
+    TableName table() {
+        return tables.get(0);
+    }
+
+    @Nullable
+    TableName pageAfter() {
+        return tables.isEmpty() ? null : table();
+    }
+}

@@ -1,0 +1,67 @@
+package io.fedcat.server.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fedcat.catalog.CachedCatalog;
+import io.fedcat.catalog.CachedTable;
+import io.fedcat.catalog.Catalog;
+import io.fedcat.model.cluster.Member;
+import io.fedcat.model.codec.ByteReader;
+import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.table.TableName;
+import io.fedcat.server.state.Checkpoint;
+import io.fedcat.server.state.ReplicatedCatalog;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class TableCacheTest {
+    private static final long INDEX = 5;
+    private static final List<TableName> NAMES =
+            IntStream.range(0, 4).mapToObj(i -> TableName.parse("a.t" + i)).toList();
+
+    private final ReplicatedCatalog machine = new ReplicatedCatalog(Member.parse("r@127.0.0.1:1:2"), () -> 0);
+    private TableCache cache;
+
+    @BeforeEach
+    void startWithRoomForThree() throws IOException {
+        ByteArrayOutputStream copy = new ByteArrayOutputStream();
+        CachedCatalog.write(Catalog.EMPTY, copy);
+        cache = new TableCache(
+                machine,
+                3 * new CachedTable(null, false).estimatedBytes(),
+                new Checkpoint(INDEX, 0),
+                CachedCatalog.read(new ByteArrayInputStream(copy.toByteArray())));
+    }
+
+    @Test
+    void theTableThatWasLoadedFirstMakesRoom() {
+        NAMES.forEach(name -> load(name, INDEX));
+
+        assertThat(NAMES.stream().filter(machine.view()::covers)).isEqualTo(NAMES.subList(1, 4));
+    }
+
+    /** Such a table would lack the changes in between, or show later ones than the cut's version. */
+    @Test
+    void aTableAsOfAnotherEntryIsNotCached() {
+        load(NAMES.get(0), INDEX - 1);
+        load(NAMES.get(1), INDEX + 1);
+
+        assertThat(NAMES).noneMatch(machine.view()::covers);
+    }
+
+    private void load(TableName name, long asOfIndex) {
+        ByteWriter table = new ByteWriter();
+        CachedTable.write(table, Catalog.EMPTY, name);
+        cache.update(
+                new RecentChanges.Run(INDEX, ByteBuffer.allocate(0)),
+                asOfIndex,
+                List.of(name),
+                new ByteReader(table.toArray()));
+    }
+}
