@@ -11,6 +11,7 @@ import static org.awaitility.Awaitility.await;
 import io.fedcat.engines.splits.Filter;
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
+import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.schema.ColumnType;
@@ -22,17 +23,22 @@ import io.fedcat.stores.Stores;
 import io.fedcat.stores.cache.CacheCollector;
 import io.fedcat.stores.cache.CacheDirectory;
 import io.fedcat.stores.cache.Cover;
+import io.fedcat.stores.cache.DamagedCacheException;
 import io.fedcat.stores.cache.TableCache;
 import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.error.MisfitException;
+import io.fedcat.stores.row.Projection;
+import io.fedcat.stores.row.RowReader;
 import io.fedcat.workers.correct.Correction;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -148,6 +154,48 @@ class CacheIT {
         }
     }
 
+    /** Engines read a front's files unchecked, so the front would give them the damaged values for as long as the table stood still. */
+    @Test
+    void aCompleteCoverStopsListingADamagedFile() throws IOException {
+        TestTable table = CATALOG.create("t.scrubbed");
+        table.put(ROWS, 0, 100, id -> Map.of());
+        render(table);
+        Path damaged = table.cacheFiles("files").get(0);
+        flipABitOfTheFirstColumn(damaged);
+        Table cut = table.cut().table();
+
+        try (Stores front = new Stores()) {
+            assertThat(front.cache(cut).complete(cut).files())
+                    .singleElement()
+                    .matches(file -> file.rows() == 100 && !file.path().equals(damaged.toString()));
+        }
+    }
+
+    /** The copy would get a good checksum, and all queries would then read the damaged values. */
+    @Test
+    void aFileThatIsDamagedWhileACopyIsBeingWrittenIsNotCopied() {
+        TestTable table = CATALOG.create("t.laundered");
+        table.put(LOG, 0, 100, id -> Map.of());
+        render(table);
+        Table cut = table.cut().table();
+        Cover.Piece piece = available(table).pieces().get(0);
+        Function<LaneRange, RowReader> damageMeanwhile = range -> {
+            flipABitOfTheFirstColumn(Path.of(piece.file().path()));
+            return RowReader.of(List.of());
+        };
+
+        assertThatThrownBy(() -> CATALOG.stores()
+                        .files(cut, cut.source(FILES))
+                        .cache()
+                        .write(
+                                cut.changedAt(),
+                                Projection.all(cut, cut.source(FILES)),
+                                List.of(new CacheDirectory.Selection(piece.file(), piece.ranges())),
+                                List.of(LaneRange.of(0, 100, 101)),
+                                damageMeanwhile))
+                .isInstanceOf(DamagedCacheException.class);
+    }
+
     @Test
     void aRestoreEmptiesTheCache() {
         TestTable table = CATALOG.create("t.restored");
@@ -211,6 +259,16 @@ class CacheIT {
                         new Retention.Departed(
                                 cut.changedAt() + 1, 0, cut.id(), FILES, files.kind(), files.location()));
         assertThat(table.cacheFiles("files")).isEmpty();
+    }
+
+    private static void flipABitOfTheFirstColumn(Path file) {
+        try {
+            byte[] bytes = Files.readAllBytes(file);
+            bytes[100] ^= 1;
+            Files.write(file, bytes);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static Retention retention(long version, long horizon) {

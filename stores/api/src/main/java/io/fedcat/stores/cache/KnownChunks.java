@@ -45,7 +45,6 @@ final class KnownChunks {
         if (force || isOlder(loadedAt, RELOAD_EVERY)) {
             index = Index.newest(directory, index);
             loadedAt = now;
-            damaged.retainAll(index.fileNames());
             index.chunks().stream()
                     .filter(chunk -> !damaged.contains(chunk.file().name()))
                     .forEach(chunk -> chunks.putIfAbsent(chunk.file().name(), chunk));
@@ -53,6 +52,9 @@ final class KnownChunks {
         if (isOlder(listedAt, LIST_FILES_EVERY)) {
             Map<String, Long> lengths = directory.listFiles();
             listedAt = now;
+            // Another writer that has not found the damage may list the file again, for as long as the file exists.
+            Set<String> listed = index.fileNames();
+            damaged.removeIf(name -> !lengths.containsKey(name) && !listed.contains(name));
             all().stream()
                     .map(Chunk::file)
                     .filter(file -> lengths.getOrDefault(file.name(), -1L) != file.bytes())

@@ -95,6 +95,7 @@ public final class TableCache {
         }
         KnownChunks chunks = known(table);
         chunks.refresh(false);
+        scrub(table, chunks);
         Rendering rendering = new Rendering(stores, table, chunks, false);
         List<SourceCover> covers =
                 rendering.run(choose(table, chunks.all()), RenderPlan::toComplete, Integer.MAX_VALUE);
@@ -124,7 +125,10 @@ public final class TableCache {
         return rendering.progress();
     }
 
-    /** Checks one file now and then. Queries read around a damaged file, but would do so until its rows had moved. */
+    /**
+     * Checks one file now and then. Until a damaged file is replaced, fedcat's queries read around it, and other engines read its
+     * damaged values.
+     */
     private void scrub(Table table, KnownChunks chunks) {
         List<Chunk> all = chunks.all();
         if (!all.isEmpty() && System.nanoTime() - scrubbedAt >= SCRUB_EVERY.toNanos()) {

@@ -41,6 +41,13 @@ public final class LocalCopies implements AutoCloseable {
         }
     }
 
+    /** Checks a file that was read in place. A copy needs no second check, since it was made of checked bytes. */
+    void checkAgain(String location, List<FileField> fields) {
+        if (isLocal(location)) {
+            CheckedFile.check(io.newInputFile(location), fields);
+        }
+    }
+
     /** A local path at which a file's footer can be read. */
     public String withFooter(String location) {
         if (isLocal(location)) {

@@ -90,21 +90,28 @@ public final class ParquetWriter {
         try (LocalCopies local = new LocalCopies(io);
                 DuckDBConnection database = Sql.connectShared();
                 Statement sql = database.createStatement()) {
-            List<String> copies = new ArrayList<>();
-            for (CacheDirectory.Selection selection : copied) {
-                try {
-                    copies.add(select(local.withFields(selection.file().path(), fields), selection.ranges()));
-                } catch (MissingDataException e) {
-                    throw new DamagedCacheException(selection.file(), e);
-                }
-            }
             long count = buffer(database, fresh.next(), fresh, Long.MAX_VALUE);
-            for (String copy : copies) {
-                count += sql.executeUpdate("INSERT INTO buffer " + copy);
+            for (CacheDirectory.Selection selection : copied) {
+                count += copy(selection, local, sql);
             }
             return save(database, local, "FROM buffer", count);
         } catch (SQLException | IOException e) {
             throw new StoreException("could not write a cached Parquet file", e);
+        }
+    }
+
+    private int copy(CacheDirectory.Selection selection, LocalCopies local, Statement sql) throws SQLException {
+        String location = selection.file().path();
+        try {
+            String path = local.withFields(location, fields);
+            try {
+                return sql.executeUpdate("INSERT INTO buffer " + select(path, selection.ranges()));
+            } finally {
+                // Damage since the first check would otherwise get a good checksum in the new file.
+                local.checkAgain(location, fields);
+            }
+        } catch (MissingDataException e) {
+            throw new DamagedCacheException(selection.file(), e);
         }
     }
 
