@@ -102,6 +102,7 @@
                 <excludes>
                   <!-- Spark decodes Parquet itself. -->
                   <exclude>org.duckdb:*</exclude>
+                  <exclude>org.apache.parquet:*</exclude>
                   <!-- Spark has these. -->
                   <exclude>org.slf4j:*</exclude>
                   <exclude>com.github.luben:zstd-jni</exclude>

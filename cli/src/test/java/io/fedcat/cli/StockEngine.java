@@ -80,6 +80,15 @@ abstract class StockEngine {
     /** Returns the rows between semicolons, and their values between commas. Names are quoted with backticks. */
     abstract String run(String sql);
 
+    /** A UUID as a constant in this engine's SQL. Spark shows a UUID as a string, and Flink as bytes. */
+    final String uuid(String text) {
+        return switch (name) {
+            case "trino" -> "UUID '" + text + "'";
+            case "iceberg-flink" -> "X'" + text.replace("-", "") + "'";
+            default -> "'" + text + "'";
+        };
+    }
+
     final Process process() {
         return process;
     }

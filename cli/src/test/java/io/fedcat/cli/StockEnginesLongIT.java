@@ -10,9 +10,17 @@ import io.fedcat.local.LocalCluster;
 import io.fedcat.local.net.Port;
 import io.fedcat.local.stores.S3Server;
 import io.fedcat.local.stores.StoreServers;
+import io.fedcat.model.change.ColumnSpec;
+import io.fedcat.model.change.CreateTable;
+import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.request.Commit;
+import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
+import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.ingest.Ingester;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -74,6 +82,7 @@ class StockEnginesLongIT {
                 readWhileEverythingHappens(cluster, front);
                 stopped = true;
                 steps.get();
+                checkLookupsByUuid(client, stores, dir, s3.location() + "/keys");
             }
         } finally {
             stopped = true;
@@ -170,6 +179,31 @@ class StockEnginesLongIT {
                         .formatted(TABLE, MovingTable.WIDE + newest)))
                 .as("%s", engine)
                 .isEqualTo("7;9;" + newest);
+    }
+
+    /** Parquet and Iceberg's Java reader order UUIDs differently, so a file's bounds could hide these rows. */
+    private void checkLookupsByUuid(FedcatClient client, Stores stores, Path dir, String files) throws Exception {
+        TableName name = TableName.parse("port.containers");
+        client.submit(Commit.of(
+                        "test",
+                        new CreateTable(
+                                name,
+                                List.of(new ColumnSpec("id", ColumnType.parse("uuid"), true)),
+                                List.of(
+                                        SourceSpec.log(
+                                                "log", dir.resolve("keys").toString(), 1),
+                                        SourceSpec.files("files", files)))))
+                .join()
+                .orThrow();
+        List<String> keys = Stream.of("1", "8", "f")
+                .map(digit -> digit + "0000000-0000-4000-8000-000000000000")
+                .toList();
+        new Ingester(WorkerContext.of(client, stores, name, "test"), "log")
+                .write(keys.stream().map(key -> Map.of("id", key)).toList());
+        onAll(engine -> keys.forEach(key -> assertThat(
+                        engine.run("SELECT count(*) FROM fedcat.%s WHERE id = %s".formatted(name, engine.uuid(key))))
+                .as("the rows that %s found for %s", engine, key)
+                .isEqualTo("1")));
     }
 
     private void startEngines(LocalCluster cluster, Path dir, Map<String, String> catalog, Port trinoPort)

@@ -1,0 +1,72 @@
+package io.fedcat.stores.iceberg.parquet;
+
+import io.fedcat.model.schema.ColumnType;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.Statistics;
+import org.apache.parquet.format.Util;
+
+/**
+ * Removes the bounds of UUID columns from the footer of a Parquet file.
+ *
+ * <p>Parquet orders UUIDs as unsigned bytes, but Iceberg's Java reader compares those bounds as signed numbers (apache/iceberg#14216).
+ * Spark and Flink would skip row groups that have the wanted UUID, and return too few rows without an error.
+ */
+final class UuidBounds {
+    private static final int MAGIC_BYTES = 4;
+
+    private UuidBounds() {}
+
+    /** @param path a file that has just been written with these fields */
+    static void removeFrom(Path path, List<FileField> fields) throws IOException {
+        int[] uuids = IntStream.range(0, fields.size())
+                .filter(i -> fields.get(i).type().kind() == ColumnType.Kind.UUID)
+                .toArray();
+        if (uuids.length == 0) {
+            return;
+        }
+        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+            long footerEnd = file.length() - Integer.BYTES - MAGIC_BYTES;
+            file.seek(footerEnd);
+            byte[] footer = new byte[Integer.reverseBytes(file.readInt())];
+            int magic = file.readInt();
+            file.seek(footerEnd - footer.length);
+            file.readFully(footer);
+
+            byte[] shorter = withoutBounds(footer, uuids);
+            file.seek(footerEnd - footer.length);
+            file.write(shorter);
+            file.writeInt(Integer.reverseBytes(shorter.length));
+            file.writeInt(magic);
+            file.setLength(file.getFilePointer());
+        }
+    }
+
+    private static byte[] withoutBounds(byte[] footer, int[] columns) throws IOException {
+        FileMetaData metadata = Util.readFileMetaData(new ByteArrayInputStream(footer));
+        for (RowGroup group : metadata.getRow_groups()) {
+            for (int column : columns) {
+                Statistics statistics =
+                        group.getColumns().get(column).getMeta_data().getStatistics();
+                if (statistics != null) {
+                    statistics.unsetMin();
+                    statistics.unsetMax();
+                    statistics.unsetMin_value();
+                    statistics.unsetMax_value();
+                    statistics.unsetIs_min_value_exact();
+                    statistics.unsetIs_max_value_exact();
+                }
+            }
+        }
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        Util.writeFileMetaData(metadata, out);
+        return out.toByteArray();
+    }
+}
