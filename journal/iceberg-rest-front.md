@@ -80,5 +80,7 @@ caller's, a later version for a name that fixes one, and no look at an attached 
 `fedcat torture` runs a front in each worker process, so its faults kill and freeze the fronts too. Three runs of 60 to 70 seconds, one of them secured
 and one on Kafka and PostgreSQL, judged 91 scans through the fronts and found no violation.
 
+An independent review then [put both under faults](cache-and-front-under-faults.md), and found a wrong answer in Spark.
+
 One guess was wrong. A test expected a filter on an attached table's partition column to skip a file. It does not when the files have no
 bounds, because the front lists every manifest as unpartitioned. The answer is right, and the guide names the cost.

@@ -45,6 +45,10 @@ public final class Findings {
         measured.put(what, value);
     }
 
+    void count(String what) {
+        measured.merge(what, 1L, Long::sum);
+    }
+
     public Map<String, Long> measured() {
         return Collections.unmodifiableMap(measured);
     }

@@ -7,6 +7,7 @@ import io.fedcat.harness.torture.history.Cargo;
 import io.fedcat.harness.torture.history.Event.Appended;
 import io.fedcat.harness.torture.history.Event.Scan;
 import io.fedcat.harness.torture.history.Promise;
+import io.fedcat.harness.torture.history.Route;
 import io.fedcat.harness.torture.history.Tally;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.table.Field;
@@ -15,6 +16,7 @@ import io.fedcat.model.table.SourceKind;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -45,8 +47,11 @@ final class RowCheck {
     }
 
     void run() {
+        CacheDamage damage = new CacheDamage(evidence.recording());
         evidence.recording().all(Scan.class).forEach(scan -> {
-            if (scan.finished() < scan.pinnedUntil()) {
+            if (damage.excuses(scan)) {
+                findings.count("scans that failed on a cached file which the run had harmed");
+            } else if (scan.finished() < scan.pinnedUntil()) {
                 findings.expect(
                         Promise.DATA_IS_KEPT, scan.failure() == null, () -> "a pinned cut could not be read: " + scan);
             }
@@ -58,6 +63,10 @@ final class RowCheck {
     }
 
     private void compare(Scan scan, TableState state) {
+        Route route = scan.route();
+        if (route != null) {
+            findings.count("scans compared through the " + route.kind().name().toLowerCase(Locale.ROOT));
+        }
         List<Column> columns = state.table().schema().columns();
         Map<Integer, Tally> expected = expected(state, scan.version());
         Tally none = new Tally.Counter(columns.size()).tally();
@@ -66,8 +75,13 @@ final class RowCheck {
         for (int lane : lanes) {
             Tally wanted = expected.getOrDefault(lane, none);
             Tally found = scan.lanes().getOrDefault(lane, none);
-            String where = "at version %d of %s, scanned by %s, the rows born in lane %d"
-                    .formatted(scan.version(), scan.table(), Call.at(scan.finished()), lane);
+            String where = "at version %d of %s, scanned%s by %s, the rows born in lane %d"
+                    .formatted(
+                            scan.version(),
+                            scan.table(),
+                            route == null ? "" : " through " + route,
+                            Call.at(scan.finished()),
+                            lane);
             boolean sameRows = wanted.rows() == found.rows()
                     && wanted.sums().get(0).equals(found.sums().get(0));
             findings.expect(

@@ -35,6 +35,15 @@ public final class Nemesis {
     private static final Set<String> ALSO_IN_A_RUSH = Set.of(
             "kill", "freeze", "isolate", "bridged-partition", "stop-leader", "lost-replies", "replicas-with-minority");
 
+    private static final Set<String> ALSO_WITH_THE_CACHE = Set.of(
+            "kill",
+            "kill-majority",
+            "freeze",
+            "isolate",
+            "kill-worker",
+            "freeze-mover-after-copy",
+            "recreate-under-frozen-mover");
+
     private final Recorder recorder;
     private final Progress progress;
     private final List<Fault> faults;
@@ -54,7 +63,7 @@ public final class Nemesis {
         tables.servers().ifPresent(servers -> faults.addAll(new StoreFaults(servers).all()));
         // Random's first draws are much alike for small seeds.
         this.schedule = new Random(new SplittableRandom(seed).nextLong());
-        this.workers = workers;
+        this.workers = new ArrayList<>(workers);
     }
 
     /** Adds the faults of a proxied cluster whose last node is an outsider. */
@@ -90,6 +99,19 @@ public final class Nemesis {
             faults.addAll(onRequest);
             faults.removeIf(fault -> !flickers.contains(fault) && !ALSO_IN_A_RUSH.contains(fault.kind()));
         } else {
+            keepTo(kinds);
+        }
+    }
+
+    /** Adds the faults of the cache and the fronts. Deals these kinds, or if none is named, those and a few of nodes and workers. */
+    public void troubleCache(CacheFaults cache, Set<String> kinds) {
+        workers.addAll(cache.renderers());
+        workers.addAll(cache.fronts());
+        if (kinds.isEmpty()) {
+            faults.removeIf(fault -> !ALSO_WITH_THE_CACHE.contains(fault.kind()));
+            faults.addAll(cache.all());
+        } else {
+            faults.addAll(cache.all());
             keepTo(kinds);
         }
     }

@@ -17,6 +17,7 @@ import io.fedcat.model.request.Request;
 import io.fedcat.model.request.RequestId;
 import io.fedcat.model.request.RequestKind;
 import io.fedcat.model.retention.Retention;
+import io.fedcat.model.schema.Column;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import java.util.List;
@@ -92,6 +93,7 @@ public sealed interface Event {
      *
      * @param pinnedUntil when the cut's pin ran out
      * @param lanes the rows, by the log lane that they were appended to
+     * @param route absent for a scan of the stores themselves
      */
     record Scan(
             TableName table,
@@ -99,8 +101,22 @@ public sealed interface Event {
             long pinnedUntil,
             long finished,
             Map<Integer, Tally> lanes,
-            @Omittable @Nullable String failure)
+            @Omittable @Nullable String failure,
+            @Omittable @Nullable Route route)
             implements Event {}
+
+    /**
+     * An Iceberg REST front's answer to {@code loadTable}.
+     *
+     * @param askedVersion the version in the table's name, if it had one
+     * @param id the snapshot's
+     */
+    record SnapshotLoaded(
+            Call call, TableName table, @Omittable @Nullable Long askedVersion, long id, List<Column> columns)
+            implements Event {}
+
+    /** The files of the cache with these names were deleted or damaged, at some time from {@code from} to {@code to}. */
+    record CacheHarmed(long from, long to, List<String> files) implements Event {}
 
     /**
      * A fault that was fully in force from {@code from} to {@code to}.

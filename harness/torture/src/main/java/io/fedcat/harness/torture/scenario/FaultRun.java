@@ -8,10 +8,13 @@ import io.fedcat.harness.torture.wire.Wire;
 import io.fedcat.harness.torture.workload.Tables;
 import io.fedcat.harness.torture.workload.Workload;
 import io.fedcat.harness.torture.workload.rows.FrontScanner;
+import io.fedcat.harness.torture.workload.rows.Role;
 import io.fedcat.harness.torture.workload.rows.WorkerProcess;
 import io.fedcat.model.table.FileBounds;
 import java.io.PrintWriter;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** The whole workload under one fault after another; then healing, and a demand that all work gets done. */
@@ -50,8 +53,9 @@ final class FaultRun {
         Wire wire = stage.wire();
         Tables tables = stage.tables();
         long firstVersion = stage.createTables();
-        try (WorkerProcess one = new WorkerProcess("worker-1", wire, tables.real(), plan.scratch());
-                WorkerProcess other = new WorkerProcess("worker-2", wire, tables.real(), plan.scratch());
+        Set<Role> all = EnumSet.allOf(Role.class);
+        try (WorkerProcess one = new WorkerProcess("worker-1", all, wire, tables.real(), plan.scratch());
+                WorkerProcess other = new WorkerProcess("worker-2", all, wire, tables.real(), plan.scratch());
                 Workload workload = new Workload(wire, tables, plan.seed(), firstVersion)) {
             if (plan.secured()) {
                 workload.changeAccess();

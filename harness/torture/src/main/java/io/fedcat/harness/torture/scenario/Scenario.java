@@ -15,6 +15,7 @@ public enum Scenario {
     FAULTS("faults"),
     RUSH(RushCheck.SCENARIO),
     OUTAGE(OutageCheck.SCENARIO),
+    CACHE("cache"),
     RESTORE("restore"),
     SCHEMA_STORM(StormCheck.SCENARIO),
     PIN("pin"),
@@ -42,6 +43,7 @@ public enum Scenario {
                     case FAULTS -> FaultRun.play(stage, log);
                     case RUSH -> RushRun.play(stage, log);
                     case OUTAGE -> new OutageRun(stage, log).play();
+                    case CACHE -> new CacheRun(stage, log).play();
                     case RESTORE -> RestoreRun.play(stage, log);
                     case SCHEMA_STORM -> new SchemaStorm(stage).play(log);
                     case PIN, PIN_WITHOUT_MAJORITY -> PinRun.play(stage, this == PIN, log);

@@ -151,7 +151,7 @@ record Stage(Plan plan, Optional<LocalCluster> cluster, Wire wire, Tables tables
         }
         switch (plan.scenario()) {
             // Nodes that are restarted every few seconds would spend most of the machine on compiling.
-            case FAULTS, RESTORE -> builder.jvmFlags("-XX:TieredStopAtLevel=1");
+            case FAULTS, CACHE, RESTORE -> builder.jvmFlags("-XX:TieredStopAtLevel=1");
             case RUSH -> builder.zones(Rush.zone(0), Rush.zone(1));
             case OUTAGE -> {
                 return builder.replicas(plan.replicas() > 0 ? plan.replicas() : OutageRun.DEFAULT_REPLICAS)

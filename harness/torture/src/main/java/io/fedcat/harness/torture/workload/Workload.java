@@ -48,6 +48,10 @@ public final class Workload implements AutoCloseable {
         crew.hire("late scanner", Duration.ZERO, scanner::scanLate);
     }
 
+    public Scanner scanner() {
+        return scanner;
+    }
+
     /** Adds scans through the workers' Iceberg REST fronts, which are killed and frozen with them. */
     public FrontScanner scanThroughFronts(List<WorkerProcess> workers) {
         FrontScanner fronts = new FrontScanner(scanner, workers);

@@ -117,9 +117,9 @@ class PinsAndRowsTest {
 
     @Test
     void aScanMayFailOnlyAfterItsPin() {
-        story.add(new Scan(Story.TABLE, 2, story.now(), story.now() + 1, Map.of(), "gone"));
+        story.add(new Scan(Story.TABLE, 2, story.now(), story.now() + 1, Map.of(), "gone", null));
         assertThat(story.broken()).isEmpty();
-        story.add(new Scan(Story.TABLE, 2, MUCH_LATER, story.now(), Map.of(), "gone"));
+        story.add(new Scan(Story.TABLE, 2, MUCH_LATER, story.now(), Map.of(), "gone", null));
         assertThat(story.broken()).containsExactly(Promise.DATA_IS_KEPT);
     }
 
@@ -202,7 +202,7 @@ class PinsAndRowsTest {
     private void scan(long version, List<List<?>> rows) {
         Tally.Counter counter = new Tally.Counter(rows.get(0).size());
         rows.forEach(counter::add);
-        story.add(new Scan(Story.TABLE, version, MUCH_LATER, story.now(), Map.of(0, counter.tally()), null));
+        story.add(new Scan(Story.TABLE, version, MUCH_LATER, story.now(), Map.of(0, counter.tally()), null, null));
     }
 
     private static List<?> row(long id) {

@@ -112,6 +112,16 @@ final class Story {
         return saved(Commit.of("writer", changes), new Receipt.Committed(version));
     }
 
+    /** A commit that was sent at that time, and is acknowledged only now. */
+    void slowCommit(long sent, long version, Change change) {
+        Call call = new Call("client", "n1", sent, now, Call.OK);
+        send(
+                RequestId.random(0),
+                call,
+                Commit.of("writer", change),
+                new Outcome.Saved<>(new Receipt.Committed(version)));
+    }
+
     /** Grants lane 0, by force. */
     void grant(long token, String source, ClaimKind kind) {
         grant(token, ask(source, kind, true));

@@ -2,20 +2,15 @@ package io.fedcat.harness.torture.workload.rows;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.fedcat.harness.torture.history.Call;
 import io.fedcat.harness.torture.history.Event.Demand;
 import io.fedcat.harness.torture.history.Event.Scan;
 import io.fedcat.harness.torture.history.Promise;
 import io.fedcat.harness.torture.history.Recorder;
+import io.fedcat.harness.torture.history.Route;
 import io.fedcat.harness.torture.workload.JavaClient;
-import io.fedcat.harness.torture.workload.Tables;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
-import io.fedcat.model.schema.Schema;
-import io.fedcat.model.table.Cut;
-import io.fedcat.model.table.Field;
-import io.fedcat.model.table.FileBounds;
-import io.fedcat.model.table.Snapshot;
-import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import java.io.IOException;
 import java.net.URI;
@@ -80,13 +75,7 @@ public final class FrontScanner {
             if (reply.statusCode() != 200) {
                 // Only the want of a majority excuses a front, or a table that is being created again.
                 if (reply.statusCode() != 503 && reply.statusCode() != 404) {
-                    recorder.record(new Scan(
-                            table.name(),
-                            earlier.cut().version(),
-                            earlier.pinnedUntil(),
-                            recorder.now(),
-                            Map.of(),
-                            reply.body()));
+                    recorder.record(errorOfFront(earlier, asked, recorder, reply.body()));
                 }
                 return false;
             }
@@ -104,31 +93,35 @@ public final class FrontScanner {
                 asked,
                 recorder.now(),
                 version >= table.changedAt()));
-        scanner.scan(new JavaClient.Held(
-                new Cut(version, 0, List.of(asAttached(loaded, version, table))), earlier.pinnedUntil()));
+        FrontSnapshot snapshot = describe(loaded, version);
+        recorder.record(
+                snapshot.asEvent(new Call("front scanner", front, asked, recorder.now(), Call.OK), table, null));
+        scanner.scan(snapshot.asCut(table, earlier.pinnedUntil()), new Route(Route.Kind.FRONT, asked));
         scans.incrementAndGet();
         return true;
     }
 
-    /** A table whose only source is the snapshot, which is then read as somebody else's Iceberg table is. */
-    private static Table asAttached(JsonNode loaded, long version, Table real) {
+    /** A front's error counts as a failed scan of the cut that was taken before the front was asked. */
+    static Scan errorOfFront(JavaClient.Held earlier, long asked, Recorder recorder, String error) {
+        return new Scan(
+                earlier.cut().table().name(),
+                earlier.cut().version(),
+                earlier.pinnedUntil(),
+                recorder.now(),
+                Map.of(),
+                error,
+                new Route(Route.Kind.FRONT_ERROR, asked));
+    }
+
+    private static FrontSnapshot describe(JsonNode loaded, long version) {
         List<Column> columns = new ArrayList<>();
-        List<Field> mapping = new ArrayList<>();
         for (JsonNode field : loaded.at("/metadata/schemas/0/fields")) {
-            int id = field.path("id").asInt();
             columns.add(new Column(
-                    id,
+                    field.path("id").asInt(),
                     field.path("name").asText(),
                     ColumnType.parse(field.path("type").asText()),
                     false));
-            mapping.add(new Field(id, Integer.toString(id), version, true));
         }
-        Snapshot snapshot =
-                new Snapshot(version, loaded.path("metadata-location").asText(), version);
-        Source files = real.source(Tables.FILES);
-        return real.with(
-                version,
-                new Schema(version, columns),
-                List.of(files.with(mapping, files.marks()).with(new FileBounds(snapshot, List.of()))));
+        return new FrontSnapshot(version, loaded.path("metadata-location").asText(), columns);
     }
 }

@@ -48,7 +48,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * A process with one worker of every kind, and an Iceberg REST front. Its arguments are the catalog's URLs, the table and its own name. It ends
+ * A process with workers, an Iceberg REST front, or both. Its arguments are the catalog's URLs, the table, its own name and its roles. It ends
  * when its input does, so it cannot outlive the run.
  */
 public final class WorkerMain {
@@ -84,16 +84,25 @@ public final class WorkerMain {
                 FedcatClient.connect(ClientOptions.parse(arguments[0]).withoutDiscovery());
         WorkerContext context = WorkerContext.of(client, new Stores(), TableName.parse(arguments[1]), arguments[2])
                 .withClaimTtl(CLAIM_TTL);
-        main.workers(context).forEach(Worker::start);
-        new Thread(() -> keepCorrecting(context), "corrector").start();
-        // The front has stores of its own, so that it shares the cache with the renderer as another process would.
-        IcebergRestServer front = new IcebergRestServer(
-                ClientOptions.parse(arguments[0]).withoutDiscovery(),
-                new Stores(),
-                new Listener(Port.HOST, 0, null, false));
-        System.out.println(FRONT + front.url());
+        for (String role : arguments[3].split(",", -1)) {
+            switch (Role.valueOf(role)) {
+                case WRITERS -> {
+                    main.workers(context).forEach(Worker::start);
+                    new Thread(() -> keepCorrecting(context), "corrector").start();
+                }
+                case RENDERER -> new Renderer(context, RENDER_EVERY).start();
+                case FRONT ->
+                    System.out.println(FRONT + startFront(arguments[0]).url());
+            }
+        }
         main.obey(new BufferedReader(new InputStreamReader(System.in, UTF_8)));
         Runtime.getRuntime().halt(0);
+    }
+
+    /** The front has stores of its own, so that it shares the cache with the renderer as another process would. */
+    private static IcebergRestServer startFront(String urls) throws IOException {
+        return new IcebergRestServer(
+                ClientOptions.parse(urls).withoutDiscovery(), new Stores(), new Listener(Port.HOST, 0, null, false));
     }
 
     private List<Worker> workers(WorkerContext plain) {
@@ -109,7 +118,6 @@ public final class WorkerMain {
                         context,
                         Route.of(Tables.ROWS, Tables.FILES).every(EVERY).leaving(EVERY)),
                 new Folder(context, Tables.FILES, EVERY, FILE_BYTES),
-                new Renderer(context, RENDER_EVERY),
                 new Collector(context, EVERY));
     }
 

@@ -13,6 +13,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -27,7 +28,7 @@ public final class WorkerProcess implements AutoCloseable {
     private Process process;
     private volatile Optional<String> front = Optional.empty();
 
-    public WorkerProcess(String name, Wire wire, TableName table, Path dir) {
+    public WorkerProcess(String name, Set<Role> roles, Wire wire, TableName table, Path dir) {
         this.name = name;
         String urls = wire.tapped().nodes().stream().map(URI::toString).collect(Collectors.joining(","));
         launcher = new ProcessBuilder(
@@ -43,7 +44,8 @@ public final class WorkerProcess implements AutoCloseable {
                         WorkerMain.class.getName(),
                         urls,
                         table.toString(),
-                        name)
+                        name,
+                        roles.stream().map(Role::name).collect(Collectors.joining(",")))
                 .redirectError(ProcessBuilder.Redirect.appendTo(
                         dir.resolve(name + ".log").toFile()));
         launcher.environment()

@@ -1,0 +1,9 @@
+package io.fedcat.harness.torture.workload.rows;
+
+/** What a worker process runs. */
+public enum Role {
+    /** A publisher, movers, a corrector, a folder and a collector. */
+    WRITERS,
+    RENDERER,
+    FRONT
+}
