@@ -80,12 +80,12 @@ abstract class StockEngine {
     /** Returns the rows between semicolons, and their values between commas. Names are quoted with backticks. */
     abstract String run(String sql);
 
-    /** A UUID as a constant in this engine's SQL. Spark shows a UUID as a string, and Flink as bytes. */
-    final String uuid(String text) {
+    /** A condition in this engine's SQL. Spark shows a UUID as a string. Flink shows bytes, and fails unless they are cast. */
+    final String equalsUuid(String column, String uuid) {
         return switch (name) {
-            case "trino" -> "UUID '" + text + "'";
-            case "iceberg-flink" -> "X'" + text.replace("-", "") + "'";
-            default -> "'" + text + "'";
+            case "trino" -> "%s = UUID '%s'".formatted(column, uuid);
+            case "iceberg-flink" -> "CAST(%s AS BYTES) = X'%s'".formatted(column, uuid.replace("-", ""));
+            default -> "%s = '%s'".formatted(column, uuid);
         };
     }
 

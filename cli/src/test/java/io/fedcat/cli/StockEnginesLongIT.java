@@ -200,8 +200,8 @@ class StockEnginesLongIT {
                 .toList();
         new Ingester(WorkerContext.of(client, stores, name, "test"), "log")
                 .write(keys.stream().map(key -> Map.of("id", key)).toList());
-        onAll(engine -> keys.forEach(key -> assertThat(
-                        engine.run("SELECT count(*) FROM fedcat.%s WHERE id = %s".formatted(name, engine.uuid(key))))
+        onAll(engine -> keys.forEach(key -> assertThat(engine.run(
+                        "SELECT count(*) FROM fedcat.%s WHERE %s".formatted(name, engine.equalsUuid("id", key))))
                 .as("the rows that %s found for %s", engine, key)
                 .isEqualTo("1")));
     }

@@ -150,7 +150,7 @@ public final class ParquetWriter {
         try (Statement sql = database.createStatement()) {
             sql.execute(Sql.copy(query, fields, draft.toString()));
         }
-        UuidBounds.removeFrom(draft, fields);
+        MisreadBounds.removeFrom(draft, fields);
         Path file = Checksums.addTo(draft, fields, database);
         String path = local.store(file, location);
         DataFile saved = DataFiles.builder(PartitionSpec.unpartitioned())

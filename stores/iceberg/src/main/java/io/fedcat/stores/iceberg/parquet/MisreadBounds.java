@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
@@ -14,22 +15,26 @@ import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Util;
 
 /**
- * Removes the bounds of UUID columns from the footer of a Parquet file.
+ * Removes from the footer of a Parquet file the bounds that other engines misread. fedcat itself skips no file by them.
  *
- * <p>Parquet orders UUIDs as unsigned bytes, but Iceberg's Java reader compares those bounds as signed numbers (apache/iceberg#14216).
- * Spark and Flink would skip row groups that have the wanted UUID, and return too few rows without an error.
+ * <ul>
+ *   <li>Parquet orders UUIDs as unsigned bytes, but Iceberg's Java reader compares their bounds as signed numbers
+ *       (apache/iceberg#14216). Spark would skip row groups that have the wanted UUID, and return too few rows without an error.
+ *   <li>Once a float column has been widened to double, Trino 483 takes its old bounds for corrupt, and fails each filter on it.
+ * </ul>
  */
-final class UuidBounds {
+final class MisreadBounds {
+    private static final Set<ColumnType.Kind> KINDS = Set.of(ColumnType.Kind.UUID, ColumnType.Kind.FLOAT);
     private static final int MAGIC_BYTES = 4;
 
-    private UuidBounds() {}
+    private MisreadBounds() {}
 
     /** @param path a file that has just been written with these fields */
     static void removeFrom(Path path, List<FileField> fields) throws IOException {
-        int[] uuids = IntStream.range(0, fields.size())
-                .filter(i -> fields.get(i).type().kind() == ColumnType.Kind.UUID)
+        int[] misread = IntStream.range(0, fields.size())
+                .filter(i -> KINDS.contains(fields.get(i).type().kind()))
                 .toArray();
-        if (uuids.length == 0) {
+        if (misread.length == 0) {
             return;
         }
         try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
@@ -40,7 +45,7 @@ final class UuidBounds {
             file.seek(footerEnd - footer.length);
             file.readFully(footer);
 
-            byte[] shorter = withoutBounds(footer, uuids);
+            byte[] shorter = withoutBounds(footer, misread);
             file.seek(footerEnd - footer.length);
             file.write(shorter);
             file.writeInt(Integer.reverseBytes(shorter.length));

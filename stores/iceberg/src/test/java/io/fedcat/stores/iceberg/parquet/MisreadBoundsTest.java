@@ -13,23 +13,28 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** {@code StockEnginesLongIT} shows why: with these bounds, Spark finds no row by its UUID. */
-class UuidBoundsTest {
+/** {@code StockEnginesLongIT} and {@code DifferentialLongIT} show what Spark and Trino make of these bounds. */
+class MisreadBoundsTest {
     @Test
-    void onlyTheBoundsOfUuidsAreRemoved(@TempDir Path dir) throws SQLException, IOException {
+    void onlyTheBoundsOfUuidsAndFloatsAreRemoved(@TempDir Path dir) throws SQLException, IOException {
         Path file = dir.resolve("keys.parquet");
         List<FileField> fields = List.of(
-                new FileField(1, "n", ColumnType.parse("long")), new FileField(2, "u", ColumnType.parse("uuid")));
+                new FileField(1, "n", ColumnType.parse("long")),
+                new FileField(2, "u", ColumnType.parse("uuid")),
+                new FileField(3, "f", ColumnType.parse("float")));
         String path = Sql.paths(List.of(file.toString()));
         try (Connection database = Sql.connect();
                 Statement sql = database.createStatement()) {
-            sql.execute(Sql.copy("SELECT n, if(n > 0, uuid(), NULL) AS u FROM range(3) t(n)", fields, file.toString()));
+            sql.execute(Sql.copy(
+                    "SELECT n, if(n > 0, uuid(), NULL) AS u, n::FLOAT AS f FROM range(3) t(n)",
+                    fields,
+                    file.toString()));
 
-            UuidBounds.removeFrom(file, fields);
+            MisreadBounds.removeFrom(file, fields);
 
             assertThat(one(sql, """
                     SELECT string_agg(concat_ws(' ', path_in_schema, stats_null_count, stats_max, stats_max_value), ', ')
-                    FROM parquet_metadata(%s)""".formatted(path))).isEqualTo("n 0 2 2, u 1");
+                    FROM parquet_metadata(%s)""".formatted(path))).isEqualTo("n 0 2 2, u 1, f 0");
             assertThat(one(sql, "SELECT count(DISTINCT u) FROM read_parquet(%s)".formatted(path)))
                     .isEqualTo("2");
         }
