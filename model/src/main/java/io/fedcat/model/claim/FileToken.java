@@ -2,7 +2,6 @@ package io.fedcat.model.claim;
 
 import io.fedcat.model.table.Snapshot;
 import java.util.OptionalLong;
-import java.util.regex.Matcher;
 
 /**
  * How a file's name carries the token that it was written under: it starts with {@code t<token>-}. A commit may add
@@ -15,14 +14,14 @@ public final class FileToken {
         return "t" + token + "-";
     }
 
-    /** Whether {@link #of} the path is this token. It is asked of every hand-off, so it does without the pattern. */
+    /** Whether {@link #of} the path is this token. */
     public static boolean carries(String path, long token) {
-        return path.startsWith(prefix(token), path.lastIndexOf('/') + 1);
+        return token > 0 && Snapshot.tokenIn(path) == token;
     }
 
     /** The token in the last segment of {@code path}. Files that fedcat's writers did not name have none. */
     public static OptionalLong of(String path) {
-        Matcher name = Snapshot.OWN_NAME.matcher(path).region(path.lastIndexOf('/') + 1, path.length());
-        return name.lookingAt() ? OptionalLong.of(Long.parseLong(name.group(1))) : OptionalLong.empty();
+        long token = Snapshot.tokenIn(path);
+        return token == 0 ? OptionalLong.empty() : OptionalLong.of(token);
     }
 }

@@ -1,7 +1,5 @@
 package io.fedcat.model.table;
 
-import java.util.regex.Pattern;
-
 /**
  * A file store's snapshot pointer.
  *
@@ -11,13 +9,31 @@ import java.util.regex.Pattern;
  * @param schemaId the newest schema that any of its files may have been written under
  */
 public record Snapshot(long id, String metadata, long schemaId) {
-    /** How the name of each file that fedcat writes begins: with the token that it was written under. */
-    public static final Pattern OWN_NAME = Pattern.compile("t([1-9]\\d{0,17})-");
+    private static final int MAX_TOKEN_DIGITS = 18;
 
     /** Whether somebody else wrote it. Every snapshot that fedcat writes carries a token, and no attached one may. */
     public boolean wasAttached() {
-        return !OWN_NAME.matcher(metadata)
-                .region(metadata.lastIndexOf('/') + 1, metadata.length())
-                .lookingAt();
+        return tokenIn(metadata) == 0;
+    }
+
+    /**
+     * The token that a file was written under, or 0 if fedcat did not name the file. Such a name begins with {@code t}, the token
+     * without leading zeros, and a hyphen. Every hand-off asks, and a regular expression took a twentieth of its time.
+     */
+    public static long tokenIn(String path) {
+        int first = path.lastIndexOf('/') + 2;
+        int end = path.indexOf('-', first);
+        if (end < 0 || end - first > MAX_TOKEN_DIGITS || path.charAt(first - 1) != 't' || path.charAt(first) == '0') {
+            return 0;
+        }
+        long token = 0;
+        for (int i = first; i < end; i++) {
+            char digit = path.charAt(i);
+            if (digit < '0' || digit > '9') {
+                return 0;
+            }
+            token = 10 * token + (digit - '0');
+        }
+        return token;
     }
 }

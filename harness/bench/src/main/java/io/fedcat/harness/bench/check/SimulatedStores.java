@@ -119,12 +119,12 @@ public final class SimulatedStores {
     private void collectFiles(Retention.Store needed, long lastToken, List<Long> liveTokens) {
         LongPredicate endedNow = token -> token <= lastToken && !liveTokens.contains(token);
         sparedManifests = needed.manifests().stream()
-                .filter(path -> endedNow.test(tokenOf(path)) && exists(path))
+                .filter(path -> endedNow.test(Snapshot.tokenIn(path)) && exists(path))
                 .collect(toUnmodifiableSet());
         hasEnded = endedNow;
 
         Set<String> named = needed.snapshots().stream().map(Snapshot::metadata).collect(toUnmodifiableSet());
-        snapshots.keySet().removeIf(path -> !named.contains(path) && endedNow.test(tokenOf(path)));
+        snapshots.keySet().removeIf(path -> !named.contains(path) && endedNow.test(Snapshot.tokenIn(path)));
         // A real collector would wait for the folder's claim to end, but here that claim lasts for the whole run.
         lastNamedSnapshots.stream()
                 .map(Snapshot::metadata)
@@ -134,12 +134,7 @@ public final class SimulatedStores {
     }
 
     private boolean exists(String manifest) {
-        return !hasEnded.test(tokenOf(manifest)) || sparedManifests.contains(manifest);
-    }
-
-    /** It is asked of every retained file at every collection, which is too often for the pattern of {@link FileToken#of}. */
-    private static long tokenOf(String path) {
-        return Long.parseLong(path, DIRECTORY.length() + 1, path.indexOf('-'), 10);
+        return !hasEnded.test(Snapshot.tokenIn(manifest)) || sparedManifests.contains(manifest);
     }
 
     private Copy read(String manifest) {
