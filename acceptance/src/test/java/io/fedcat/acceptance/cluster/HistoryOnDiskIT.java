@@ -1,6 +1,7 @@
 package io.fedcat.acceptance.cluster;
 
 import static io.fedcat.acceptance.support.Checks.eventually;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.acceptance.support.Checks;
@@ -12,11 +13,14 @@ import io.fedcat.local.LocalCluster;
 import io.fedcat.local.LocalNode;
 import io.fedcat.model.Limits;
 import io.fedcat.model.claim.ClaimKind;
+import io.fedcat.model.codec.Json;
 import io.fedcat.model.report.History;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.TakePin;
+import io.fedcat.model.retention.Retention;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -98,6 +102,43 @@ class HistoryOnDiskIT {
         assertThat(Files.isSameFile(kept, sameInode))
                 .as("the file that the absent voter had was neither copied nor written again")
                 .isTrue();
+    }
+
+    /** Under many commits, a long queue of queries that each held the catalog of its arrival filled the heap. */
+    @Test
+    void aQueryThatWaitsForItsTurnHoldsNoOldCatalog() throws IOException {
+        LocalNode node =
+                testbed.cluster(builder -> builder.nodes(1).eventLoops(1)).node(0);
+        Events events = Events.create(testbed.client(node), 1);
+        long token = events.claim(Events.LOG, ClaimKind.WRITE);
+        commitNothing(events, token, 10_000);
+        String longWalk = "GET /v1/tables/" + events.name() + "/retention HTTP/1.0\r\n\r\n";
+
+        eventually("a query is answered from a catalog that is newer than its arrival")
+                .until(() -> {
+                    List<Socket> queued = new ArrayList<>();
+                    for (int i = 0; i < 50; i++) {
+                        queued.add(new Socket(node.url().getHost(), node.url().getPort()));
+                        queued.get(i).getOutputStream().write(longWalk.getBytes(US_ASCII));
+                    }
+                    // By the time that the first walk is done, the other queries have passed the read barrier.
+                    retentionFrom(queued.remove(0));
+                    long versionAtArrival = events.cut().version();
+                    commitNothing(events, token, 1);
+                    events.cut();
+                    long newest = 0;
+                    for (Socket socket : queued) {
+                        newest = Math.max(newest, retentionFrom(socket).version());
+                    }
+                    return newest > versionAtArrival;
+                });
+    }
+
+    private static Retention retentionFrom(Socket socket) throws IOException {
+        try (socket) {
+            String reply = new String(socket.getInputStream().readAllBytes(), US_ASCII);
+            return Json.readReply(reply.substring(reply.indexOf('{')).getBytes(US_ASCII), Retention.class);
+        }
     }
 
     /** The library would try each remaining file for two seconds, and then begin again with nothing. */
