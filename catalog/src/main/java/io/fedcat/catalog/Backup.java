@@ -134,6 +134,7 @@ public final class Backup {
                     new Label(head.text(), head.number(), head.number(), head.number(), head.number(), head.number());
             Backup backup = new Backup(label, Tables.read(in), Access.read(in), Restores.read(in));
             in.finish();
+            backup.tables.names().forEach(backup.tables::verify);
             return backup;
         } catch (BrokenInvariant | CatalogException | IllegalArgumentException e) {
             throw new IOException("expected a whole backup; found one that is damaged, cut short or something else", e);

@@ -16,9 +16,14 @@ import io.fedcat.model.claim.Claim;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.retention.Pin;
+import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
 
 /** A whole catalog as a stream of bytes. Equal catalogs give equal bytes, so replicas can be compared by them. */
 public final class CatalogSnapshot {
@@ -48,6 +53,15 @@ public final class CatalogSnapshot {
      * @throws BrokenInvariant if the bytes are damaged, cut short, in another format, or hold an impossible state
      */
     public static Catalog read(InputStream stream) throws IOException {
+        return read(stream, checks -> checks.forEach(Runnable::run));
+    }
+
+    /**
+     * Likewise. Checking a large catalog takes as long as decoding it, so the caller may spread the checks over its threads.
+     *
+     * @param runner runs all the checks in any order before it returns, and throws what any of them throws
+     */
+    public static Catalog read(InputStream stream, Consumer<List<Runnable>> runner) throws IOException {
         FrameReader in = new FrameReader(stream);
         try {
             ByteReader header = in.item();
@@ -64,40 +78,52 @@ public final class CatalogSnapshot {
                     Access.read(in),
                     Restores.read(in));
             in.finish();
-            verify(state);
+            runner.accept(checksOf(state));
             return new Catalog(state);
         } catch (CatalogException | IllegalArgumentException e) {
             throw new BrokenInvariant("the snapshot cannot be decoded: " + e.getMessage(), e);
         }
     }
 
-    /** Checks how the parts fit together. Each has checked itself as it was read. */
-    private static void verify(State state) {
+    private static List<Runnable> checksOf(State state) {
+        List<Runnable> checks = new ArrayList<>();
+        checks.add(() -> verifyRetention(state));
+        state.tables().names().forEach(name -> checks.add(() -> verifyTable(state, name)));
+        state.claims().all().forEach(claim -> checks.add(() -> verifyClaim(state, claim)));
+        return checks;
+    }
+
+    private static void verifyRetention(State state) {
         long horizon = state.horizon().version();
         BrokenInvariant.unless(
                 horizon <= state.version() && state.versions().first() <= Math.max(horizon, 1),
                 "every version from the horizon on",
                 "the history");
-        state.tables()
-                .list(null, null)
-                .forEach(table -> BrokenInvariant.unless(
-                        table.schema().id() <= table.changedAt() && table.changedAt() <= state.version(),
-                        "no future version",
-                        table.name()));
         for (Pin pin : state.pins().all()) {
             BrokenInvariant.unless(
                     horizon <= pin.version() && pin.version() <= state.version() && pin.expiresAtMs() > state.clockMs(),
                     "a live pin on a retained version",
                     pin);
         }
-        for (Claim claim : state.claims().all()) {
-            TableState table = state.tables().find(claim.table());
-            BrokenInvariant.unless(
-                    table != null
-                            && table.table().find(claim.source()).isPresent()
-                            && claim.expiresAtMs() > state.clockMs(),
-                    "a live claim on an attached source",
-                    claim);
-        }
+    }
+
+    private static void verifyTable(State state, TableName name) {
+        state.tables().verify(name);
+        Table table = state.tables().get(name).table();
+        BrokenInvariant.unless(
+                table.schema().id() <= table.changedAt() && table.changedAt() <= state.version(),
+                "no future version",
+                name);
+    }
+
+    private static void verifyClaim(State state, Claim claim) {
+        state.claims().verify(claim);
+        TableState table = state.tables().find(claim.table());
+        BrokenInvariant.unless(
+                table != null
+                        && table.table().find(claim.source()).isPresent()
+                        && claim.expiresAtMs() > state.clockMs(),
+                "a live claim on an attached source",
+                claim);
     }
 }

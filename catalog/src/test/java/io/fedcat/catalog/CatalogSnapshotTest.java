@@ -5,10 +5,16 @@ import static io.fedcat.catalog.Fixture.TTL_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fedcat.catalog.claims.Claims;
 import io.fedcat.catalog.error.BrokenInvariant;
+import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
+import io.fedcat.catalog.snapshot.Values;
 import io.fedcat.catalog.tables.Tables;
 import io.fedcat.model.change.SchemaEdit;
+import io.fedcat.model.claim.Claim;
+import io.fedcat.model.claim.ClaimKind;
+import io.fedcat.model.claim.LaneSet;
 import io.fedcat.model.report.Clock;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.RequestId;
@@ -18,9 +24,11 @@ import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.TableName;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -97,6 +105,22 @@ class CatalogSnapshotTest {
         assertBroken(
                 Snapshots.of(new Catalog(state.with(state.pins().take(new Pin("ahead", 99, "job", TTL_MS, null))))),
                 "retained version");
+    }
+
+    @Test
+    void twoClaimsOnOneLaneAreRefused() throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        FrameWriter out = new FrameWriter(bytes);
+        out.item().number(2);
+        out.items(
+                List.of(1L, 2L),
+                (item, token) -> Values.writeClaim(
+                        item,
+                        new Claim(token, EVENTS, "log", ClaimKind.MOVE, LaneSet.of(0), "mover", TTL_MS, TTL_MS, null)));
+        out.finish();
+        Claims rivals = Claims.read(new FrameReader(new ByteArrayInputStream(bytes.toByteArray())));
+
+        assertBroken(Snapshots.of(new Catalog(f.catalog.state().with(rivals))), "one claim of a kind on a lane");
     }
 
     private byte[] with(Tables tables) {

@@ -18,12 +18,19 @@ import java.io.IOException;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePSet;
 
 /** The live claims. One that has ended is simply absent, and its token is never issued again, so it stays ended. */
 public final class Claims {
+    private static final Comparator<Claim> SOONEST_FIRST = (one, other) -> one.expiresAtMs() == other.expiresAtMs()
+            ? Long.compare(one.token(), other.token())
+            : Long.compare(one.expiresAtMs(), other.expiresAtMs());
+
     public static final Claims EMPTY = none(0);
 
     private final ShardedMap<Long, Claim> byToken;
@@ -39,9 +46,7 @@ public final class Claims {
     }
 
     public static Claims none(long lastToken) {
-        Comparator<Claim> soonestFirst =
-                Comparator.comparingLong(Claim::expiresAtMs).thenComparingLong(Claim::token);
-        return new Claims(ShardedMap.empty(), TreePSet.empty(soonestFirst), LaneIndex.EMPTY, lastToken);
+        return new Claims(ShardedMap.empty(), TreePSet.empty(SOONEST_FIRST), LaneIndex.EMPTY, lastToken);
     }
 
     public long lastToken() {
@@ -190,12 +195,18 @@ public final class Claims {
     }
 
     public static Claims read(FrameReader in) throws IOException {
-        Claims read = none(in.item().number());
-        for (Claim claim : in.items(Values::readClaim)) {
-            BrokenInvariant.unless(claim.token() <= read.lastToken, "a token that was issued", claim);
-            BrokenInvariant.unless(read.byLane.rivalsOf(claim).isEmpty(), "one claim of a kind on a lane", claim);
-            read = read.plus(claim);
-        }
-        return read;
+        long lastToken = in.item().number();
+        List<Claim> claims = in.items(Values::readClaim);
+        SortedSet<Claim> byExpiry = new TreeSet<>(SOONEST_FIRST);
+        byExpiry.addAll(claims);
+        return new Claims(
+                ShardedMap.of(claims, Claim::token), TreePSet.fromSortedSet(byExpiry), LaneIndex.of(claims), lastToken);
+    }
+
+    /** Checks what {@link #read} does not. */
+    public void verify(Claim claim) {
+        BrokenInvariant.unless(claim.token() <= lastToken, "a token that was issued", claim);
+        BrokenInvariant.unless(
+                byLane.rivalsOf(claim).equals(Set.of(claim.token())), "one claim of a kind on a lane", claim);
     }
 }

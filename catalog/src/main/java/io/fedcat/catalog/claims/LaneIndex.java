@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
 /**
@@ -64,13 +65,24 @@ record LaneIndex(ShardedMap<TableName, TreePMap<Start, Cover>> byTable, int size
         return tokens;
     }
 
+    static LaneIndex of(List<Claim> claims) {
+        return new LaneIndex(
+                ShardedMap.of(claims, Claim::table, LaneIndex::withRunsOf),
+                claims.stream().mapToInt(claim -> runsOf(claim).size()).sum());
+    }
+
     LaneIndex plus(Claim claim) {
-        TreePMap<Start, Cover> more = runsOn(claim.table());
+        return new LaneIndex(
+                byTable.plus(claim.table(), withRunsOf(claim, byTable.get(claim.table()))),
+                size + runsOf(claim).size());
+    }
+
+    private static TreePMap<Start, Cover> withRunsOf(Claim claim, @Nullable TreePMap<Start, Cover> runs) {
+        TreePMap<Start, Cover> more = Objects.requireNonNullElse(runs, TreePMap.empty());
         for (LaneSet.Run run : runsOf(claim)) {
             more = more.plus(Start.of(claim, run.first()), new Cover(run.last(), claim.token()));
         }
-        return new LaneIndex(
-                byTable.plus(claim.table(), more), size + runsOf(claim).size());
+        return more;
     }
 
     LaneIndex minus(Claim claim) {

@@ -1,6 +1,12 @@
 package io.fedcat.catalog.collections;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
@@ -26,6 +32,34 @@ public final class ShardedMap<K extends Comparable<K>, V> {
             node = Collections.nCopies(WAYS, node).toArray();
         }
         return new ShardedMap<>(node);
+    }
+
+    /** Builds a large map at once, without the copies that each {@link #plus} makes. The keys must differ. */
+    public static <K extends Comparable<K>, V> ShardedMap<K, V> of(Collection<V> values, Function<V, K> keyOf) {
+        return of(values, keyOf, (value, unused) -> value);
+    }
+
+    /** Likewise, for items that may share a key. {@code merge} gets each item and its key's value so far. */
+    public static <T, K extends Comparable<K>, V> ShardedMap<K, V> of(
+            Collection<T> items, Function<T, K> keyOf, BiFunction<T, @Nullable V, V> merge) {
+        List<TreePMap<K, V>> shards =
+                new ArrayList<>(Collections.nCopies(1 << (BITS * LEVELS), TreePMap.<K, V>empty()));
+        for (T item : items) {
+            K key = keyOf.apply(item);
+            int path = path(key);
+            TreePMap<K, V> shard = shards.get(path);
+            shards.set(path, shard.plus(key, merge.apply(item, shard.get(key))));
+        }
+        return new ShardedMap<>(assemble(shards, 0, 0));
+    }
+
+    private static Object assemble(List<?> shards, int level, int path) {
+        if (level == LEVELS) {
+            return shards.get(path);
+        }
+        Object[] node = new Object[WAYS];
+        Arrays.setAll(node, way -> assemble(shards, level + 1, path | way << (BITS * level)));
+        return node;
     }
 
     public @Nullable V get(K key) {

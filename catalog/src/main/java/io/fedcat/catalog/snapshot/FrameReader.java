@@ -13,6 +13,8 @@ import java.util.zip.CRC32C;
 
 /** Reads what a {@link FrameWriter} wrote. */
 public final class FrameReader {
+    private static final int MAX_TRUSTED_LENGTH = 1 << 20;
+
     private final DataInputStream stream;
     private final CRC32C checksum = new CRC32C();
     private ByteReader frame = new ByteReader(new byte[0]);
@@ -45,8 +47,7 @@ public final class FrameReader {
         try {
             int length = stream.readInt();
             BrokenInvariant.unless(length >= 0, "the length of a frame", "the snapshot");
-            // This allocates only as bytes arrive, so a damaged length cannot exhaust the heap by itself.
-            byte[] bytes = stream.readNBytes(length);
+            byte[] bytes = read(length);
             checksum.update(bytes);
             BrokenInvariant.unless(
                     stream.readInt() == (int) checksum.getValue(), "a matching checksum", "the snapshot");
@@ -54,5 +55,15 @@ public final class FrameReader {
         } catch (EOFException e) {
             throw new BrokenInvariant("the snapshot ends early", e);
         }
+    }
+
+    private byte[] read(int length) throws IOException {
+        if (length > MAX_TRUSTED_LENGTH) {
+            // This allocates only as bytes arrive, so a damaged length cannot exhaust the heap by itself.
+            return stream.readNBytes(length);
+        }
+        byte[] bytes = new byte[length];
+        stream.readFully(bytes);
+        return bytes;
     }
 }

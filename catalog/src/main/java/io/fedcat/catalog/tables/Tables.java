@@ -11,6 +11,10 @@ import io.fedcat.model.table.CatalogId;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePSet;
@@ -162,15 +166,26 @@ public final class Tables {
         ByteReader head = in.item();
         CatalogId catalogId = new CatalogId(head.number());
         long lastId = head.number();
-        Tables read = EMPTY;
-        for (TableState state : in.items(TableState::read)) {
-            state.verify();
-            BrokenInvariant.unless(
-                    state.table().id() <= lastId,
-                    "an id that was issued",
-                    state.table().name());
-            read = read.created(state);
-        }
-        return new Tables(catalogId, read.live, read.names, Tombstones.read(in), Departures.read(in), lastId);
+        List<TableState> states = in.items(TableState::read);
+        SortedSet<TableName> names = new TreeSet<>();
+        states.forEach(state -> names.add(state.table().name()));
+        return new Tables(
+                catalogId,
+                ShardedMap.of(states, state -> state.table().name()),
+                TreePSet.fromSortedSet(names),
+                Tombstones.read(in),
+                Departures.read(in),
+                lastId);
+    }
+
+    /** Checks what {@link #read} does not. It looks at every column and lane of the table. */
+    public void verify(TableName name) {
+        TableState state = get(name);
+        state.verify();
+        BrokenInvariant.unless(state.table().id() <= lastId, "an id that was issued", name);
+    }
+
+    public Collection<TableName> names() {
+        return names;
     }
 }

@@ -41,9 +41,6 @@ public final class HistoryFiles implements HistoryArchive {
     /** A file outlives the horizon by this long, because queries that began earlier may still be walking towards it. */
     private static final long GRACE_S = 30;
 
-    /** Loading a snapshot waits this long for its files to be checked. Each entry is checked again when it is read. */
-    private static final long VERIFY_WAIT_S = 1;
-
     private record OpenFile(SegmentFile file, FileChannel channel) {}
 
     private final Path directory;
@@ -141,13 +138,10 @@ public final class HistoryFiles implements HistoryArchive {
                 .join();
         queuedThrough = history.lastSealed();
         releasedThrough = history.lastSealed();
-        CompletableFuture.runAsync(
-                        () -> adopted.forEach(HistoryFiles::verify),
-                        task -> new DefaultThreadFactory("fedcat-history-check", true)
-                                .newThread(task)
-                                .start())
-                .completeOnTimeout(null, VERIFY_WAIT_S, SECONDS)
-                .join();
+        // The node does not wait for this check, because each entry is checked again when it is read.
+        new DefaultThreadFactory("fedcat-history-check", true)
+                .newThread(() -> adopted.forEach(HistoryFiles::verify))
+                .start();
         return loaded.withHistoryArchived(history.lastSealed(), this);
     }
 

@@ -89,9 +89,10 @@ record SegmentFile(Segment segment, Path path) {
     /** Reads the whole file, and fails if any of it is damaged. */
     void verify() throws IOException {
         CRC32C whole = new CRC32C();
+        ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
         try (FileChannel file = FileChannel.open(path)) {
             for (long at = 0; at < checkedBytes(); at += BUFFER_BYTES) {
-                whole.update(read(file, at, (int) Math.min(BUFFER_BYTES, checkedBytes() - at)));
+                whole.update(fill(buffer.clear().limit((int) Math.min(BUFFER_BYTES, checkedBytes() - at)), file, at));
             }
             if (read(file, checkedBytes(), Integer.BYTES).getInt() != (int) whole.getValue()) {
                 throw new IOException("The file fails its checksum.");
@@ -111,7 +112,10 @@ record SegmentFile(Segment segment, Path path) {
     }
 
     private static ByteBuffer read(FileChannel file, long position, int length) throws IOException {
-        ByteBuffer bytes = ByteBuffer.allocate(length);
+        return fill(ByteBuffer.allocate(length), file, position);
+    }
+
+    private static ByteBuffer fill(ByteBuffer bytes, FileChannel file, long position) throws IOException {
         while (bytes.hasRemaining()) {
             if (file.read(bytes, position + bytes.position()) < 0) {
                 throw new EOFException("The file ends early.");

@@ -1,7 +1,6 @@
 package io.fedcat.server.raft;
 
 import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
-import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import io.fedcat.catalog.Catalog;
 import io.fedcat.catalog.CatalogSnapshot;
@@ -38,14 +37,18 @@ final class SnapshotFile {
         DataDirectory.sync(in(writer));
     }
 
-    static Applied read(long index, SnapshotReader reader) throws IOException {
+    static Applied read(long index, Path file) throws IOException {
         try (DataInputStream stream =
-                new DataInputStream(new BufferedInputStream(Files.newInputStream(in(reader)), BUFFER_BYTES))) {
+                new DataInputStream(new BufferedInputStream(Files.newInputStream(file), BUFFER_BYTES))) {
             long hash = stream.readLong();
             if (stream.readLong() != ~hash) {
                 throw new IOException("Its running hash is damaged.");
             }
-            return new Applied(index, hash, CatalogSnapshot.read(stream));
+            return new Applied(
+                    index,
+                    hash,
+                    CatalogSnapshot.read(
+                            stream, checks -> checks.parallelStream().forEach(Runnable::run)));
         }
     }
 }

@@ -51,6 +51,7 @@ final class StateMachineDriver extends StateMachineAdapter {
     private final ReplicatedCatalog machine;
     private final SkipList skipList;
     private final HistoryFiles history;
+    private final SnapshotLoader loader;
     private final Node node;
     private final DiskState disk;
     private final RaftOutbox outbox;
@@ -66,6 +67,7 @@ final class StateMachineDriver extends StateMachineAdapter {
             ReplicatedCatalog machine,
             SkipList skipList,
             HistoryFiles history,
+            SnapshotLoader loader,
             Node node,
             DiskState disk,
             RaftOutbox outbox,
@@ -73,6 +75,7 @@ final class StateMachineDriver extends StateMachineAdapter {
         this.machine = machine;
         this.skipList = skipList;
         this.history = history;
+        this.loader = loader;
         this.node = node;
         this.disk = disk;
         this.outbox = outbox;
@@ -154,7 +157,7 @@ final class StateMachineDriver extends StateMachineAdapter {
         try {
             SnapshotMeta meta = SnapshotStore.checkedMeta(reader);
             snapshotBytes = Files.size(file);
-            Applied loaded = SnapshotFile.read(meta.getLastIncludedIndex(), reader);
+            Applied loaded = loader.load(meta.getLastIncludedIndex(), file);
             machine.restore(loaded.with(history.adopt(Path.of(reader.getPath()), loaded.catalog())));
             disk.snapshotStored(
                     new Position(meta.getLastIncludedTerm(), meta.getLastIncludedIndex()),
