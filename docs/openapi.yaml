@@ -135,8 +135,57 @@ paths:
               schema: {$ref: "#/components/schemas/TableList"}
               example:
                 version: 9
-                tables: [{name: tidewater.shipment_events, id: 1, changed_at: 3, columns: 1, sources: 2}]
+                tables: [{name: tidewater.shipment_events, id: 1, changed_at: 3, schema_id: 1, columns: 1, sources: 2}]
                 more: false
+        "400": {$ref: "#/components/responses/Malformed"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/health:
+    get:
+      operationId: listHealth
+      tags: [tables]
+      summary: The health of one page of tables, from the catalog and from the reports that this node has received.
+      parameters:
+        - {name: namespace, in: query, description: Only this namespace., schema: {$ref: "#/components/schemas/Identifier"}}
+        - {name: after, in: query, description: The last table of the page before., schema: {$ref: "#/components/schemas/TableName"}}
+        - $ref: "#/components/parameters/Limit"
+      responses: &healthList
+        "200":
+          description: The tables that the caller may read.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/HealthList"}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/health/troubled:
+    get:
+      operationId: listTroubledTables
+      tags: [tables]
+      summary: The tables that are failing, unattended, stale or late, in that order.
+      description: A node looks for them every second, or as rarely as every minute if there are many tables.
+      parameters: [$ref: "#/components/parameters/Limit"]
+      responses: *healthList
+
+  /v1/reports:
+    post:
+      operationId: report
+      tags: [tables]
+      summary: Tell this node what a worker pool has found in its tables' stores.
+      description: >-
+        The node keeps the report in memory for 20 seconds, and passes it to no other. It ignores tables whose `pool` claim
+        has another holder.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/PoolReport"}
+      responses:
+        "200":
+          description: The report was taken.
+          content:
+            application/json:
+              schema: {type: object}
         "400": {$ref: "#/components/responses/Malformed"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
@@ -776,7 +825,7 @@ components:
     SourceKind: {type: string, enum: [log, rows, files]}
     ClaimKind:
       type: string
-      enum: [write, move]
+      enum: [write, move, pool]
       description: "`write`: publish, correct, take rows in, or fold. `move`: seal and hand off."
     ColumnType:
       type: string
@@ -857,6 +906,16 @@ components:
           description: Only a log has any. They are in the schema's order, and a column without one is mapped throughout.
           type: array
           items: {$ref: "#/components/schemas/Mark"}
+        move: {$ref: "#/components/schemas/MovePolicy"}
+    MovePolicy:
+      description: Where and when the rows of a log or a row store should move. The catalog only stores it, and worker pools carry it out.
+      type: object
+      required: [to, leave, every]
+      properties:
+        to: {$ref: "#/components/schemas/Identifier", description: "A file store or, from a log, a row store. Detaching it removes the policy."}
+        leave: {$ref: "#/components/schemas/TimeSpan", description: How long a row stays before it may move.}
+        every: {$ref: "#/components/schemas/TimeSpan", description: How often each lane is handed off.}
+    TimeSpan: {type: string, pattern: "^[0-9]{1,13}(ms|s|m|h|d)$", examples: [30s]}
     Field:
       type: object
       required: [column, name, since, exposed]
@@ -939,6 +998,7 @@ components:
         - $ref: "#/components/schemas/DetachSource"
         - $ref: "#/components/schemas/RelocateSource"
         - $ref: "#/components/schemas/AddLanes"
+        - $ref: "#/components/schemas/SetMovePolicy"
     LaneRanges: {type: array, minItems: 1, maxItems: 65536, items: {$ref: "#/components/schemas/LaneRange"}}
     LaneRange:
       description: The positions of one lane from `from` up to, but not including, `to`.
@@ -1137,6 +1197,7 @@ components:
           type: object
           maxProperties: 32768
           additionalProperties: {$ref: "#/components/schemas/Text"}
+        move: {$ref: "#/components/schemas/MovePolicy"}
     ExistingSnapshot:
       description: A snapshot of somebody else's Iceberg table. The source that shows it takes no hand-off and no fold.
       type: object
@@ -1187,6 +1248,16 @@ components:
         schema_id: *currentSchema
         source: {$ref: "#/components/schemas/Identifier"}
         location: {$ref: "#/components/schemas/Text", description: It must hold no credentials.}
+    SetMovePolicy:
+      description: Changes where and when a source's rows move, under a new schema id.
+      type: object
+      required: [type, table, schema_id, source]
+      properties:
+        type: {const: set_move_policy}
+        table: {$ref: "#/components/schemas/TableName"}
+        schema_id: *currentSchema
+        source: {$ref: "#/components/schemas/Identifier"}
+        move: {$ref: "#/components/schemas/MovePolicy", description: Left out if the rows are to stay.}
     AddLanes:
       description: Appends empty lanes to a log or row store. No claim covers them yet.
       type: object
@@ -1340,13 +1411,15 @@ components:
         more: {type: boolean, description: Whether others follow the last one.}
     ListedTable:
       type: object
-      required: [name, id, changed_at, columns, sources]
+      required: [name, id, changed_at, schema_id, columns, sources]
       properties:
         name: {$ref: "#/components/schemas/TableName"}
         id: {$ref: "#/components/schemas/Number"}
         changed_at: {$ref: "#/components/schemas/Version"}
+        schema_id: {$ref: "#/components/schemas/SchemaId"}
         columns: {type: integer}
         sources: {type: integer}
+        pool: {$ref: "#/components/schemas/Text", description: "The holder of the `pool` claim on the table's first source, if there is one."}
     History:
       type: object
       required: [through, entries]
@@ -1383,10 +1456,53 @@ components:
             properties:
               schema: {$ref: "#/components/schemas/Schema"}
               commit: {$ref: "#/components/schemas/HistoryEntry", description: Left out once the horizon has passed it.}
+    HealthList:
+      type: object
+      required: [tables, more]
+      properties:
+        tables: {type: array, items: {$ref: "#/components/schemas/TableHealth"}}
+        more: {type: boolean, description: Whether others follow the last one.}
+    TableHealth:
+      type: object
+      required: [name, status, sources]
+      properties:
+        name: {$ref: "#/components/schemas/TableName"}
+        status: {enum: [failing, unattended, stale, late, unmonitored, healthy], description: See monitoring.md.}
+        pool: {$ref: "#/components/schemas/Text", description: The worker pool that runs the table.}
+        sources: {type: array, items: {$ref: "#/components/schemas/SourceHealth"}}
+        problems: {type: array, items: {type: string}, description: For people.}
+    SourceHealth:
+      description: The last three numbers are left out when they are 0.
+      type: object
+      required: [name, kind]
+      properties:
+        name: {$ref: "#/components/schemas/Identifier"}
+        kind: {$ref: "#/components/schemas/SourceKind"}
+        rows: {type: integer, format: int64, description: "The rows that it shows, or a log's positions. Left out unless a pool has counted them."}
+        unpublished: {type: integer, format: int64, description: Positions of a log that queries cannot see yet.}
+        publish_lag_ms: {type: integer, format: int64, description: How long the oldest of those is known to have waited.}
+        overdue_ms: {type: integer, format: int64, description: How long rows that are due are known to have waited for their hand-off.}
+    PoolReport:
+      type: object
+      required: [pool, tables]
+      properties:
+        pool: {$ref: "#/components/schemas/Text"}
+        tables:
+          type: array
+          minItems: 1
+          maxItems: 100
+          items:
+            type: object
+            required: [table]
+            properties:
+              table: {$ref: "#/components/schemas/TableName"}
+              sources: {type: array, maxItems: 16, items: {$ref: "#/components/schemas/SourceHealth"}}
+              problems: {type: array, maxItems: 4, items: {$ref: "#/components/schemas/Text"}}
     Activity:
       type: object
-      required: [clock_ms, lags, refusals]
+      required: [clock_ms, lags, refusals, health]
       properties:
+        health: {$ref: "#/components/schemas/TableHealth"}
         clock_ms: {$ref: "#/components/schemas/ClockMs"}
         lags:
           type: array

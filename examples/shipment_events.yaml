@@ -3,6 +3,7 @@
 #   bin/fedcat table create -f examples/shipment_events.yaml
 #
 # A location that is a relative path goes under --store-dir. The first write to a store creates it.
+# 'move' tells 'fedcat workers' where a source's rows go, how long they stay first, and how often each lane is handed off.
 table: tidewater.shipment_events
 
 columns:
@@ -14,6 +15,6 @@ columns:
   - {name: weight_kg, type: double}
 
 sources:
-  - {name: log, kind: log, lanes: 256, location: shipment_events/log}
-  - {name: rows, kind: rows, lanes: 16, location: shipment_events/rows}
+  - {name: log, kind: log, lanes: 256, location: shipment_events/log, move: {to: rows, leave: 2m, every: 30s}}
+  - {name: rows, kind: rows, lanes: 16, location: shipment_events/rows, move: {to: files, leave: 1d, every: 30s}}
   - {name: files, kind: files, location: shipment_events/files}

@@ -56,3 +56,23 @@ tests:
     promql_expr_test:
       - {expr: *firing, eval_time: 5m, exp_samples: []}
       - {expr: *firing, eval_time: 15m, exp_samples: [{labels: '{alertname="FedcatCertificateExpiring"}', value: 1}]}
+
+  - name: tables in trouble are reported, and a short delay is not
+    interval: 1m
+    input_series:
+      - {series: 'fedcat_table_troubled{job="fedcat", instance="n1", table="a.b", status="failing"}', values: _x70 1x60}
+      - {series: 'fedcat_table_troubled{job="fedcat", instance="n1", table="a.c", status="unattended"}', values: _x10 1 stale _x58 1x60}
+      - {series: 'fedcat_publish_lag_seconds{job="fedcat", instance="n1", table="a.b", source="log"}', values: 2x70 60+60x60}
+      - {series: 'fedcat_handoff_overdue_seconds{job="fedcat", instance="n1", table="a.b", source="log"}', values: 20x70 60+60x60}
+      - {series: 'fedcat_rows{job="fedcat", instance="n1", kind="log"}', values: 5000000x70 5000000+1000000x60}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 11m, exp_samples: []}
+      - {expr: *firing, eval_time: 69m, exp_samples: []}
+      - expr: *firing
+        eval_time: 2h
+        exp_samples:
+          - {labels: '{alertname="FedcatTableFailing"}', value: 1}
+          - {labels: '{alertname="FedcatTableUnattended"}', value: 1}
+          - {labels: '{alertname="FedcatPublishingBehind"}', value: 1}
+          - {labels: '{alertname="FedcatHandOffsOverdue"}', value: 1}
+          - {labels: '{alertname="FedcatLogsGrowing"}', value: 1}

@@ -42,6 +42,47 @@ groups:
           summary: "A lane of {{ $labels.table }}'s {{ $labels.source }} has had no hand-off for 10 minutes."
           runbook: a-stuck-mover
 
+      - alert: FedcatTableFailing
+        expr: max by (job, table) (fedcat_table_troubled{status="failing"})
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "A worker of {{ $labels.table }} fails or hangs. 'fedcat table health' says why."
+          runbook: a-table-in-trouble
+
+      - alert: FedcatTableUnattended
+        expr: max by (job, table) (fedcat_table_troubled{status="unattended"})
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Nothing publishes the log of {{ $labels.table }}, so queries miss its new records."
+          runbook: a-table-in-trouble
+
+      - alert: FedcatPublishingBehind
+        expr: max by (job, table, source) (fedcat_publish_lag_seconds) > 30
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Queries of {{ $labels.table }} miss the last {{ $value | humanizeDuration }} of {{ $labels.source }}."
+          runbook: a-table-in-trouble
+
+      - alert: FedcatHandOffsOverdue
+        expr: max by (job, table, source) (fedcat_handoff_overdue_seconds) > 120
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Rows of {{ $labels.table }}'s {{ $labels.source }} should have moved {{ $value | humanizeDuration }} ago."
+          runbook: a-table-in-trouble
+
+      # This also notices a log that has no move policy, whose rows are never overdue.
+      - alert: FedcatLogsGrowing
+        expr: max by (job) (fedcat_rows{kind="log"}) > 1e6 + 2 * max by (job) (fedcat_rows{kind="log"} offset 1h)
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The logs of {{ $labels.job }} hold over twice as many rows as an hour ago."
+          runbook: a-table-in-trouble
+
       - alert: FedcatHorizonHeldBack
         expr: max by (job) (fedcat_pins_holding_horizon) > 0
         for: 2h

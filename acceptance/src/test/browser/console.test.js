@@ -1,5 +1,6 @@
 // Each test leaves a screenshot in acceptance/target/screenshots.
 import assert from 'node:assert/strict';
+import {writeFileSync} from 'node:fs';
 import {after, before, test} from 'node:test';
 import {Cluster, launchBrowser, shows, visit} from './support.js';
 
@@ -47,7 +48,7 @@ test('the lanes follow a takeover and a hand-off as they happen', async t => {
   await commit('publisher', publish(table, await claim(table, 'write', 'publisher'), 2, 1500));
   const stale = await claim(table, 'move', 'mover-1', {lanes: '0-3'});
   const page = await visit(t, browser, cluster.url);
-  await page.getByRole('link', {name: table}).click();
+  await page.getByRole('region', {name: 'Tables'}).getByRole('link', {name: table}).click();
   await shows(page, 'Source log', `mover-1 #${stale}`, /[1-9]\d* shand-off lag/);
   await shows(page, 'Source attached', '9007199254740993');
 
@@ -101,6 +102,32 @@ test('hostile names are shown as text', async t => {
   assert.ok(await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth), 'no name widens the page');
 });
 
+test('the first page shows true rows, and which tables are in trouble and why', async t => {
+  const own = new Cluster('--nodes', '1');
+  t.after(() => own.close());
+  const page = await visit(t, browser, own.url);
+  for (const name of ['sound', 'broken']) {
+    await own.save('commits', {author: 'ana', changes: [{
+      type: 'create_table', table: `harbour.${name}`, columns: [{name: 'id', type: 'long', key: true}],
+      sources: [
+        {name: 'log', kind: 'log', lanes: 2, location: `${own.dir}/${name}/log`, move: {to: 'files', leave: '0s', every: '1s'}},
+        {name: 'files', kind: 'files', location: `${own.dir}/${name}/files`}]}]});
+  }
+  await shows(page, 'Needs attention', /harbour.soundunattendedNothing publishes 'log'/);
+
+  writeFileSync(`${own.dir}/rows.csv`, ['id', ...Array(1234).keys()].join('\n'));
+  for (const name of ['sound', 'broken']) own.fedcat('ingest', `harbour.${name}`, `${own.dir}/rows.csv`);
+  writeFileSync(`${own.dir}/broken/files`, 'not a directory');
+  own.fedcat('up', '--dir', own.dir);
+
+  await shows(page, 'Tables', /harbour.soundhealthylog 0files 1,234/, /harbour.brokenfailinglog 1,234files 0/);
+  await shows(page, 'Needs attention', /harbour.brokenfailingThe mover of 'log'.*Hand-offs are [1-9]\d* s overdue/);
+  await page.screenshot({path: new URL('../../../target/screenshots/first-page.png', import.meta.url).pathname});
+  await page.getByRole('link', {name: 'harbour.sound'}).click();
+  await shows(page, 'Source files', '1,234rows', 'and 0 manifests not yet folded');
+  await shows(page, 'Health', 'Run by workers-', 'healthy');
+});
+
 test('a name cannot lead out of the files of the console', async () => {
   for (const name of ['..%2F..%2F..%2F..%2Flogback.xml', '..%2Fconsole%2Fmain.js', '%2Fetc%2Fpasswd', 'main.js%00.css']) {
     assert.equal((await fetch(`${cluster.url}/console/${name}`)).status, 404, name);
@@ -141,7 +168,7 @@ test('a secured cluster shows what a credential may read, and nothing without on
   await signIn('wrong');
   await shows(page, 'Sign in', 'The catalog says');
   await signIn(secret);
-  await page.getByRole('link', {name: 'tidewater.shipment_events'}).click();
+  await page.getByRole('region', {name: 'Tables'}).getByRole('link', {name: 'tidewater.shipment_events'}).click();
   await shows(page, 'Source log', '256lanes');
   await shows(page, 'Last commits', 'as operator');
 

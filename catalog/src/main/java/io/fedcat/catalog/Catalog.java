@@ -176,10 +176,17 @@ public final class Catalog implements CatalogView {
                         table.name(),
                         table.id(),
                         table.changedAt(),
+                        table.schema().id(),
                         table.schema().columns().size(),
-                        table.sources().size()))
+                        table.sources().size(),
+                        poolOf(table)))
                 .toList();
         return new TableList(version(), found.subList(0, Math.min(limit, found.size())), found.size() > limit);
+    }
+
+    /** The holder of the table's pool claim, if it has one. */
+    public @Nullable String poolOf(Table table) {
+        return state.claims().poolOf(table);
     }
 
     public ClaimList claims(TableName name) {

@@ -6,6 +6,7 @@ import io.fedcat.cli.backup.BackupCommand;
 import io.fedcat.cli.cluster.ClusterCommand;
 import io.fedcat.cli.cluster.NodeCommand;
 import io.fedcat.cli.cluster.ServerCommand;
+import io.fedcat.cli.cluster.UpCommand;
 import io.fedcat.cli.cluster.VoterCommand;
 import io.fedcat.cli.query.IcebergRestCommand;
 import io.fedcat.cli.query.SqlCommand;
@@ -32,6 +33,7 @@ import io.fedcat.cli.worker.MoverCommand;
 import io.fedcat.cli.worker.PublisherCommand;
 import io.fedcat.cli.worker.RendererCommand;
 import io.fedcat.cli.worker.SalvageCommand;
+import io.fedcat.cli.worker.WorkersCommand;
 import io.fedcat.cli.writer.ClaimCommand;
 import io.fedcat.cli.writer.ClockCommand;
 import io.fedcat.cli.writer.CommitCommand;
@@ -68,6 +70,7 @@ public final class Fedcat {
     /** In the order in which the help lists them. */
     private static final List<Class<?>> COMMANDS = List.of(
             DemoCommand.class,
+            UpCommand.class,
             SqlCommand.class,
             SqlServerCommand.class,
             IcebergRestCommand.class,
@@ -78,6 +81,7 @@ public final class Fedcat {
             IngestCommand.class,
             SalvageCommand.class,
             CorrectCommand.class,
+            WorkersCommand.class,
             PublisherCommand.class,
             MoverCommand.class,
             CorrectorCommand.class,

@@ -33,7 +33,7 @@ class CatalogCommandsIT extends OnOneNode {
                   - {name: log, kind: log, lanes: 2, location: 'kafka://broker/events'}
                   - {name: files, kind: files, location: files}
                 """);
-        createdAt = fedcat("table create --json -f", definition, "--store-dir", dir)
+        createdAt = fedcat("table create --json --no-check -f", definition, "--store-dir", dir)
                 .json()
                 .at("/receipt/version")
                 .asLong();
@@ -74,7 +74,7 @@ class CatalogCommandsIT extends OnOneNode {
 
     @Test
     void sourcesComeAndGoAndThenTheTable() throws IOException {
-        fedcat("table attach TABLE -f", file("{name: rows, kind: rows, lanes: 4, location: /srv/rows}"))
+        fedcat("table attach TABLE --no-check -f", file("{name: rows, kind: rows, lanes: 4, location: /srv/rows}"))
                 .text();
         fedcat("table add-lanes TABLE log 3").text();
         assertThat(fedcat("table show TABLE").text())

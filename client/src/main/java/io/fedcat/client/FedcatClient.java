@@ -6,14 +6,18 @@ import io.fedcat.client.transport.Dialler;
 import io.fedcat.client.transport.Loop;
 import io.fedcat.client.transport.NodeSelector;
 import io.fedcat.client.transport.Query;
+import io.fedcat.client.transport.Reply;
 import io.fedcat.model.Limits;
 import io.fedcat.model.claim.Claim;
+import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.report.AccessList;
 import io.fedcat.model.report.ClaimList;
 import io.fedcat.model.report.Clock;
+import io.fedcat.model.report.HealthList;
 import io.fedcat.model.report.History;
 import io.fedcat.model.report.PinList;
+import io.fedcat.model.report.PoolReport;
 import io.fedcat.model.report.TableList;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.Receipt;
@@ -144,6 +148,25 @@ public final class FedcatClient implements AutoCloseable {
                         .with("after", after)
                         .with("limit", limit),
                 TableList.class);
+    }
+
+    /** The health of one page of tables, as one node sees it. See {@link #tables}. */
+    public CompletableFuture<HealthList> health(@Nullable String namespace, @Nullable TableName after, int limit) {
+        return caller.get(
+                new Query("/v1/health")
+                        .with("namespace", namespace)
+                        .with("after", after)
+                        .with("limit", limit),
+                HealthList.class);
+    }
+
+    /** Sends a pool's report to every known node, once. It fails if any node did not take it. */
+    public CompletableFuture<Void> report(PoolReport report) {
+        Call call = Call.post(PoolReport.PATH, Json.write(report));
+        return caller.knownNodes()
+                .thenCompose(nodes -> CompletableFuture.allOf(nodes.stream()
+                        .map(node -> caller.call(call.onlyAt(node)).thenAccept(Reply::bodyIfOk))
+                        .toArray(CompletableFuture<?>[]::new)));
     }
 
     public CompletableFuture<ClaimList> claims(TableName table) {

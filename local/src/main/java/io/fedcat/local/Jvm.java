@@ -41,6 +41,12 @@ public final class Jvm {
         return Files.isDirectory(HUGE_PAGES) ? List.of("-XX:+UseTransparentHugePages") : List.of();
     }
 
+    /** A command prefix that keeps the terminal's Ctrl-C and hang-up from a process. Only Linux has setsid. */
+    static String detacher() {
+        Path setsid = Path.of("/usr/bin/setsid");
+        return Files.isExecutable(setsid) ? setsid.toString() : "nohup";
+    }
+
     /** Surefire starts its JVM on a temporary jar that only points at the class path, and names the real one apart. */
     static String classPath() {
         String entries = System.getProperty("surefire.test.class.path", System.getProperty("java.class.path"));

@@ -99,13 +99,17 @@ record NodeHome(Path root) {
     }
 
     String logTail() {
+        return tailOf(log());
+    }
+
+    static String tailOf(Path log) {
         try {
             List<String> lines =
-                    new String(Files.readAllBytes(log()), UTF_8).lines().toList();
-            return log() + " ends:\n    "
+                    new String(Files.readAllBytes(log), UTF_8).lines().toList();
+            return log + " ends:\n    "
                     + String.join("\n    ", lines.subList(Math.max(0, lines.size() - TAIL_LINES), lines.size()));
         } catch (IOException e) {
-            return "it has no log at " + log();
+            return "it has no log at " + log;
         }
     }
 
@@ -123,7 +127,7 @@ record NodeHome(Path root) {
     }
 
     /** Arguments as {@code java @file} reads them. */
-    private static String quoted(List<String> arguments) {
+    static String quoted(List<String> arguments) {
         return arguments.stream()
                 .map(argument -> '"' + argument.replace("\\", "\\\\").replace("\"", "\\\"") + "\"\n")
                 .collect(joining());

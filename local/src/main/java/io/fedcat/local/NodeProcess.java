@@ -5,7 +5,6 @@ import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -69,9 +68,7 @@ final class NodeProcess {
     private List<String> command(List<String> prefix) {
         List<String> command = new ArrayList<>();
         if (reaper == null) {
-            // A session of its own keeps the terminal's Ctrl-C and hang-up from the node. Only Linux has setsid.
-            Path setsid = Path.of("/usr/bin/setsid");
-            command.add(Files.isExecutable(setsid) ? setsid.toString() : "nohup");
+            command.add(Jvm.detacher());
         }
         command.addAll(prefix);
         command.addAll(List.of(Jvm.JAVA.toString(), "@" + home.jvmOptions(), "@" + home.classPath(), MAIN_CLASS));

@@ -1,6 +1,7 @@
 package io.fedcat.workers;
 
 import java.time.Duration;
+import java.util.Optional;
 
 /**
  * Does one job for one table, a round at a time. A worker keeps nothing that a successor needs, so it may be killed or
@@ -25,6 +26,11 @@ public abstract class Worker implements AutoCloseable {
     /** How long to wait after a round that left nothing to do. */
     public final Duration pause() {
         return pause;
+    }
+
+    /** What keeps part of the work from being done although rounds succeed, as of the last round. It needs an operator. */
+    public Optional<String> obstacle() {
+        return Optional.empty();
     }
 
     /** Does rounds until none is left to do. */

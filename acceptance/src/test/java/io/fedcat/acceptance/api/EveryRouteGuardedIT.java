@@ -30,6 +30,7 @@ import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
+import io.fedcat.model.report.PoolReport;
 import io.fedcat.model.request.ChangeAccess;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.LiftQuarantine;
@@ -178,6 +179,8 @@ class EveryRouteGuardedIT {
         assertThat(shown)
                 .containsOnlyKeys(
                         "GET /v1/tables",
+                        "GET /v1/health",
+                        "GET /v1/health/troubled",
                         "GET /v1/pins",
                         "GET /v1/clock",
                         "GET /v1/access",
@@ -281,6 +284,9 @@ class EveryRouteGuardedIT {
         Request<?> write = writesByPath.get(operation.path());
         if (write != null && operation.method().equals("POST")) {
             return Call.post(write);
+        }
+        if (operation.path().equals(PoolReport.PATH)) {
+            return Call.post(PoolReport.PATH, "{\"pool\": \"eve\", \"tables\": [{\"table\": \"" + TABLE + "\"}]}");
         }
         String path = operation
                 .path()

@@ -6,6 +6,7 @@ import static io.fedcat.acceptance.support.Events.LOG;
 import static io.fedcat.acceptance.support.Events.ROWS;
 import static io.fedcat.model.claim.ClaimKind.MOVE;
 import static io.fedcat.model.claim.ClaimKind.WRITE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.acceptance.support.Answer;
@@ -36,12 +37,18 @@ import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.RelocateSource;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.change.Seal;
+import io.fedcat.model.change.SetMovePolicy;
 import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.claim.FileToken;
+import io.fedcat.model.claim.LaneSet;
 import io.fedcat.model.cluster.NodeStatus;
+import io.fedcat.model.codec.Json;
 import io.fedcat.model.delta.CutPart;
 import io.fedcat.model.report.AccessList;
 import io.fedcat.model.report.Clock;
+import io.fedcat.model.report.PoolReport;
+import io.fedcat.model.report.SourceHealth;
 import io.fedcat.model.request.AcquireClaim;
 import io.fedcat.model.request.ChangeAccess;
 import io.fedcat.model.request.Commit;
@@ -58,8 +65,10 @@ import io.fedcat.model.request.TakePin;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.stream.Frames;
 import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.MovePolicy;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.TableName;
+import io.fedcat.model.table.TimeSpan;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -148,12 +157,21 @@ class OpenApiIT {
         attach(events, SourceSpec.log("spare", "/spare", 1).startingAt(LaneVector.of(7)));
         commit(new AddLanes(TABLE, events.now().schema().id(), "spare", 1, LaneVector.of(9)));
         commit(new RelocateSource(TABLE, events.now().schema().id(), "spare", "/elsewhere"));
+        MovePolicy move = new MovePolicy(FILES, TimeSpan.parse("2m"), TimeSpan.parse("30s"));
+        commit(new SetMovePolicy(TABLE, events.now().schema().id(), LOG, move));
+        attach(events, SourceSpec.log("moved", "/moved", 1).moving(move));
+        expect(200, Call.post(new AcquireClaim(TABLE, LOG, ClaimKind.POOL, LaneSet.NONE, "pool", 600_000, false)));
         commit(new DetachSource(TABLE, events.now().schema().id(), "spare"));
     }
 
     private void readTheCatalog() {
         expect(200, Call.post(new TakePin("newest", null, "ana", 3_600_000)));
+        SourceHealth log = new SourceHealth(LOG, SourceKind.LOG, 10L, 5, 20_000, 90_000);
+        PoolReport report = new PoolReport("pool", List.of(new PoolReport.Entry(TABLE, List.of(log), List.of("down"))));
+        expect(200, Call.post(PoolReport.PATH, new String(Json.write(report), UTF_8)));
         Stream.of(
+                        "/v1/health?namespace=tidewater",
+                        "/v1/health/troubled",
                         OF_TABLE + "/cut",
                         OF_TABLE + "/cut?pin=newest",
                         "/v1/cut?pin=newest&table=" + TABLE,

@@ -16,11 +16,15 @@ import io.fedcat.acceptance.support.Testbed;
 import io.fedcat.client.FedcatClient;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.model.change.DropTable;
+import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.report.Activity;
+import io.fedcat.model.report.PoolReport;
+import io.fedcat.model.report.SourceHealth;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.RequestId;
 import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.SourceKind;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,8 +59,16 @@ class MonitoringIT {
     @Test
     void theAlertRulesNameOnlyMetricsThatAreExportedAndTheGuideNamesThemAll() throws IOException {
         Events.create(client, 1).fillLog(1);
-        Set<String> exported =
-                namesIn(eventually("a lane lags").until(MonitoringIT::scrape, text -> text.contains(LAG)));
+        Events troubled = Events.create(client, 1);
+        troubled.claim(LOG, ClaimKind.POOL);
+        String pool = client.claims(troubled.name()).join().claims().get(0).holder();
+        SourceHealth behind = new SourceHealth(LOG, SourceKind.LOG, 1L, 1, 60_000, 60_000);
+        client.report(new PoolReport(
+                        pool, List.of(new PoolReport.Entry(troubled.name(), List.of(behind), List.of("down")))))
+                .join();
+        Set<String> exported = namesIn(eventually("a lane lags")
+                .until(MonitoringIT::scrape, text -> text.contains(LAG) && text.contains("fedcat_publish_lag")));
+        troubled.save(new DropTable(troubled.name(), troubled.firstSchemaId()));
 
         assertThat(namesIn(Files.readString(Path.of("../release/alerts.yaml"))))
                 .isNotEmpty()

@@ -13,6 +13,7 @@ import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.AcquireClaim;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import java.io.IOException;
 import java.util.Collection;
@@ -66,9 +67,21 @@ public final class Claims {
         return byLane.tokensOn(table).stream().map(this::live).toList();
     }
 
-    /** The highest token up to which no claim on the table is live, or ever will be. */
+    /** The holder of the table's pool claim, if it has one. */
+    public @Nullable String poolOf(Table table) {
+        Long token = table.sources().isEmpty()
+                ? null
+                : byLane.tokenAt(
+                        table.name(), new LaneIndex.Start(table.sources().get(0).name(), ClaimKind.POOL, 0));
+        return token == null ? null : live(token).holder();
+    }
+
+    /** The highest token up to which no claim that can write to the table is live, or ever will be. */
     public long endedThrough(TableName table) {
-        return on(table).stream().mapToLong(claim -> claim.token() - 1).reduce(lastToken(), Math::min);
+        return on(table).stream()
+                .filter(claim -> claim.kind() != ClaimKind.POOL)
+                .mapToLong(claim -> claim.token() - 1)
+                .reduce(lastToken(), Math::min);
     }
 
     public boolean isLive(long token) {

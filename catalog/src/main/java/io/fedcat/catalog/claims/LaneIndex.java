@@ -59,6 +59,13 @@ record LaneIndex(ShardedMap<TableName, TreePMap<Start, Cover>> byTable, int size
         return rivals;
     }
 
+    /** The token of the claim that has a run with this start. */
+    @Nullable
+    Long tokenAt(TableName table, Start start) {
+        Cover cover = runsOn(table).get(start);
+        return cover == null ? null : cover.token;
+    }
+
     SortedSet<Long> tokensOn(TableName table) {
         SortedSet<Long> tokens = new TreeSet<>();
         runsOn(table).values().forEach(cover -> tokens.add(cover.token));

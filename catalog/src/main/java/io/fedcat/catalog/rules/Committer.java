@@ -16,6 +16,7 @@ import io.fedcat.model.change.HandOff;
 import io.fedcat.model.change.Publish;
 import io.fedcat.model.change.RelocateSource;
 import io.fedcat.model.change.Seal;
+import io.fedcat.model.change.SetMovePolicy;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.report.History;
 import io.fedcat.model.request.Commit;
@@ -79,6 +80,8 @@ public final class Committer {
             return Definitions.detach(draft, detach);
         } else if (change instanceof RelocateSource relocate) {
             return Definitions.relocate(draft, relocate);
+        } else if (change instanceof SetMovePolicy set) {
+            return Definitions.setMovePolicy(draft, set);
         }
         return Definitions.addLanes(draft, (AddLanes) change);
     }

@@ -10,6 +10,7 @@ import io.fedcat.model.change.CreateTable;
 import io.fedcat.model.change.DetachSource;
 import io.fedcat.model.change.DropTable;
 import io.fedcat.model.change.RelocateSource;
+import io.fedcat.model.change.SetMovePolicy;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.report.History;
@@ -117,6 +118,8 @@ final class Definitions {
         }
         List<Source> others = table.sources().stream()
                 .filter(other -> !other.name().equals(source.name()))
+                .map(other ->
+                        other.move() != null && other.move().to().equals(source.name()) ? other.moving(null) : other)
                 .toList();
         TableState rest = state.with(
                         redefined(table, draft.version(), table.schema().columns(), others))
@@ -162,6 +165,19 @@ final class Definitions {
                 table.name(),
                 claim -> after.kind() == SourceKind.FILES || claim.source().equals(after.name()));
         return new History.Note("relocate_source", 0, after.name() + ", to " + after.location());
+    }
+
+    static History.Note setMovePolicy(Draft draft, SetMovePolicy set) {
+        TableState state = draft.get(set.table());
+        Table table = state.table();
+        SchemaFit.requireReplaceable(table, set.schemaId(), draft.version());
+        List<Source> sources =
+                table.with(table.source(set.source()).moving(set.move())).sources();
+        define(
+                draft,
+                state.with(redefined(table, draft.version(), table.schema().columns(), sources)));
+        return new History.Note(
+                "set_move_policy", 0, set.source() + ", " + (set.move() == null ? "not moved" : set.move()));
     }
 
     /** Without an identity, readers could not tell that a new location leads to another log with as many records. */
@@ -220,6 +236,11 @@ final class Definitions {
 
     /** An alter is spared this check, which reads the whole table. */
     private static void define(Draft draft, TableState state) {
+        for (Source source : state.table().sources()) {
+            if (source.move() != null) {
+                source.move().requireIn(state.table(), source);
+            }
+        }
         draft.define(state);
         state.verify();
     }

@@ -173,7 +173,7 @@ final class Simulation {
                             dice,
                             table.name(),
                             source,
-                            dice.pick(List.of(ClaimKind.values())),
+                            dice.pick(List.of(ClaimKind.WRITE, ClaimKind.MOVE)),
                             LaneSet.of(dice.lanes(source)),
                             dice.oneIn(2)))
                     .ifPresent(this::note);

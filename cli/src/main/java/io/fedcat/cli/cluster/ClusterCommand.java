@@ -85,9 +85,10 @@ public final class ClusterCommand extends CatalogCommand {
         print(report, report.text());
     }
 
-    @Command(description = "Stop a local cluster. Its data stays, and 'up' starts it again.")
+    @Command(description = "Stop a local cluster and its services. Its data stays, and 'up' starts it again.")
     void down(@Mixin Local local) {
         LocalCluster cluster = local.open();
+        Service.stopAll(cluster);
         cluster.close();
         print(ClusterReport.of(cluster), "Stopped the cluster. Its data stays in " + cluster.dir());
     }

@@ -4,6 +4,7 @@ import io.fedcat.cli.support.Grid;
 import io.fedcat.cli.support.NodeSurvey;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.local.LocalNode;
+import io.fedcat.local.LocalService;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeStatus;
 import java.net.URI;
@@ -15,8 +16,21 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** What {@code cluster status} prints. Scripts rely on its keys, which are there even when their values are null. */
-record ClusterReport(List<Node> nodes) {
+/** What {@code cluster status} prints. Scripts rely on its keys, which are there even when their values are null.
+ *
+ * @param services those that {@code fedcat up} has started. Only a local cluster's are known.
+ * @param icebergUrl of the Iceberg REST catalog, while it runs
+ * @param sqlUrl of the SQL server, while it runs
+ */
+record ClusterReport(
+        List<Node> nodes,
+        List<ServiceStatus> services,
+        @Nullable URI icebergUrl,
+        @Nullable URI sqlUrl) {
+    /** @param pid null if the service is down */
+    record ServiceStatus(
+            String name, @Nullable URI url, @Nullable Long pid, String log) {}
+
     /**
      * @param pid known only of a running node of a local cluster
      * @param role the node's own word, or {@code down}, or {@code silent} for a process that is starting or frozen
@@ -59,7 +73,25 @@ record ClusterReport(List<Node> nodes) {
         List<CompletableFuture<Node>> nodes = cluster.nodes().stream()
                 .map(node -> CompletableFuture.supplyAsync(() -> Node.of(node), task -> new Thread(task).start()))
                 .toList();
-        return new ClusterReport(nodes.stream().map(CompletableFuture::join).toList());
+        List<ServiceStatus> services = Stream.of(Service.values())
+                .filter(service -> service.in(cluster).exists())
+                .map(service -> statusOf(service, cluster))
+                .toList();
+        return new ClusterReport(
+                nodes.stream().map(CompletableFuture::join).toList(),
+                services,
+                statusOf(Service.ICEBERG_REST, cluster).url(),
+                statusOf(Service.SQL_SERVER, cluster).url());
+    }
+
+    private static ServiceStatus statusOf(Service service, LocalCluster cluster) {
+        LocalService local = service.in(cluster);
+        Long pid = local.process().map(ProcessHandle::pid).orElse(null);
+        return new ServiceStatus(
+                service.command(),
+                pid == null ? null : local.url().orElse(null),
+                pid,
+                local.logFile().toString());
     }
 
     /** The nodes that the user named and that answer, and the voters and read replicas that any of those knows of. */
@@ -80,9 +112,13 @@ record ClusterReport(List<Node> nodes) {
                         .map(survey.options()::urlOf)
                         .toList())
                 .forEach(status -> answers.put(status.member(), status));
-        return new ClusterReport(members.stream()
-                .map(member -> Node.of(member, survey.options().urlOf(member), null, null, answers.get(member)))
-                .toList());
+        return new ClusterReport(
+                members.stream()
+                        .map(member -> Node.of(member, survey.options().urlOf(member), null, null, answers.get(member)))
+                        .toList(),
+                List.of(),
+                null,
+                null);
     }
 
     String text() {
@@ -94,6 +130,13 @@ record ClusterReport(List<Node> nodes) {
                 waits.append('\n').append(node.name()).append(" waits for: ").append(node.waitingFor());
             }
         }
-        return waits.isEmpty() ? grid.toString() : grid + "\n" + waits;
+        Grid others = new Grid("SERVICE", "STATE", "URL", "PID", "LOG");
+        services.forEach(service -> others.row(
+                service.name(),
+                service.pid() == null ? "down" : "running",
+                service.url(),
+                service.pid(),
+                service.log()));
+        return grid + (waits.isEmpty() ? "" : "\n" + waits) + (services.isEmpty() ? "" : "\n\n" + others);
     }
 }

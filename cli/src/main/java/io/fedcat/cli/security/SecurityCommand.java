@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -76,10 +77,19 @@ public final class SecurityCommand extends CatalogCommand {
 
     /** Shell lines that make later commands the operator's. */
     public static String exports(Keyring keyring) {
-        return keyring.environment().entrySet().stream()
-                .map(variable -> "export %s='%s'"
-                        .formatted(variable.getKey(), variable.getValue().replace("'", "'\\''")))
+        return exports(keyring.environment());
+    }
+
+    /** Lines that set these variables in a shell. */
+    public static String exports(Map<String, String> variables) {
+        return variables.entrySet().stream()
+                .map(variable -> "export " + variable.getKey() + "=" + quoted(variable.getValue()))
                 .collect(joining("\n"));
+    }
+
+    /** URLs need no quotes, and scripts may read them from these lines. */
+    private static String quoted(String value) {
+        return value.matches("[a-z+]+://[\\w.,:/]+") ? value : "'" + value.replace("'", "'\\''") + "'";
     }
 
     private static String text(List<Section> sections) {

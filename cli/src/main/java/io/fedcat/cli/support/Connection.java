@@ -51,7 +51,7 @@ public final class Connection implements AutoCloseable {
     public ClientOptions options() {
         if (urls == null || urls.isBlank()) {
             throw ExitCode.USAGE.failure(
-                    "expected --catalog URL or FEDCAT_URL; found neither. 'fedcat cluster up' starts a catalog and prints its URLs");
+                    "expected --catalog URL or FEDCAT_URL; found neither. 'fedcat up' starts a catalog and prints its URLs");
         }
         return parse(urls).withCredentials(credentials());
     }

@@ -16,7 +16,9 @@ final class StoreDirectory {
     @Option(
             names = "--store-dir",
             paramLabel = "DIR",
-            description = "Where locations that are relative paths go. Default: ./fedcat-data/<the cluster's id>.")
+            defaultValue = "${env:FEDCAT_STORE_DIR}",
+            description =
+                    "Where locations that are relative paths go. Default: FEDCAT_STORE_DIR, or else ./fedcat-data/<the cluster's id>.")
     @Nullable
     Path directory;
 
@@ -29,16 +31,7 @@ final class StoreDirectory {
         if (isAbsolute(source.location())) {
             return source;
         }
-        return new SourceSpec(
-                source.name(),
-                source.kind(),
-                pathOf(source, clusterId).toString(),
-                source.lanes(),
-                source.start(),
-                source.snapshot(),
-                source.fieldOffset(),
-                source.mapping(),
-                source.identity());
+        return source.at(pathOf(source, clusterId).toString());
     }
 
     /** Whether the source is a log that is meant to be new, and is not. */

@@ -17,25 +17,31 @@ import io.fedcat.model.change.CreateTable;
 import io.fedcat.model.change.DetachSource;
 import io.fedcat.model.change.DropTable;
 import io.fedcat.model.change.RelocateSource;
+import io.fedcat.model.change.SetMovePolicy;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.codec.Omittable;
+import io.fedcat.model.report.HealthList;
 import io.fedcat.model.report.History;
+import io.fedcat.model.report.TableHealth;
 import io.fedcat.model.report.TableList;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.Receipt;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.MovePolicy;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
+import io.fedcat.model.table.TimeSpan;
 import io.fedcat.stores.ExistingLog;
 import io.fedcat.stores.OwnLocations;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.attach.ExistingTable;
-import io.fedcat.stores.error.StoreException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -54,7 +60,7 @@ public final class TableCommand extends CatalogCommand {
             @Omittable List<SourceSpec> sources) {}
 
     @Command(description = "Create a table from a file such as examples/shipment_events.yaml.")
-    void create(@Mixin InputFile file, @Mixin StoreDirectory stores) throws IOException {
+    void create(@Mixin InputFile file, @Mixin StoreDirectory stores, @Mixin StoreProbe probe) throws IOException {
         Definition table = file.read(Definition.class);
         for (SourceSpec source : table.sources()) {
             // If the name is taken, the catalog's refusal says more.
@@ -62,9 +68,11 @@ public final class TableCommand extends CatalogCommand {
                 throw usedLog(source);
             }
         }
-        List<SourceSpec> sources = table.sources().stream()
-                .map(source -> completed(stores.resolve(source, this::clusterId)))
-                .toList();
+        List<SourceSpec> sources = checked(
+                table.sources().stream()
+                        .map(source -> stores.resolve(source, this::clusterId))
+                        .toList(),
+                probe);
         List<String> attached = sources.stream()
                 .filter(source -> source.snapshot() != null)
                 .map(SourceSpec::location)
@@ -89,10 +97,31 @@ public final class TableCommand extends CatalogCommand {
         print(all, grid);
     }
 
+    @Command(description = "Show each table's health, its rows in each source, and how far its workers are behind.")
+    void health(@Parameters(paramLabel = "NAMESPACE", arity = "0..1") @Nullable String namespace) {
+        List<TableHealth> tables = new ArrayList<>();
+        HealthList page;
+        do {
+            page = catalog()
+                    .health(
+                            namespace,
+                            tables.isEmpty()
+                                    ? null
+                                    : tables.get(tables.size() - 1).name(),
+                            Limits.PAGE_SIZE)
+                    .join();
+            tables.addAll(page.tables());
+        } while (page.more());
+        print(new HealthList(tables, false), HealthText.of(tables));
+    }
+
     @Command(description = "Show a table's columns and sources.")
     void show(@Parameters(paramLabel = "TABLE") TableName name) {
         Table table = catalog().cut(name).join().table();
-        print(table, TableText.heading(table) + "\n\n" + TableText.schema(table) + "\n\n" + TableText.sources(table));
+        print(
+                table,
+                TableText.heading(table) + "\n\n" + TableText.schema(table) + "\n\n" + TableText.sources(table)
+                        + TableText.movePolicies(table));
     }
 
     @Command(
@@ -107,6 +136,7 @@ public final class TableCommand extends CatalogCommand {
             @Parameters(paramLabel = "TABLE") TableName name,
             @Mixin InputFile file,
             @Mixin StoreDirectory stores,
+            @Mixin StoreProbe probe,
             @Option(
                             names = "--allow-overlap",
                             description =
@@ -117,7 +147,8 @@ public final class TableCommand extends CatalogCommand {
         if (stores.isUsedLog(given, this::clusterId)) {
             throw usedLog(given);
         }
-        SourceSpec source = completed(stores.resolve(given, this::clusterId));
+        SourceSpec source =
+                checked(List.of(stores.resolve(given, this::clusterId)), probe).get(0);
         edit(
                 name,
                 table -> {
@@ -180,6 +211,34 @@ public final class TableCommand extends CatalogCommand {
                 "Relocated " + source);
     }
 
+    @Command(description = "Say where and when 'fedcat workers' moves the rows of a log or a row store.")
+    void move(
+            @Parameters(paramLabel = "TABLE") TableName name,
+            @Parameters(paramLabel = "SOURCE") String source,
+            @Option(names = "--to", paramLabel = "SOURCE", description = "Without it, the rows stay where they are.")
+                    @Nullable
+                    String to,
+            @Option(
+                            names = "--leave",
+                            paramLabel = "TIME",
+                            defaultValue = "2m",
+                            description = "Rows younger than this stay. Default: 2m.")
+                    Duration leave,
+            @Option(
+                            names = "--every",
+                            paramLabel = "TIME",
+                            defaultValue = "30s",
+                            description = "How often each lane is handed off. Default: 30s.")
+                    Duration every) {
+        MovePolicy move = to == null ? null : new MovePolicy(to, TimeSpan.of(leave), TimeSpan.of(every));
+        edit(
+                name,
+                table -> new SetMovePolicy(name, table.schema().id(), source, move),
+                move == null
+                        ? "The rows of " + source + " stay, as set"
+                        : "The rows of " + source + " move " + move + ", as set");
+    }
+
     @Command(name = "add-lanes", description = "Add empty lanes to a log or a row store.")
     void addLanes(
             @Parameters(paramLabel = "TABLE") TableName name,
@@ -235,18 +294,17 @@ public final class TableCommand extends CatalogCommand {
         print(retention, TableText.retention(retention));
     }
 
+    private List<SourceSpec> checked(List<SourceSpec> sources, StoreProbe probe) {
+        probe.require(sources);
+        return probe.skipped ? sources : sources.stream().map(this::completed).toList();
+    }
+
     /** A log on a server says how many lanes it has and where they start, and what could go wrong. */
     private SourceSpec completed(SourceSpec source) {
-        try {
-            Optional<ExistingLog> log =
-                    source.kind() == SourceKind.LOG ? Stores.inspectLog(source.location()) : Optional.empty();
-            log.ifPresent(existing -> existing.warnings().forEach(warning -> note("warning: " + warning)));
-            return log.map(existing -> existing.complete(source)).orElse(source);
-        } catch (StoreException e) {
-            // Whoever defines a table need not be able to reach its stores. The publisher checks again.
-            note("warning: '%s' is attached as written, and may not work: %s".formatted(source.name(), e.getMessage()));
-            return source;
-        }
+        Optional<ExistingLog> log =
+                source.kind() == SourceKind.LOG ? Stores.inspectLog(source.location()) : Optional.empty();
+        log.ifPresent(existing -> existing.warnings().forEach(warning -> note("warning: " + warning)));
+        return log.map(existing -> existing.complete(source)).orElse(source);
     }
 
     /** @param maintained the locations of the table's attached Iceberg tables */

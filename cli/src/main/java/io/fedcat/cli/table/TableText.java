@@ -58,6 +58,15 @@ final class TableText {
         return grid;
     }
 
+    /** A paragraph with a line for each source whose rows move, or nothing. */
+    static String movePolicies(Table table) {
+        String lines = table.sources().stream()
+                .filter(source -> source.move() != null)
+                .map(source -> "\nRows move from '" + source.name() + "' " + source.move() + ".")
+                .collect(joining());
+        return lines.isEmpty() ? "" : "\n" + lines;
+    }
+
     /** Every lane, or every manifest. */
     static Grid bounds(Source source) {
         if (source.bounds() instanceof LaneBounds lanes) {
@@ -150,7 +159,10 @@ final class TableText {
     private static String summary(FileBounds files) {
         long rows = files.manifests().stream().mapToLong(Manifest::rows).sum();
         String added = count(rows, "row") + " in " + count(files.manifests().size(), "manifest");
-        return files.snapshot() == null ? added : "snapshot " + files.snapshot().id() + " and " + added;
+        return files.snapshot() == null
+                ? added
+                : "the rows of snapshot " + files.snapshot().id()
+                        + (files.manifests().isEmpty() ? "" : " and " + added);
     }
 
     /** The least and the greatest of the lanes' values. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.fedcat.model.request.Submission;
 import io.fedcat.model.stream.StreamRequest;
 import io.fedcat.model.stream.Wanted;
+import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpMethod;
 import java.net.URI;
 import java.time.Duration;
@@ -31,9 +32,13 @@ public record Call(
     record Streamed(StreamRequest.Kind kind, byte[] body) implements Message {}
 
     /** @param uri asked anew for each node that is tried */
-    record Http(HttpMethod method, Supplier<String> uri, boolean walksHistory) implements Message {
+    record Http(
+            HttpMethod method,
+            Supplier<String> uri,
+            boolean walksHistory,
+            @Nullable Buffer body) implements Message {
         Http(HttpMethod method, Supplier<String> uri) {
-            this(method, uri, false);
+            this(method, uri, false, null);
         }
     }
 
@@ -61,7 +66,7 @@ public record Call(
 
     /** A read that takes time in proportion to a table's commits. Other nodes are asked as usual, but a silent node is left to finish. */
     public static Call readOfThePast(Query query) {
-        return new Call(new Http(HttpMethod.GET, query::toString, true), false, 0, null);
+        return new Call(new Http(HttpMethod.GET, query::toString, true, null), false, 0, null);
     }
 
     /** A read that its node may hold for so long. A node that is asked later is given only the milliseconds that are left. */
@@ -75,6 +80,11 @@ public record Call(
 
     public static Call write(HttpMethod method, String path) {
         return new Call(new Http(method, () -> path), true, 0, null);
+    }
+
+    /** Tells a node something that changes nothing in the catalog. */
+    public static Call post(String path, byte[] json) {
+        return new Call(new Http(HttpMethod.POST, () -> path, false, Buffer.buffer(json)), false, 0, null);
     }
 
     public Call taking(Duration extra) {

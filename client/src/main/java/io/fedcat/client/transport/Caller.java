@@ -3,6 +3,7 @@ package io.fedcat.client.transport;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.fedcat.model.codec.Json;
+import java.net.URI;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -73,6 +74,13 @@ public final class Caller {
                 ? Math.max(0, waitedNanos + Math.min(timeoutNanos, MILLISECONDS.toNanos(Call.ANSWER_MS)) - timeoutNanos)
                 : 0;
         return call(call, startedAtNanos + uncountedNanos);
+    }
+
+    /** The nodes that the client was given or has discovered. */
+    public CompletableFuture<List<URI>> knownNodes() {
+        CompletableFuture<List<URI>> known = new CompletableFuture<>();
+        loop.execute(known, () -> known.complete(nodes.known()));
+        return known;
     }
 
     public boolean hasTimeLeft(long startedAtNanos) {

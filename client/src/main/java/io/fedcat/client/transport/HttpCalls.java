@@ -4,8 +4,8 @@ import io.fedcat.model.Headers;
 import io.fedcat.model.stream.StreamReply.Hints;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
+import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClientConnection;
-import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.RequestOptions;
 import java.util.ArrayDeque;
@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ScheduledFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Keep-alive HTTP connections to one node. Each carries a request at a time, since some wait long for their answers. */
 final class HttpCalls {
@@ -42,11 +43,11 @@ final class HttpCalls {
         }
         HttpClientConnection reused = idle.pollLast();
         return reused != null
-                ? exchange(reused, request, silenceMs)
+                ? exchange(reused, request, message.body(), silenceMs)
                 : connect.get().compose(connection -> {
                     open.add(connection);
                     connection.closeHandler(unused -> discard(connection));
-                    return exchange(connection, request, silenceMs);
+                    return exchange(connection, request, message.body(), silenceMs);
                 });
     }
 
@@ -54,11 +55,12 @@ final class HttpCalls {
         List.copyOf(open).forEach(HttpClientConnection::close);
     }
 
-    private Future<Reply> exchange(HttpClientConnection connection, RequestOptions request, long silenceMs) {
+    private Future<Reply> exchange(
+            HttpClientConnection connection, RequestOptions request, @Nullable Buffer content, long silenceMs) {
         Promise<Reply> reply = Promise.promise();
         ScheduledFuture<?> silence = loop.after(silenceMs, () -> reply.tryFail("it stayed silent"));
         dialler.request(connection, request)
-                .compose(HttpClientRequest::send)
+                .compose(open -> content == null ? open.send() : open.send(content))
                 .compose(response -> response.body()
                         .map(body -> new Reply(response.statusCode(), hintsOf(response), body.getBytes())))
                 .onComplete(reply::tryComplete, reply::tryFail);

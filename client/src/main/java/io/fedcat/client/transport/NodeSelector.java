@@ -92,6 +92,11 @@ public final class NodeSelector {
         return null;
     }
 
+    /** The nodes that the client was given or has discovered. */
+    List<URI> known() {
+        return List.copyOf(known);
+    }
+
     /** Whether asking a second node costs just a frame, and no new connection. */
     boolean hasStandby() {
         return standby.isKept();

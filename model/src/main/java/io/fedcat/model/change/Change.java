@@ -22,7 +22,8 @@ import io.fedcat.model.table.TableName;
     @JsonSubTypes.Type(value = AttachSource.class, name = "attach_source"),
     @JsonSubTypes.Type(value = DetachSource.class, name = "detach_source"),
     @JsonSubTypes.Type(value = RelocateSource.class, name = "relocate_source"),
-    @JsonSubTypes.Type(value = AddLanes.class, name = "add_lanes")
+    @JsonSubTypes.Type(value = AddLanes.class, name = "add_lanes"),
+    @JsonSubTypes.Type(value = SetMovePolicy.class, name = "set_move_policy")
 })
 public sealed interface Change
         permits Publish,
@@ -36,6 +37,7 @@ public sealed interface Change
                 AttachSource,
                 DetachSource,
                 RelocateSource,
-                AddLanes {
+                AddLanes,
+                SetMovePolicy {
     TableName table();
 }

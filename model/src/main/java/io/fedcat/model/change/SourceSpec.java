@@ -4,6 +4,7 @@ import io.fedcat.model.Limits;
 import io.fedcat.model.codec.Omittable;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.MovePolicy;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param mapping the field of every column, by the column's name; empty for the {@link Source#freshField}s. A field
  *     that is, or could become, another column's fresh field in a row or file store is refused.
  * @param identity of a log, if it is known. See {@link io.fedcat.model.table.LaneBounds}.
+ * @param move absent if no worker pool is to move the source's rows
  */
 public record SourceSpec(
         String name,
@@ -34,7 +36,8 @@ public record SourceSpec(
         @Omittable @Nullable ExistingSnapshot snapshot,
         @Omittable int fieldOffset,
         @Omittable Map<String, String> mapping,
-        @Omittable @Nullable String identity) {
+        @Omittable @Nullable String identity,
+        @Omittable @Nullable MovePolicy move) {
     private static final int MAX_FIELD_OFFSET = 1 << 30;
 
     /** The look-ahead finds a parameter's {@code =} once, and not for each keyword in its name, so matching is linear. */
@@ -75,7 +78,7 @@ public record SourceSpec(
         mapping = Collections.unmodifiableSortedMap(new TreeMap<>(mapping));
     }
 
-    /** A source with no identity. */
+    /** A source with no identity and no move policy. */
     public SourceSpec(
             String name,
             SourceKind kind,
@@ -85,7 +88,7 @@ public record SourceSpec(
             @Nullable ExistingSnapshot snapshot,
             int fieldOffset,
             Map<String, String> mapping) {
-        this(name, kind, location, lanes, start, snapshot, fieldOffset, mapping, null);
+        this(name, kind, location, lanes, start, snapshot, fieldOffset, mapping, null, null);
     }
 
     public static SourceSpec log(String name, String location, int lanes) {
@@ -101,11 +104,19 @@ public record SourceSpec(
     }
 
     public SourceSpec startingAt(LaneVector positions) {
-        return new SourceSpec(name, kind, location, lanes, positions, snapshot, fieldOffset, mapping, identity);
+        return new SourceSpec(name, kind, location, lanes, positions, snapshot, fieldOffset, mapping, identity, move);
     }
 
     public SourceSpec identifiedAs(String logIdentity) {
-        return new SourceSpec(name, kind, location, lanes, start, snapshot, fieldOffset, mapping, logIdentity);
+        return new SourceSpec(name, kind, location, lanes, start, snapshot, fieldOffset, mapping, logIdentity, move);
+    }
+
+    public SourceSpec at(String newLocation) {
+        return new SourceSpec(name, kind, newLocation, lanes, start, snapshot, fieldOffset, mapping, identity, move);
+    }
+
+    public SourceSpec moving(@Nullable MovePolicy newMove) {
+        return new SourceSpec(name, kind, location, lanes, start, snapshot, fieldOffset, mapping, identity, newMove);
     }
 
     static void requireLocation(String name, String location) {

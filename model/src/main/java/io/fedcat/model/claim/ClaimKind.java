@@ -8,7 +8,12 @@ public enum ClaimKind {
     /** To publish to or correct lanes, to hand rows into them, or to fold a file store. */
     WRITE,
     /** To hand rows off from lanes, and to seal them beforehand. */
-    MOVE;
+    MOVE,
+    /**
+     * To run the table's workers in a pool. It is taken on the table's first source. It only divides tables among pools, and
+     * allows no commit: the workers still take their own claims.
+     */
+    POOL;
 
     @JsonValue
     @Override

@@ -14,11 +14,13 @@ import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.MarkChain;
+import io.fedcat.model.table.MovePolicy;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
+import io.fedcat.model.table.TimeSpan;
 import io.fedcat.model.table.VectorDelta;
 import java.util.Arrays;
 import java.util.List;
@@ -73,6 +75,7 @@ public final class TableDelta {
                         .number(KINDS.indexOf(source.kind()))
                         .text(source.location())
                         .number(source.fieldOffset());
+                writeMove(out, source.move());
             }
             ListDelta.write(out, known ? base.sources().get(i).mapping() : List.of(), source.mapping(), Field.PACKING);
             writeBounds(out, known ? base.sources().get(i).bounds() : noBounds(source.kind()), source.bounds());
@@ -104,7 +107,8 @@ public final class TableDelta {
             MarkChain marks = old.kind() == SourceKind.LOG
                     ? MarkChain.read(in, old.marks(), ((LaneBounds) bounds).start())
                     : MarkChain.NONE;
-            sources[i] = new Source(old.name(), old.kind(), old.location(), old.fieldOffset(), mapping, bounds, marks);
+            sources[i] = new Source(
+                    old.name(), old.kind(), old.location(), old.fieldOffset(), mapping, bounds, marks, old.move());
         }
         return new Table(base.name(), id, changedAt, schema, List.of(sources), catalogId);
     }
@@ -113,13 +117,25 @@ public final class TableDelta {
         return a.name().equals(b.name())
                 && a.kind() == b.kind()
                 && a.location().equals(b.location())
-                && a.fieldOffset() == b.fieldOffset();
+                && a.fieldOffset() == b.fieldOffset()
+                && Objects.equals(a.move(), b.move());
     }
 
     private static Source readStore(ByteReader in) {
         String name = in.text();
         SourceKind kind = in.oneOf(KINDS);
-        return new Source(name, kind, in.text(), in.upTo(Integer.MAX_VALUE), List.of(), noBounds(kind));
+        return new Source(name, kind, in.text(), in.upTo(Integer.MAX_VALUE), List.of(), noBounds(kind))
+                .moving(
+                        in.flag()
+                                ? new MovePolicy(in.text(), new TimeSpan(in.number()), new TimeSpan(in.number()))
+                                : null);
+    }
+
+    private static void writeMove(ByteWriter out, @Nullable MovePolicy move) {
+        out.flag(move != null);
+        if (move != null) {
+            out.text(move.to()).number(move.leave().ms()).number(move.every().ms());
+        }
     }
 
     private static Bounds noBounds(SourceKind kind) {

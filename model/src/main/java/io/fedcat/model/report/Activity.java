@@ -9,7 +9,7 @@ import java.util.List;
  *
  * @param refusals newest first
  */
-public record Activity(long clockMs, List<Lag> lags, List<Refusal> refusals) {
+public record Activity(long clockMs, List<Lag> lags, List<Refusal> refusals, TableHealth health) {
     public Activity {
         lags = List.copyOf(lags);
         refusals = List.copyOf(refusals);

@@ -5,6 +5,7 @@ import io.fedcat.model.codec.PackedList;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Column;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One store's share of a table.
@@ -13,6 +14,7 @@ import java.util.List;
  * @param fieldOffset how many field numbers the store had used before it was attached. See {@link #freshField}.
  * @param mapping one field for each column, in the schema's order
  * @param marks where a log's added columns begin. Other sources have none. Like the mapping, they change only with the schema.
+ * @param move absent if no worker pool is to move the source's rows. It too changes only with the schema.
  */
 public record Source(
         String name,
@@ -21,14 +23,27 @@ public record Source(
         int fieldOffset,
         List<Field> mapping,
         Bounds bounds,
-        @Omittable MarkChain marks) {
+        @Omittable MarkChain marks,
+        @Omittable @Nullable MovePolicy move) {
     public Source {
         mapping = PackedList.of(Field.PACKING, mapping);
     }
 
-    /** A source with no marks. */
+    /** A source with no move policy. */
+    public Source(
+            String name,
+            SourceKind kind,
+            String location,
+            int fieldOffset,
+            List<Field> mapping,
+            Bounds bounds,
+            MarkChain marks) {
+        this(name, kind, location, fieldOffset, mapping, bounds, marks, null);
+    }
+
+    /** A source with no marks and no move policy. */
     public Source(String name, SourceKind kind, String location, int fieldOffset, List<Field> mapping, Bounds bounds) {
-        this(name, kind, location, fieldOffset, mapping, bounds, MarkChain.NONE);
+        this(name, kind, location, fieldOffset, mapping, bounds, MarkChain.NONE, null);
     }
 
     /**
@@ -78,14 +93,18 @@ public record Source(
     }
 
     public Source with(Bounds newBounds) {
-        return new Source(name, kind, location, fieldOffset, mapping, newBounds, marks);
+        return new Source(name, kind, location, fieldOffset, mapping, newBounds, marks, move);
     }
 
     public Source with(List<Field> newMapping, MarkChain newMarks) {
-        return new Source(name, kind, location, fieldOffset, newMapping, bounds, newMarks);
+        return new Source(name, kind, location, fieldOffset, newMapping, bounds, newMarks, move);
     }
 
     public Source at(String newLocation) {
-        return new Source(name, kind, newLocation, fieldOffset, mapping, bounds, marks);
+        return new Source(name, kind, newLocation, fieldOffset, mapping, bounds, marks, move);
+    }
+
+    public Source moving(@Nullable MovePolicy newMove) {
+        return new Source(name, kind, location, fieldOffset, mapping, bounds, marks, newMove);
     }
 }

@@ -20,6 +20,7 @@ import io.fedcat.model.change.Publish;
 import io.fedcat.model.change.RelocateSource;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.change.Seal;
+import io.fedcat.model.change.SetMovePolicy;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.claim.LaneSet;
@@ -33,8 +34,10 @@ import io.fedcat.model.request.RequestId;
 import io.fedcat.model.request.Submission;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.MovePolicy;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.TableName;
+import io.fedcat.model.table.TimeSpan;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -88,6 +91,8 @@ class JsonTest {
                 new AddLanes(TABLE, 1, "log", 2, LaneVector.zeros(3)),
                 new DetachSource(TABLE, 1, "old"),
                 new RelocateSource(TABLE, 1, "log", "kafka://b/events"),
+                new SetMovePolicy(TABLE, 1, "log", new MovePolicy("files", TimeSpan.ZERO, new TimeSpan(90_000))),
+                new SetMovePolicy(TABLE, 1, "log", null),
                 new DropTable(TABLE, 1));
 
         assertThat(Json.read(Json.write(commit), Commit.class)).isEqualTo(commit);

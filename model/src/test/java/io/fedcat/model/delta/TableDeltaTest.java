@@ -17,11 +17,13 @@ import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.MarkChain;
+import io.fedcat.model.table.MovePolicy;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
+import io.fedcat.model.table.TimeSpan;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -99,7 +101,16 @@ class TableDeltaTest {
                             some(random, id -> new Manifest("t" + id, id, id)))
                     : new LaneBounds(vector(random), vector(random), vector(random));
             sources.add(new Source(
-                    "s", kind, "/s", 0, mapping, bounds, kind == SourceKind.LOG ? marks(random) : MarkChain.NONE));
+                    "s",
+                    kind,
+                    "/s",
+                    0,
+                    mapping,
+                    bounds,
+                    kind == SourceKind.LOG ? marks(random) : MarkChain.NONE,
+                    random.nextInt(3) == 0
+                            ? new MovePolicy("files", TimeSpan.ZERO, new TimeSpan(random.nextInt(2)))
+                            : null));
         }
         return new Table(NAME, random.nextInt(3), random.nextInt(3), new Schema(random.nextInt(3), columns), sources);
     }

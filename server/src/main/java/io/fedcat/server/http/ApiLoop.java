@@ -7,6 +7,7 @@ import io.fedcat.model.Headers;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.RequestKind;
+import io.fedcat.server.query.Query;
 import io.fedcat.server.query.QueryPool;
 import io.fedcat.server.read.ReadQueue;
 import io.fedcat.server.security.RouteAccess;
@@ -144,7 +145,12 @@ final class ApiLoop extends VerticleBase {
             case CUT -> cuts::ofTables;
             case TABLE_CUT -> cuts::ofTable;
             case STREAM -> exchange -> CallStream.upgrade(exchange, endpoints);
-            case TABLES -> reads::tables;
+            case TABLES -> exchange -> reads.tables(exchange, Query.Kind.TABLES);
+            case TABLE_HEALTH -> exchange -> reads.tables(exchange, Query.Kind.HEALTH);
+            case TROUBLED_TABLES -> reads::troubledTables;
+            case REPORTS ->
+                new ReportEndpoint(context, services, new GrantCheck(services.machine(), reads), shared.requestMemory)
+                        ::accept;
             case CLAIMS -> reads::claims;
             case HISTORY -> reads::history;
             case RETENTION -> reads::retention;

@@ -49,10 +49,12 @@ final class Metrics {
     private final Map<RequestKind, Map<Integer, Counter>> requests = new EnumMap<>(RequestKind.class);
     private final ReplicatedCatalog machine;
     private final LagGauges lags;
+    private final HealthGauges health;
 
     Metrics(Services services, @Nullable Security security, ConnectionLimiter connectionLimiter) {
         machine = services.machine();
         lags = new LagGauges(services.watch().lags(), registry);
+        health = new HealthGauges(services.watch().health(), registry);
         ofTheCatalog();
         ofReplication(services);
         ofTheProcess(services.usage());
@@ -92,6 +94,7 @@ final class Metrics {
 
     String scrape() {
         lags.update(clock().clockMs());
+        health.update();
         return registry.scrape();
     }
 

@@ -171,14 +171,19 @@ final class ReadEndpoints {
         return Future.fromCompletionStage(result, loop).andThen(unused -> closed.removeListener(withdraw));
     }
 
-    void tables(HttpExchange exchange) {
+    void troubledTables(HttpExchange exchange) {
+        answer(exchange, Query.page(Query.Kind.TROUBLED_TABLES, null, null, limit(exchange)));
+    }
+
+    /** A page of the tables, or of their health. */
+    void tables(HttpExchange exchange, Query.Kind kind) {
         String namespace = exchange.parameters().get("namespace");
         if (namespace != null) {
             Limits.identifier("a namespace", namespace);
         }
         TableName after = tableAfter(exchange);
         int limit = limit(exchange);
-        answer(exchange, Query.tables(namespace, after, limit));
+        answer(exchange, Query.page(kind, namespace, after, limit));
     }
 
     void pins(HttpExchange exchange) {

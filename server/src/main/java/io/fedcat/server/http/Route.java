@@ -1,5 +1,6 @@
 package io.fedcat.server.http;
 
+import io.fedcat.model.report.PoolReport;
 import io.fedcat.model.request.RequestKind;
 import io.fedcat.model.stream.Frames;
 import io.fedcat.server.security.RouteAccess;
@@ -10,6 +11,9 @@ public enum Route {
     TABLE_CUT("GET", "/v1/tables/{table}/cut", RouteAccess.READ_TABLE),
     STREAM("GET", Frames.PATH, RouteAccess.ANY_GRANT),
     TABLES("GET", "/v1/tables", RouteAccess.ANY_GRANT),
+    TABLE_HEALTH("GET", "/v1/health", RouteAccess.ANY_GRANT),
+    TROUBLED_TABLES("GET", "/v1/health/troubled", RouteAccess.ANY_GRANT),
+    REPORTS("POST", PoolReport.PATH, RouteAccess.WRITE_SOMEWHERE),
     CLAIMS("GET", "/v1/tables/{table}/claims", RouteAccess.READ_TABLE),
     HISTORY("GET", "/v1/tables/{table}/history", RouteAccess.READ_TABLE),
     RETENTION("GET", "/v1/tables/{table}/retention", RouteAccess.READ_TABLE),

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,9 +43,16 @@ public final class HandOffLags {
 
     private volatile Map<SourceKind, HandOffBacklog> arrears = Map.of();
 
-    void watch(Supplier<Catalog> catalog) {
+    /** @param afterEach runs after each look, and shares its pacing */
+    void watch(Supplier<Catalog> catalog, Consumer<Catalog> afterEach) {
         keepLooking(
-                Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("fedcat-lags", true)), catalog, 0);
+                Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("fedcat-lags", true)),
+                () -> {
+                    Catalog now = catalog.get();
+                    look(now);
+                    afterEach.accept(now);
+                },
+                0);
     }
 
     List<Activity.Lag> of(long tableId, long nowMs) {
@@ -52,6 +60,12 @@ public final class HandOffLags {
                 .flatMap(seen -> seen.sources.stream())
                 .map(lag -> new Activity.Lag(lag.source(), lag.lagMs(nowMs)))
                 .toList();
+    }
+
+    /** The lag of a source's worst lane. */
+    long longestMs(long tableId, String source, long nowMs) {
+        SourceLag lag = find(tables.get(tableId), source);
+        return lag == null ? 0 : lag.longestMs(nowMs);
     }
 
     /** As of the last look, so that asking costs the same however many tables there are. */
@@ -86,11 +100,11 @@ public final class HandOffLags {
                 .collect(groupingBy(SourceLag::kind, collectingAndThen(toList(), HandOffBacklog::of)));
     }
 
-    private void keepLooking(ScheduledExecutorService thread, Supplier<Catalog> catalog, long lastWorkNanos) {
+    private void keepLooking(ScheduledExecutorService thread, Runnable look, long lastWorkNanos) {
         Runnable next = () -> {
             long began = System.nanoTime();
-            look(catalog.get());
-            keepLooking(thread, catalog, System.nanoTime() - began);
+            look.run();
+            keepLooking(thread, look, System.nanoTime() - began);
         };
         thread.schedule(
                 next, Math.min(MAX_REST_NANOS, Math.max(MIN_REST_NANOS, REST_PER_WORK * lastWorkNanos)), NANOSECONDS);

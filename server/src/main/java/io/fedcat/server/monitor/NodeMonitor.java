@@ -4,6 +4,7 @@ import io.fedcat.catalog.Catalog;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.cluster.NodeStatus;
 import io.fedcat.model.report.Activity;
+import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.server.peer.Peers;
 import io.fedcat.server.state.Refusals;
@@ -12,19 +13,20 @@ import java.util.List;
 import java.util.function.Supplier;
 
 /** All that this node notices, for the console and the metrics. */
-public record NodeMonitor(StatusCollector roll, HandOffLags lags, Refusals refusals) {
+public record NodeMonitor(StatusCollector roll, HandOffLags lags, HealthBoard health, Refusals refusals) {
     public static NodeMonitor start(
             NodeConfig config, Peers peers, Supplier<NodeStatus> ownStatus, ReplicatedCatalog machine) {
         HandOffLags lags = new HandOffLags();
+        HealthBoard health = new HealthBoard(lags);
         if (!config.replica()) {
-            lags.watch(machine::catalog);
+            lags.watch(machine::catalog, health::look);
         }
-        return new NodeMonitor(new StatusCollector(config, peers, ownStatus), lags, machine.refusals());
+        return new NodeMonitor(new StatusCollector(config, peers, ownStatus), lags, health, machine.refusals());
     }
 
     public Activity activity(Catalog catalog, TableName name) {
-        long tableId = catalog.cut(List.of(name)).table().id();
+        Table table = catalog.cut(List.of(name)).table();
         long nowMs = catalog.clock().clockMs();
-        return new Activity(nowMs, lags.of(tableId, nowMs), refusals.of(name));
+        return new Activity(nowMs, lags.of(table.id(), nowMs), refusals.of(name), health.judge(catalog, table));
     }
 }

@@ -23,6 +23,11 @@ public record LocalQueries(String cluster, ReadBarrier barrier, NodeMonitor moni
         Catalog catalog = barrier.fresh().catalog();
         return switch (query.kind()) {
             case TABLES -> json(catalog.tables(query.name(), query.pageAfter(), query.limit(), asker));
+            case HEALTH ->
+                json(monitor.health()
+                        .of(catalog, catalog.tables(query.name(), query.pageAfter(), query.limit(), asker)));
+            case TROUBLED_TABLES ->
+                json(monitor.health().troubled(catalog, table -> asker.has(Privilege.READ, table), query.limit()));
             case PINS -> json(visibleTo(asker, catalog.pins()));
             case RESTORES -> json(catalog.restores(query.pageAfter(), query.limit()));
             case CLAIMS -> json(catalog.claims(query.table()));

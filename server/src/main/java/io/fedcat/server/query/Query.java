@@ -28,7 +28,9 @@ public record Query(
         CHANGES,
         CUT_AT_PIN,
         FLAT_CUT_AT_PIN,
-        BACKUP
+        BACKUP,
+        HEALTH,
+        TROUBLED_TABLES
     }
 
     /** A query with no parameter but these tables. */
@@ -36,8 +38,8 @@ public record Query(
         return new Query(kind, List.of(tables), null, 0, 0);
     }
 
-    public static Query tables(@Nullable String namespace, @Nullable TableName after, int limit) {
-        return new Query(Kind.TABLES, Stream.ofNullable(after).toList(), namespace, 0, limit);
+    public static Query page(Kind kind, @Nullable String namespace, @Nullable TableName after, int limit) {
+        return new Query(kind, Stream.ofNullable(after).toList(), namespace, 0, limit);
     }
 
     public static Query restores(@Nullable TableName after, int limit) {

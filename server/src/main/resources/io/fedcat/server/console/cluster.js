@@ -1,9 +1,11 @@
 // The first page: the nodes, the tables, and the pins.
 import {get, getIfAllowed} from './api.js';
 import {html} from './dom.js';
+import {healthGrid, troublePanel} from './health.js';
 import {badge, code, count, duration, figure, grid, note, number, panel, who} from './parts.js';
 
 const TABLES_PER_PAGE = 50;
+const TROUBLED_SHOWN = 10;
 const SERVING_ROLES = ['leader', 'follower', 'replica'];
 
 const isServing = node => SERVING_ROLES.includes(node.status?.role);
@@ -13,12 +15,14 @@ export function clusterPage(address) {
   return {
     title: 'Cluster',
     async load(before) {
-      const [clock, tables, pins] = await Promise.all([
-        get('clock'), getIfAllowed(`tables?limit=${TABLES_PER_PAGE}&${query}`), getIfAllowed('pins')]);
-      return {clock, tables, pins, rate: before && commitsPerSecond(before.clock, clock)};
+      const [clock, tables, troubled, pins] = await Promise.all([
+        get('clock'), getIfAllowed(`health?limit=${TABLES_PER_PAGE}&${query}`),
+        getIfAllowed(`health/troubled?limit=${TROUBLED_SHOWN}`), getIfAllowed('pins')]);
+      return {clock, tables, troubled, pins, rate: before && commitsPerSecond(before.clock, clock)};
     },
     view: (data, nodes) => [
       html('div.title', {}, html('h1', {}, 'Cluster'), data && figures(data)),
+      html('div', {}, data?.troubled?.tables.length > 0 && troublePanel(data.troubled)),
       html('div', {}, nodes && nodesPanel(nodes)),
       data && [tablesPanel(data.tables, query), data.pins && pinsPanel(data.pins, data.clock.version)],
     ],
@@ -63,11 +67,8 @@ function tablesPanel(list, query) {
     html('input', {name: 'namespace', value: namespace, placeholder: 'Namespace', 'aria-label': 'Namespace', pattern: '[A-Za-z_]\\w*'}),
     html('button', {}, 'Show'));
   if (!list) return panel('Tables', find, note('Your credential may not list these. Name a namespace that it may.'));
-  const row = table => [
-    html('a', {href: `#${new URLSearchParams({table: table.name})}`}, table.name),
-    number(table.columns), number(table.sources), number(table.changed_at)];
   return panel('Tables', find,
-    grid(['Table', 'Columns#', 'Sources#', 'Changed at version#'], list.tables.map(row), 'No tables. "fedcat table create" makes one.'),
+    healthGrid(list.tables, 'No tables. "fedcat table create" makes one.'),
     list.more && note(html('a', {href: `#${new URLSearchParams({namespace, after: list.tables.at(-1).name})}`}, 'Next page')));
 }
 

@@ -7,36 +7,41 @@ const KINDS = {log: 'append log', rows: 'row store', files: 'file store'};
 /** More lanes than this share columns, each of which shows the largest of its lanes. */
 const MOST_COLUMNS = 512;
 
-/** Twice the time between a mover's usual turns. A row store keeps its rows for long by design. */
+/** Without a move policy: twice the time between a mover's usual turns. A row store keeps its rows for long by design. */
 const LATE_LOG_MS = 60_000;
 
 const HELD = {y: 0, height: 64};
 const LEFT = {y: 66, height: 22};
 const CLAIMS = {y: 94, height: 20};
 
+const UNIT_MS = {ms: 1, s: 1000, m: 60_000, h: 3_600_000, d: 86_400_000};
+
+const spanMs = text => parseInt(text) * UNIT_MS[text.replace(/\d+/, '')];
 const sum = values => values.reduce((total, value) => total + Number(value), 0);
 const largest = values => values.reduce((most, value) => Math.max(most, value), 0);
 const percent = share => `${100 * share}%`;
 
-/** `across` is where the pointer is, from 0 to 1, or null if it is elsewhere. */
-export function sourcePanel(source, claims, lagMs, across) {
+/** `rows` is absent unless a pool has counted them. `across` is where the pointer is, from 0 to 1, or null if it is elsewhere. */
+export function sourcePanel(source, rows, claims, lagMs, across) {
   const [figures, picture] = source.kind === 'files' ? files(source.bounds) : lanes(source, claims, lagMs, across);
   return html(`section.panel.source.${source.kind}`, {'aria-label': `Source ${source.name}`},
     html('div', {},
       html('h2', {}, source.name, ' ', badge('kind', KINDS[source.kind])),
-      html('div.figures', {}, figures),
+      html('div.figures', {}, rows != null && figure('rows', number(rows)), figures),
+      source.move && note(`Rows move to ${source.move.to} after ${source.move.leave}, every ${source.move.every}.`),
       html('p.note.location', {title: source.location}, source.location)),
     html('div', {}, picture));
 }
 
-function lanes({name, kind, bounds: {start, end, revision}}, claims, lagMs, across) {
+function lanes({name, kind, move, bounds: {start, end, revision}}, claims, lagMs, across) {
   const held = end.map((position, lane) => position - start[lane]);
-  const late = held.map((positions, lane) => (kind === 'log' && lagMs[lane] > LATE_LOG_MS ? positions : 0));
+  const lateMs = move ? spanMs(move.leave) + 2 * spanMs(move.every) : kind === 'log' ? LATE_LOG_MS : Infinity;
+  const late = held.map((positions, lane) => (lagMs[lane] > lateMs ? positions : 0));
   const lane = across == null ? null : Math.max(0, Math.min(held.length - 1, Math.floor(across * held.length)));
   const moving = claims.filter(claim => claim.kind === 'move');
   const caption = lane == null
     ? [html('i.held', {}), `held here, up to ${number(largest(held))} a lane`, html('i.left', {}), 'handed off',
-      largest(late) > 0 && [html('i.late', {}), 'not moved for a minute'], html('i.claim', {}), 'claimed by a mover',
+      largest(late) > 0 && [html('i.late', {}), 'not moved in time'], html('i.claim', {}), 'claimed by a mover',
       html('span', {}, 'square-root scale')]
     : [html('b', {}, `Lane ${lane}`), ` holds [${number(start[lane])}, ${number(end[lane])})`,
       kind === 'rows' && ` at revision ${number(revision[lane])}`, ` · lag ${duration(lagMs[lane] ?? 0)}`,

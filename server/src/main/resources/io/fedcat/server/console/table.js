@@ -2,6 +2,7 @@
 import {get, getIfAllowed} from './api.js';
 import {pinsPanel} from './cluster.js';
 import {html} from './dom.js';
+import {tableHealthPanel} from './health.js';
 import {badge, code, count, duration, figure, grid, number, panel, who} from './parts.js';
 import {columnsPanel, schemaHistoryPanel} from './schema.js';
 import {sourcePanel} from './sources.js';
@@ -36,8 +37,10 @@ const figures = ({cut}) =>
 function panels({cut, claims, activity, history, pins, schemas}, pointer) {
   const nowMs = activity.clock_ms;
   return [
+    tableHealthPanel(activity.health),
     cut.sources.map(source => sourcePanel(
       source,
+      activity.health.sources.find(each => each.name === source.name)?.rows,
       claims.filter(claim => claim.source === source.name),
       activity.lags.find(lag => lag.source === source.name)?.lag_ms ?? [],
       pointer?.source === source.name ? pointer.across : null)),

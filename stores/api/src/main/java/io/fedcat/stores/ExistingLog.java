@@ -29,6 +29,7 @@ public record ExistingLog(String identity, LaneVector start, List<String> warnin
                         null,
                         source.fieldOffset(),
                         source.mapping(),
-                        identity);
+                        identity,
+                        source.move());
     }
 }

@@ -48,6 +48,9 @@ public interface FileStore extends Store {
      */
     Stream<DataFile> plan(FileBounds bounds, Projection columns, Projection read, Predicate<ColumnRanges> mayMatch);
 
+    /** How many rows a snapshot has. It reads the list of manifests, and no data file. */
+    long count(Snapshot snapshot);
+
     /** Checks one file, and streams its rows. */
     RowReader read(DataFile file, Projection columns);
 

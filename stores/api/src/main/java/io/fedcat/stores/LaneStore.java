@@ -23,6 +23,11 @@ public interface LaneStore extends Store {
      */
     long positionAt(LaneRange range, Instant time);
 
+    /** How many rows a range has. It reads no row, so a store that cannot tell otherwise counts positions. */
+    default long count(LaneRange range) {
+        return range.length();
+    }
+
     /**
      * The latest time at which a row can have arrived, allowing for clocks that differ. A row with a later timestamp
      * must count as old in {@link #positionAt}, or it would stop its lane until that time comes.

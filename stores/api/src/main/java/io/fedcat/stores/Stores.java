@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.ServiceLoader;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 
 /**
  * Opens the stores behind sources, through the providers on the class path, and keeps each open until it is closed
@@ -23,14 +24,33 @@ public final class Stores implements AutoCloseable {
     private final Map<Tenancy, TableCache> caches = new ConcurrentHashMap<>();
     private final StoreSettings settings;
     private final OwnLocations ownLocations;
+    private final boolean sharesThreads;
 
     public Stores() {
         this(StoreSettings.ofThisProcess());
     }
 
     public Stores(StoreSettings settings) {
+        this(settings, true);
+    }
+
+    private Stores(StoreSettings settings, boolean sharesThreads) {
+        this.sharesThreads = sharesThreads;
         this.settings = settings;
         this.ownLocations = new OwnLocations(location -> find(FileStore.Provider.class, location), settings);
+    }
+
+    /**
+     * Stores whose cache is written on the calling thread, and not on threads that the whole process shares. The caller can then
+     * account for the work, and a store that hangs holds up no other table.
+     */
+    public static Stores onCallingThreads(StoreSettings settings) {
+        return new Stores(settings, false);
+    }
+
+    /** Where to run work that could go to a shared executor. */
+    public Executor executor(Executor shared) {
+        return sharesThreads ? shared : Runnable::run;
     }
 
     public OwnLocations ownLocations() {
@@ -95,6 +115,12 @@ public final class Stores implements AutoCloseable {
                 .inspect(location, StoreSettings.ofThisProcess());
     }
 
+    /** See {@link StoreProvider#probe}. */
+    public static void probe(SourceKind kind, String address) {
+        Location location = new Location(address);
+        provider(kind, location).probe(location, StoreSettings.ofThisProcess());
+    }
+
     private <S extends Store> S open(Table table, Source source, Class<S> expected) {
         Store store = open(table, source);
         if (!expected.isInstance(store)) {
@@ -105,12 +131,15 @@ public final class Stores implements AutoCloseable {
     }
 
     private Store open(Tenancy tenancy) {
-        Class<? extends StoreProvider<?>> type = switch (tenancy.kind()) {
-            case LOG -> LogStore.Provider.class;
-            case ROWS -> RowStore.Provider.class;
-            case FILES -> FileStore.Provider.class;
+        return provider(tenancy.kind(), tenancy.location()).open(tenancy, settings);
+    }
+
+    private static StoreProvider<?> provider(SourceKind kind, Location location) {
+        return switch (kind) {
+            case LOG -> provider(LogStore.Provider.class, kind, location);
+            case ROWS -> provider(RowStore.Provider.class, kind, location);
+            case FILES -> provider(FileStore.Provider.class, kind, location);
         };
-        return provider(type, tenancy.kind(), tenancy.location()).open(tenancy, settings);
     }
 
     private static <P extends StoreProvider<?>> P provider(Class<P> type, SourceKind kind, Location location) {

@@ -38,6 +38,7 @@ public final class Collector extends Worker {
     /** By source, so that each reason is reported once and not in every round. */
     private final Map<String, List<String>> lastWithheld = new HashMap<>();
 
+    private volatile boolean finished;
     private @Nullable Tenancy cacheHome;
     private @Nullable CacheCollector cache;
 
@@ -72,7 +73,13 @@ public final class Collector extends Worker {
                 vacated.add(source);
             }
         }
+        finished = found.isEmpty() && retention.stores().isEmpty() && vacated.containsAll(retention.departed());
         return false;
+    }
+
+    /** Whether the table has been dropped, and all that it left behind has been freed. */
+    public boolean hasFinished() {
+        return finished;
     }
 
     private void collectCache(Table table, Source home) {

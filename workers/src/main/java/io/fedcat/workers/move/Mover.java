@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Hands rows off along a route. No mover owns lanes: in each round it claims one block that is due and that nobody is
@@ -38,6 +39,7 @@ public final class Mover extends Worker {
     private final TableClient catalog;
     private final Route route;
     private final Schedule schedule;
+    private Optional<String> stopped = Optional.empty();
     private long nextCheckNanos = System.nanoTime();
 
     public Mover(WorkerContext context, Route route) {
@@ -46,16 +48,27 @@ public final class Mover extends Worker {
 
     /** @param clock tells the rows' ages. It decides only when they move, so a wrong one can lose or double none. */
     public Mover(WorkerContext context, Route route, InstantSource clock) {
+        this(context, route, clock, route.every());
+    }
+
+    private Mover(WorkerContext context, Route route, InstantSource clock, Duration firstInterval) {
         super(context, pauseFor(route));
         this.catalog = new TableClient(context);
         this.route = route;
-        this.schedule = new Schedule(route, context.stores(), clock);
+        this.schedule = new Schedule(route, context.stores(), clock, firstInterval);
+    }
+
+    /** A mover whose first interval has a random length. Tables that begin together then do not fall due together ever after. */
+    public static Mover staggered(WorkerContext context, Route route) {
+        long firstMs = ThreadLocalRandom.current().nextLong(route.every().toMillis() + 1);
+        return new Mover(context, route, InstantSource.system(), Duration.ofMillis(firstMs));
     }
 
     @Override
     public boolean round() {
         Table table = catalog.table();
         Target target = Target.of(context, table, route);
+        stopped = schedule.whyStopped(table);
         Optional<LaneSet> block = freeAndDue(table);
         if (block.isEmpty()) {
             checkIdleLog(table);
@@ -73,6 +86,12 @@ public final class Mover extends Worker {
                 Patience.giveWay();
             }
         }
+    }
+
+    @Override
+    public Optional<String> obstacle() {
+        return stopped.map(
+                why -> "a lane has stopped: " + why + ". Widen, remap or drop the column, or discard the record");
     }
 
     /**
@@ -93,11 +112,19 @@ public final class Mover extends Worker {
     }
 
     private Optional<LaneSet> freeAndDue(Table table) {
+        List<LaneSet> blocks = schedule.blocks(table);
+        // Most rounds find nothing due, and then need not ask the catalog for the claims.
+        List<LaneSet> fromFirstDue = blocks.stream()
+                .dropWhile(block -> !schedule.isDue(table, block))
+                .toList();
+        if (fromFirstDue.isEmpty()) {
+            return Optional.empty();
+        }
         LaneSet held = new LaneSet(catalog.claims(route.from(), ClaimKind.MOVE).stream()
                 .map(Claim::lanes)
                 .flatMap(lanes -> lanes.runs().stream())
                 .toList());
-        return schedule.blocks(table).stream()
+        return fromFirstDue.stream()
                 .filter(block -> block.stream().noneMatch(held::contains) && schedule.isDue(table, block))
                 .findFirst();
     }
@@ -109,6 +136,7 @@ public final class Mover extends Worker {
         if (!schedule.isDue(table, turn.lanes())) {
             return Optional.empty();
         }
+        schedule.noteHandOff(turn.lanes());
         if (leavesRowStore(table)) {
             return sealAndHandOff(turn, schedule.ranges(table, turn.lanes(), MAX_SEALED), target);
         }
@@ -135,7 +163,7 @@ public final class Mover extends Worker {
         Source source = table.source(route.from());
         LaneStore store = context.stores().lanes(table, source);
         return target.receive(turn, new Copy(turn, table, source, store, ranges, misfit -> {
-            schedule.stop(table, misfit.lane(), misfit.position());
+            schedule.stop(table, misfit);
             turn.report(Step.LANE_STOPPED, 0, String.valueOf(misfit.getMessage()), misfit);
         }));
     }

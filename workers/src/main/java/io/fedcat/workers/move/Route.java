@@ -1,8 +1,7 @@
 package io.fedcat.workers.move;
 
 import io.fedcat.model.Limits;
-import io.fedcat.model.error.ErrorCode;
-import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.MovePolicy;
 import io.fedcat.model.table.Table;
 import java.time.Duration;
 
@@ -45,16 +44,7 @@ public record Route(String from, String to, Duration leave, Duration every, int 
 
     /** Checks that the table has both sources, and that rows can go from the one to the other. */
     public void requireIn(Table table) {
-        SourceKind leaving = table.source(from).kind();
-        SourceKind entering = table.source(to).kind();
-        if (leaving == entering || leaving == SourceKind.FILES || entering == SourceKind.LOG) {
-            throw ErrorCode.WRONG_SOURCE_KIND.exception(
-                    "expected a move from log to files, rows to files or log to rows; found %s to %s",
-                    leaving, entering);
-        }
-        if (entering == SourceKind.FILES) {
-            table.source(to).writableFiles();
-        }
+        MovePolicy.requireRoute(table, table.source(from), to);
     }
 
     int blockSize(int lanes) {

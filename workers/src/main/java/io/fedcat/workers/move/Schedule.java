@@ -7,13 +7,18 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.LaneStore;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.error.MisfitException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -28,8 +33,15 @@ final class Schedule {
     private final Stores stores;
     private final InstantSource clock;
     private final Map<Integer, Stop> stops = new HashMap<>();
+    private final Map<Integer, String> reasons = new HashMap<>();
 
-    Schedule(Route route, Stores stores, InstantSource clock) {
+    /** Replaces the route's interval for each block that is not in {@link #handedOff}. */
+    private final Duration firstInterval;
+
+    private final Set<LaneSet> handedOff = new HashSet<>();
+
+    Schedule(Route route, Stores stores, InstantSource clock, Duration firstInterval) {
+        this.firstInterval = firstInterval;
         this.clock = clock;
         this.route = route;
         this.stores = stores;
@@ -49,7 +61,8 @@ final class Schedule {
     }
 
     boolean isDue(Table table, LaneSet block) {
-        return before(table, block, clock.instant().minus(route.leave()).minus(route.every()))
+        Duration interval = handedOff.contains(block) ? route.every() : firstInterval;
+        return before(table, block, clock.instant().minus(route.leave()).minus(interval))
                 .findAny()
                 .isPresent();
     }
@@ -69,8 +82,22 @@ final class Schedule {
                 .toList();
     }
 
-    void stop(Table table, int lane, long position) {
-        stops.put(lane, new Stop(position, table.schema().id()));
+    void noteHandOff(LaneSet block) {
+        handedOff.add(block);
+    }
+
+    void stop(Table table, MisfitException misfit) {
+        stops.put(misfit.lane(), new Stop(misfit.position(), table.schema().id()));
+        reasons.put(misfit.lane(), String.valueOf(misfit.getMessage()));
+    }
+
+    /** Why a lane of this table is stopped, if any is. */
+    Optional<String> whyStopped(Table table) {
+        Source source = table.source(route.from());
+        return stops.keySet().stream()
+                .filter(lane -> lane < source.lanes().count() && isStopped(table, LaneRange.shownBy(source, lane)))
+                .findFirst()
+                .map(reasons::get);
     }
 
     private Stream<LaneRange> before(Table table, LaneSet block, Instant time) {

@@ -74,7 +74,7 @@ final class Rendering {
         Set<String> damaged = ConcurrentHashMap.newKeySet();
         List<CompletableFuture<Optional<Written>>> started = jobs.stream()
                 .limit(maxJobs)
-                .map(job -> CompletableFuture.supplyAsync(() -> write(source, job, damaged), WRITERS))
+                .map(job -> CompletableFuture.supplyAsync(() -> write(source, job, damaged), stores.executor(WRITERS)))
                 .toList();
         // Every job ends first, so that a failure of one neither leaves others running nor loses their files.
         CompletableFuture.allOf(started.toArray(CompletableFuture<?>[]::new))
@@ -150,7 +150,7 @@ final class Rendering {
                 .filter(range -> range.length() <= MAX_READ_AHEAD_POSITIONS)
                 .forEach(range -> ahead.put(
                         range,
-                        CompletableFuture.supplyAsync(() -> read.apply(range).toList(), READERS)));
+                        CompletableFuture.supplyAsync(() -> read.apply(range).toList(), stores.executor(READERS))));
         return range -> {
             CompletableFuture<List<Row>> rows = ahead.remove(range);
             return rows == null ? read.apply(range) : RowReader.of(await(rows));

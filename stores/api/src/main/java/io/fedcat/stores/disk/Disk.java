@@ -25,12 +25,9 @@ public final class Disk {
      * The directory need not exist yet.
      */
     public static void requireLocal(Path directory) {
-        Path existing = directory;
-        while (!Files.exists(existing) && existing.getParent() != null) {
-            existing = existing.getParent();
-        }
         try {
-            requireLocal(directory, Files.getFileStore(existing).type());
+            requireLocal(
+                    directory, Files.getFileStore(nearestExisting(directory)).type());
         } catch (IOException noMountPoint) {
             // Some containers hide their mounts. That is no evidence of a network.
         }
@@ -102,5 +99,22 @@ public final class Disk {
     public static long delete(Path file) throws IOException {
         long bytes = size(file);
         return Files.deleteIfExists(file) ? bytes : 0;
+    }
+
+    /** Checks that a path is a directory that this process may write to, or that it could be created as one. */
+    public static void requireWritable(Path directory) {
+        Path existing = nearestExisting(directory);
+        if (!Files.isDirectory(existing) || !Files.isWritable(existing)) {
+            throw new StoreException("expected a directory that can be written to at %s; found that %s is %s"
+                    .formatted(directory, existing, Files.isDirectory(existing) ? "read-only" : "not a directory"));
+        }
+    }
+
+    private static Path nearestExisting(Path path) {
+        Path existing = path;
+        while (!Files.exists(existing) && existing.getParent() != null) {
+            existing = existing.getParent();
+        }
+        return existing;
     }
 }

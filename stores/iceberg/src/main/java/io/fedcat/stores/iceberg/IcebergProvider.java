@@ -6,6 +6,7 @@ import io.fedcat.stores.Location;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.attach.ExistingTable;
+import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.error.StoreException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -31,6 +32,25 @@ public final class IcebergProvider implements FileStore.Provider {
     @Override
     public FileStore open(Tenancy tenancy, StoreSettings settings) {
         return new IcebergStore(tenancy, fileIo(tenancy.location(), settings));
+    }
+
+    @Override
+    public void probe(Location location, StoreSettings settings) {
+        if (location.isLocal()) {
+            Disk.requireWritable(location.path());
+            return;
+        }
+        try (SupportsPrefixOperations io = fileIo(location, settings)) {
+            // The listing is lazy, and only its first page is fetched.
+            boolean unused = io.listPrefix(Layout.rootOf(location) + "/fedcat/")
+                    .iterator()
+                    .hasNext();
+        } catch (StoreException e) {
+            throw e;
+        } catch (RuntimeException e) {
+            // Each FileIO has exceptions of its own.
+            throw new StoreException("could not list " + location, e);
+        }
     }
 
     @Override

@@ -92,6 +92,13 @@ final class IcebergStore implements FileStore {
     }
 
     @Override
+    public long count(Snapshot snapshot) {
+        List<Listing> listings =
+                snapshot.wasAttached() ? attached(snapshot) : load(snapshot).listings();
+        return listings.stream().mapToLong(Listing::countRows).sum();
+    }
+
+    @Override
     public RowReader read(io.fedcat.stores.DataFile file, Projection columns) {
         requireLength(file);
         return new ParquetReader(io, file, columns);

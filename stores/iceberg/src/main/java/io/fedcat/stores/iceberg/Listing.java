@@ -78,6 +78,15 @@ record Listing(FileIO io, ManifestFile manifest, Map<Integer, PartitionSpec> spe
         return read(WITHOUT_RANGES, keep);
     }
 
+    /** The rows of its files. It reads the manifest only if the manifest list has no count. */
+    long countRows() {
+        return isCounted()
+                ? rows()
+                : bareFiles(DataFile::recordCount).stream()
+                        .mapToLong(Long::longValue)
+                        .sum();
+    }
+
     /** The schema that it was written under, which says what types its ranges have. */
     Schema schema() {
         try (InputStream in = io.newInputFile(manifest).newStream();

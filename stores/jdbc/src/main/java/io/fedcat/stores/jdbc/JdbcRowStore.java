@@ -130,6 +130,11 @@ final class JdbcRowStore implements RowStore {
     }
 
     @Override
+    public long count(LaneRange range) {
+        return range.length() <= 0 ? 0 : read(range, versions -> versions.count(range));
+    }
+
+    @Override
     public long positionAt(LaneRange range, Instant time) {
         if (range.length() <= 0) {
             return range.to();

@@ -19,4 +19,9 @@ public final class PostgresProvider implements RowStore.Provider {
         return new JdbcRowStore(
                 tenancy, new PostgresDialect(), setUp -> new PostgresDatabase(tenancy, settings, setUp));
     }
+
+    @Override
+    public void probe(Location location, StoreSettings settings) {
+        PostgresDatabase.probe(location, settings);
+    }
 }

@@ -22,4 +22,10 @@ public final class SqliteProvider implements RowStore.Provider {
         Disk.requireLocal(home);
         return new JdbcRowStore(tenancy, new SqliteDialect(), setUp -> new SqliteDatabase(home, setUp));
     }
+
+    @Override
+    public void probe(Location location, StoreSettings settings) {
+        Disk.requireLocal(location.path());
+        Disk.requireWritable(location.path());
+    }
 }

@@ -46,6 +46,8 @@ final class Versions {
                     fedcat_value_checksums BYTEA, fedcat_checksum BIGINT,
                     PRIMARY KEY (fedcat_position, fedcat_since)) %s""".formatted(sql.dialect().orderedTableOptions()));
         sql.execute("CREATE INDEX superseded ON versions (fedcat_until) WHERE fedcat_until IS NOT NULL");
+        sql.execute(
+                "CREATE INDEX deleted ON versions (fedcat_origin_source, fedcat_position) WHERE fedcat_origin_source IS NULL");
         sql.execute("CREATE TABLE arrivals (end_position BIGINT PRIMARY KEY, first_position BIGINT, time_ms BIGINT)");
     }
 
@@ -109,6 +111,21 @@ final class Versions {
                 .distinct()
                 .sorted()
                 .toList();
+    }
+
+    /** The rows of a range. Only the deleted rows are counted, through their index. */
+    long count(LaneRange range) throws SQLException {
+        state.requireRange(range);
+        String deleted = "SELECT count(*) FROM versions WHERE fedcat_origin_source IS NULL AND " + VISIBLE;
+        return range.length()
+                - sql.query(
+                                row -> row.getLong(1),
+                                deleted,
+                                range.from(),
+                                range.to(),
+                                range.revision(),
+                                range.revision())
+                        .get(0);
     }
 
     long positionAt(LaneRange range, long timeMs) throws SQLException {

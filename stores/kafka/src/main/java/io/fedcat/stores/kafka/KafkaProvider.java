@@ -40,4 +40,9 @@ public final class KafkaProvider implements LogStore.Provider {
                     TopicPolicy.of(topic).warnings(trims)));
         }
     }
+
+    @Override
+    public void probe(Location location, StoreSettings settings) {
+        inspect(location, settings);
+    }
 }

@@ -20,4 +20,10 @@ public final class LocalLogProvider implements LogStore.Provider {
         Disk.requireLocal(tenancy.location().path());
         return new LocalLog(tenancy, SEGMENT_BYTES);
     }
+
+    @Override
+    public void probe(Location location, StoreSettings settings) {
+        Disk.requireLocal(location.path());
+        Disk.requireWritable(location.path());
+    }
 }

@@ -55,7 +55,7 @@ public final class ParquetWriter {
         List<DataFile> files = new ArrayList<>();
         for (Row first = rows.next(); first != null; first = rows.next()) {
             try (LocalCopies local = new LocalCopies(io);
-                    DuckDBConnection database = Sql.connect()) {
+                    DuckDBConnection database = Sql.connectShared()) {
                 long count = buffer(database, first, rows, BUFFER_BYTES);
                 files.add(save(database, local, "FROM buffer", count));
             } catch (SQLException | IOException e) {
@@ -69,7 +69,7 @@ public final class ParquetWriter {
     public DataFile merge(List<DataFile> files) {
         long count = files.stream().mapToLong(DataFile::recordCount).sum();
         try (LocalCopies local = new LocalCopies(io);
-                DuckDBConnection database = Sql.connect()) {
+                DuckDBConnection database = Sql.connectShared()) {
             // They are checked first. Otherwise damage would get a good checksum, and the files that show it would be
             // collected.
             List<String> paths = files.stream()

@@ -36,7 +36,7 @@ final class Sql {
         return readers.duplicate();
     }
 
-    /** For small files that a caller is waiting for, which take less time to write than a database takes to start. */
+    /** For writing files. Writers share a database, since starting one takes several times as long as writing a small file. */
     static synchronized DuckDBConnection connectShared() throws SQLException {
         if (writers == null) {
             writers = connect(false);

@@ -2,9 +2,11 @@ package io.fedcat.stores.jdbc.postgres;
 
 import io.fedcat.model.Limits;
 import io.fedcat.stores.Address;
+import io.fedcat.stores.Location;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.jdbc.sql.Database;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 
 /** A PostgreSQL database with a schema for each lane: {@code fedcat_<catalog id>_<table id>_<source>_<lane>}. It touches no other. */
@@ -29,14 +32,28 @@ public final class PostgresDatabase implements Database {
     private final WriteChecks checks;
     private final String prefix;
     private final Update setUp;
+    private final AtomicBoolean closed = new AtomicBoolean();
 
     /** @param setUp creates a lane's tables */
     public PostgresDatabase(Tenancy tenancy, StoreSettings settings, Update setUp) {
         Map<String, String> driverSettings = new HashMap<>(settings.at(tenancy.location()));
         this.checks = new WriteChecks(Boolean.parseBoolean(driverSettings.remove(WriteChecks.DURABLE_WITHOUT_FSYNC)));
-        this.sessions = new Sessions(Address.of(tenancy.location(), Set.of()), driverSettings);
+        this.sessions = Sessions.open(Address.of(tenancy.location(), Set.of()), driverSettings);
         this.prefix = schemaPrefix(tenancy);
         this.setUp = setUp;
+    }
+
+    /** Connects once, without the retries of a store that is in use. */
+    public static void probe(Location location, StoreSettings settings) {
+        Map<String, String> driverSettings = new HashMap<>(settings.at(location));
+        driverSettings.remove(WriteChecks.DURABLE_WITHOUT_FSYNC);
+        Address address = Address.of(location, Set.of());
+        try (Connection connection = Sessions.driver(address, driverSettings).getConnection()) {
+            number(connection, "SELECT 1");
+        } catch (SQLException e) {
+            throw new StoreException(
+                    "could not use the database %s at %s".formatted(address.name(), address.hosts()), e);
+        }
     }
 
     @Override
@@ -103,7 +120,9 @@ public final class PostgresDatabase implements Database {
 
     @Override
     public void close() {
-        sessions.close();
+        if (closed.compareAndSet(false, true)) {
+            sessions.close();
+        }
     }
 
     private List<String> schemas(Connection connection) throws SQLException {

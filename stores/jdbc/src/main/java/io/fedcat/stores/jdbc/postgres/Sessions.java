@@ -11,6 +11,8 @@ import java.sql.SQLException;
 import java.sql.SQLTransientConnectionException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
@@ -28,7 +30,7 @@ import org.postgresql.jdbc.PreferQueryMode;
 final class Sessions implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofMinutes(1);
     private static final Duration PAUSE = Duration.ofMillis(100);
-    private static final int MAX_CONNECTIONS = 8;
+    private static final int MAX_CONNECTIONS = 16;
 
     private static final String LOCK_TIMEOUT = "55P03";
     /** A lost connection, a deadlock, too many connections, a lock's timeout, and a session or server that was stopped. */
@@ -50,11 +52,29 @@ final class Sessions implements AutoCloseable {
             WHERE datname = current_database() AND application_name = ?
                 AND wait_event_type = 'Client' AND state_change < clock_timestamp() - interval '1s'""";
 
+    /** By address and settings. */
+    private static final Map<List<?>, Sessions> OPEN = new HashMap<>();
+
     private final Address address;
     private final HikariDataSource pool;
+    private int users;
 
-    /** @param settings the JDBC driver's properties */
-    Sessions(Address address, Map<String, String> settings) {
+    /**
+     * The sessions of a database, which the caller must close once. All sources of a process share them, because a pool for
+     * each of a thousand tables would exceed the server's limit on connections.
+     *
+     * @param settings the JDBC driver's properties
+     */
+    static Sessions open(Address address, Map<String, String> settings) {
+        synchronized (OPEN) {
+            Sessions sessions = OPEN.computeIfAbsent(
+                    List.of(address, Map.copyOf(settings)), key -> new Sessions(address, settings));
+            sessions.users++;
+            return sessions;
+        }
+    }
+
+    private Sessions(Address address, Map<String, String> settings) {
         this.address = address;
         HikariConfig config = new HikariConfig();
         config.setDataSource(driver(address, settings));
@@ -102,6 +122,12 @@ final class Sessions implements AutoCloseable {
 
     @Override
     public void close() {
+        synchronized (OPEN) {
+            if (--users > 0) {
+                return;
+            }
+            OPEN.values().remove(this);
+        }
         pool.close();
     }
 
@@ -119,7 +145,7 @@ final class Sessions implements AutoCloseable {
         connection.commit();
     }
 
-    private static PGSimpleDataSource driver(Address address, Map<String, String> settings) {
+    static PGSimpleDataSource driver(Address address, Map<String, String> settings) {
         PGSimpleDataSource driver = new PGSimpleDataSource();
         driver.setUrl("jdbc:postgresql://" + address.hosts() + "/" + address.name());
         driver.setApplicationName("fedcat");

@@ -1,0 +1,97 @@
+package io.fedcat.cli.cluster;
+
+import io.fedcat.local.LocalCluster;
+import io.fedcat.local.LocalService;
+import io.fedcat.local.net.Port;
+import io.fedcat.local.security.Keyring;
+import io.fedcat.model.cluster.SecurityConfig;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** The processes that {@code fedcat up} runs beside a local cluster. Each is another {@code fedcat} command. */
+enum Service {
+    WORKERS("workers", "-XX:+ExitOnOutOfMemoryError"),
+    ICEBERG_REST("iceberg-rest", "-XX:+ExitOnOutOfMemoryError"),
+    SQL_SERVER("sql-server", "--add-opens=java.base/java.nio=ALL-UNNAMED");
+
+    private static final List<String> JVM_FLAGS = List.of(
+            "-Xmx2g",
+            "-Dfedcat.log=INFO",
+            "--enable-native-access=ALL-UNNAMED",
+            "-Dsun.misc.unsafe.memory.access=allow");
+
+    private final String command;
+    private final String jvmFlag;
+
+    Service(String command, String jvmFlag) {
+        this.command = command;
+        this.jvmFlag = jvmFlag;
+    }
+
+    String command() {
+        return command;
+    }
+
+    LocalService in(LocalCluster cluster) {
+        return new LocalService(cluster.dir(), command);
+    }
+
+    /** Starts those that are not running, side by side, and waits until all listen. */
+    static void startAll(LocalCluster cluster, Class<?> main) {
+        List<Port> reserved = new ArrayList<>();
+        try {
+            for (Service service : values()) {
+                if (service.in(cluster).process().isEmpty()) {
+                    service.launch(cluster, main, reserved);
+                }
+            }
+            Stream.of(values()).forEach(service -> service.in(cluster).awaitListening());
+        } finally {
+            reserved.forEach(Port::close);
+        }
+    }
+
+    static void stopAll(LocalCluster cluster) {
+        Stream.of(values()).parallel().forEach(service -> service.in(cluster).stop());
+    }
+
+    private void launch(LocalCluster cluster, Class<?> main, List<Port> reserved) {
+        SecurityConfig security = cluster.node(0).config().security();
+        URI url = switch (this) {
+            case WORKERS -> null;
+            case ICEBERG_REST -> reserve(cluster, security == null ? "http" : "https", 8181, reserved);
+            case SQL_SERVER -> reserve(cluster, security == null ? "grpc" : "grpc+tls", 32010, reserved);
+        };
+        List<String> arguments = new ArrayList<>(List.of(command, "--catalog", cluster.catalogUrl()));
+        if (url != null) {
+            arguments.addAll(
+                    this == SQL_SERVER
+                            ? List.of("--listen", url.getAuthority())
+                            : List.of("--port", Integer.toString(url.getPort())));
+        }
+        if (url != null && security != null) {
+            // A node's certificate names the same host, and the cluster's clients already trust it.
+            arguments.addAll(List.of("--certificate", security.certificate(), "--private-key", security.privateKey()));
+        }
+        List<String> flags =
+                Stream.concat(JVM_FLAGS.stream(), Stream.of(jvmFlag)).toList();
+        in(cluster)
+                .launch(
+                        flags,
+                        main,
+                        arguments,
+                        cluster.keyring().map(Keyring::environment).orElse(Map.of()),
+                        url);
+    }
+
+    /** The port that the service had before, or else its usual port, or else any. */
+    private URI reserve(LocalCluster cluster, String scheme, int usualPort, List<Port> reserved) {
+        Port port = Port.reserve(in(cluster).url().map(URI::getPort).orElse(usualPort))
+                .orElseGet(Port::reserveAny);
+        reserved.add(port);
+        return URI.create(scheme + "://" + Port.HOST + ":" + port.number());
+    }
+}

@@ -1,0 +1,57 @@
+package io.fedcat.cli.cluster;
+
+import io.fedcat.cli.security.SecurityCommand;
+import io.fedcat.cli.support.CatalogCommand;
+import io.fedcat.local.LocalCluster;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.ParentCommand;
+
+@Command(
+        name = "up",
+        description = {
+            "Start everything on this machine: a catalog, workers, a SQL server and an Iceberg REST catalog.",
+            "It starts whatever is not running yet. 'cluster down' stops them all."
+        })
+public final class UpCommand extends CatalogCommand implements Runnable {
+    @Mixin
+    ClusterCommand.Local local = new ClusterCommand.Local();
+
+    @Mixin
+    Founding founding = new Founding();
+
+    @ParentCommand
+    Object fedcat;
+
+    @Override
+    public void run() {
+        LocalCluster cluster = founding.bringUp(local.dir);
+        Service.startAll(cluster, fedcat.getClass());
+        ClusterReport report = ClusterReport.of(cluster);
+        Map<String, String> variables = new LinkedHashMap<>();
+        variables.put("FEDCAT_URL", cluster.catalogUrl());
+        variables.put("FEDCAT_SQL_URL", String.valueOf(report.sqlUrl()));
+        variables.put("FEDCAT_STORE_DIR", cluster.dir().resolve("stores").toString());
+        cluster.keyring().ifPresent(keyring -> variables.putAll(keyring.environment()));
+        String exports = SecurityCommand.exports(variables);
+        Path file = save(cluster.dir().resolve("env"), exports);
+        print(
+                report,
+                "%s\n\nThe console is at %s. To use it all from a shell, run '. %s', which sets:\n\n%s"
+                        .formatted(report.text(), cluster.node(0).url(), file, exports));
+    }
+
+    private static Path save(Path file, String exports) {
+        try {
+            return Files.writeString(file, exports + "\n");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

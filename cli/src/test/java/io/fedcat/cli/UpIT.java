@@ -1,0 +1,71 @@
+package io.fedcat.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The README's walk-through: one command starts everything, and one stops it. */
+class UpIT {
+    @Test
+    void upStartsWhatIsDownAndDownStopsAll(@TempDir Path dir) throws IOException {
+        List<ProcessHandle> processes;
+        try {
+            JsonNode up = Run.of("up --nodes 1 --json --dir", dir).json();
+            String catalog = "--catalog " + up.at("/nodes/0/url").asText();
+            Run.of(catalog + " table create -f ../examples/shipment_events.yaml --store-dir", dir.resolve("stores"))
+                    .text();
+            Run.of(
+                            catalog
+                                    + " ingest tidewater.shipment_events ../examples/shipment_events.jsonl --checkpoints",
+                            dir.resolve("checkpoints"))
+                    .text();
+            long rows = Files.readAllLines(Path.of("../examples/shipment_events.jsonl"))
+                    .size();
+
+            await().atMost(Duration.ofMinutes(2))
+                    .untilAsserted(() ->
+                            assertThat(Run.of(catalog + " table health").text()).contains("healthy log " + rows));
+            try (InputStream tables = URI.create(up.get("iceberg_url").asText() + "/v1/namespaces/tidewater/tables")
+                    .toURL()
+                    .openStream()) {
+                assertThat(tables).asString(UTF_8).contains("shipment_events");
+            }
+
+            assertThat(Run.of(
+                                    "sql --csv --server",
+                                    up.get("sql_url").asText(),
+                                    "SELECT count(*) FROM tidewater.shipment_events")
+                            .text()
+                            .lines())
+                    .contains(Long.toString(rows));
+
+            process(up.at("/services/1")).destroyForcibly();
+            await().until(() -> Run.of("cluster status --json --dir", dir)
+                    .json()
+                    .get("iceberg_url")
+                    .isNull());
+            JsonNode again = Run.of("up --json --dir", dir).json();
+            assertThat(again.get("iceberg_url")).isEqualTo(up.get("iceberg_url"));
+            assertThat(again.at("/services/0/pid")).isEqualTo(up.at("/services/0/pid"));
+            processes = again.get("services").valueStream().map(UpIT::process).toList();
+        } finally {
+            Run.of("cluster down --dir", dir).text();
+        }
+        await().until(() -> processes.stream().noneMatch(ProcessHandle::isAlive));
+    }
+
+    private static ProcessHandle process(JsonNode service) {
+        return ProcessHandle.of(service.get("pid").asLong()).orElseThrow();
+    }
+}

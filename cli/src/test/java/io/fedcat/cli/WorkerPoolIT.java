@@ -1,0 +1,121 @@
+package io.fedcat.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.fedcat.cli.support.ExitCode;
+import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
+import io.fedcat.stores.Stores;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** {@code fedcat workers} as its guide describes it, and what operators see of it. */
+class WorkerPoolIT extends OnOneNode {
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+    @Test
+    void itFollowsTheDefinitionsOfTheTablesThatMatch() throws IOException {
+        Path inbox = dir.resolve("inbox");
+        try (FedcatProcess pool = new FedcatProcess(cluster, "workers port.* --inbox " + inbox)) {
+            for (String table : List.of("port.calls", "other.calls")) {
+                create(
+                                table,
+                                "{name: log, kind: log, lanes: 2, location: T/log, move: {to: rows, leave: 0s, every: 100ms}}, {name: rows, kind: rows, lanes: 2, location: T/rows}, {name: files, kind: files, location: T/files}")
+                        .text();
+                append(
+                        table,
+                        IntStream.range(0, 10)
+                                .mapToObj(id -> "{\"id\": " + id + "}")
+                                .toArray(String[]::new));
+            }
+            awaitHealth("port", "healthy log 0", "healthy rows 10", "healthy files 0");
+
+            Path correction = Files.writeString(dir.resolve("1.jsonl"), "{\"key\": {\"id\": 3}, \"delete\": true}");
+            Files.move(correction, inbox.resolve("port.calls/1.jsonl"));
+            awaitHealth("port", "healthy rows 9");
+            try (Stores stores = new Stores()) {
+                await().atMost(PATIENCE)
+                        .until(() -> !stores.cache(now("port.calls"))
+                                .available(now("port.calls"))
+                                .files()
+                                .isEmpty());
+            }
+
+            run("table move port.calls rows --to files --leave 0s --every 100ms")
+                    .text();
+            await().atMost(PATIENCE)
+                    .until(() -> now("port.calls").source("files").files().snapshot() != null);
+            awaitHealth("port", "healthy rows 0", "healthy files 9");
+            assertThat(run("table show port.calls").text())
+                    .contains("Rows move from 'rows' to 'files' after 0s, every 100ms.");
+            assertThat(run("table health other").text()).contains("unattended log -", "Nothing publishes 'log'");
+
+            append("port.calls", "{\"id\": \"eleven\"}");
+            awaitHealth("port", "failing log 1", "The mover of 'log': a lane has stopped", "eleven");
+
+            pool.stop();
+            assertThat(client.claims(TableName.parse("port.calls")).join().claims())
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void aWrongLocationOrASilentStoreIsRefusedAtCreation() throws IOException {
+        Path file = Files.writeString(dir.resolve("file"), "");
+        try (ServerSocket silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            String host = "127.0.0.1:" + silent.getLocalPort();
+            String sources = "{name: topic, kind: log, lanes: 1, location: 'kafka://" + host + "/t'},"
+                    + "{name: jdbc, kind: rows, lanes: 1, location: 'jdbc:postgresql://db/x'},"
+                    + "{name: closed, kind: rows, lanes: 1, location: 'postgresql://127.0.0.1:1/x'},"
+                    + "{name: files, kind: files, location: '" + file + "/files'}";
+            long start = System.nanoTime();
+            Run refused = create("wrong.calls", sources).assertFailed(ExitCode.FAILED, "--no-check");
+
+            assertThat(Duration.ofNanos(System.nanoTime() - start)).isLessThan(Duration.ofSeconds(10));
+            assertThat(refused.err())
+                    .contains("'topic'", "did not answer", "leave out 'jdbc:'", "'closed'", "not a directory");
+            assertThat(run("table list wrong").text()).doesNotContain("calls");
+            create("wrong.calls", sources, "--no-check").text();
+        }
+    }
+
+    private static Run create(String table, String sources, Object... options) throws IOException {
+        Path file = Files.writeString(
+                dir.resolve(table + ".yaml"),
+                "{table: %s, columns: [{name: id, type: long, key: true}], sources: [%s]}"
+                        .formatted(table, sources.replace(" T/", " " + dir.resolve(table) + "/")));
+        return run("table create -f " + file, options);
+    }
+
+    private static void append(String name, String... records) {
+        try (Stores stores = new Stores()) {
+            Table table = now(name);
+            stores.log(table, table.source("log"))
+                    .append(
+                            0,
+                            Stream.of(records)
+                                    .map(record -> record.getBytes(UTF_8))
+                                    .toList());
+        }
+    }
+
+    private static Table now(String table) {
+        return client.cut(TableName.parse(table)).join().table();
+    }
+
+    private static void awaitHealth(String namespace, String... texts) {
+        await().atMost(PATIENCE)
+                .untilAsserted(() ->
+                        assertThat(run("table health " + namespace).text()).contains(texts));
+    }
+}

@@ -1,0 +1,41 @@
+package io.fedcat.model.report;
+
+import io.fedcat.model.Limits;
+import io.fedcat.model.codec.Omittable;
+import io.fedcat.model.table.TableName;
+import java.util.List;
+
+/**
+ * What a worker pool has found in the stores of its tables. The nodes open no store, so they learn of trouble this way. A
+ * report is not replicated: the pool sends it to every node, every few seconds.
+ *
+ * @param pool the holder of the tables' pool claims
+ */
+public record PoolReport(String pool, List<Entry> tables) {
+    public static final String PATH = "/v1/reports";
+    public static final int MAX_TABLES = 100;
+    public static final int MAX_PROBLEMS = 4;
+    public static final int MAX_BYTES = 2 << 20;
+
+    /**
+     * @param sources empty until the pool has inspected the table
+     * @param problems why workers cannot do their work, for people
+     */
+    public record Entry(
+            TableName table,
+            @Omittable List<SourceHealth> sources,
+            @Omittable List<String> problems) {
+        public Entry {
+            Limits.atMost("sources", sources.size(), Limits.SOURCES_PER_TABLE);
+            Limits.atMost("problems", problems.size(), MAX_PROBLEMS);
+            problems.forEach(problem -> Limits.text("a problem", problem));
+            sources = List.copyOf(sources);
+            problems = List.copyOf(problems);
+        }
+    }
+
+    public PoolReport {
+        Limits.text("a pool", pool);
+        tables = Limits.some("tables", tables, MAX_TABLES);
+    }
+}

@@ -1,0 +1,107 @@
+package io.fedcat.server.monitor;
+
+import io.fedcat.catalog.Catalog;
+import io.fedcat.model.Limits;
+import io.fedcat.model.report.HealthList;
+import io.fedcat.model.report.PoolReport;
+import io.fedcat.model.report.TableHealth;
+import io.fedcat.model.report.TableList;
+import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Keeps the pools' latest reports in memory, and tells each table's health from them. It is safe for any number of threads. */
+public final class HealthBoard {
+    /** Several of a pool's reports must go missing before its tables count as unmonitored. */
+    private static final long REPORT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(20);
+
+    private record Received(String pool, PoolReport.Entry report, long atNanos) {
+        boolean isFresh() {
+            return System.nanoTime() - atNanos < REPORT_LIFETIME_NANOS;
+        }
+    }
+
+    private final HandOffLags lags;
+
+    /** By the table's id, since a name can come back. */
+    private final Map<Long, Received> reports = new ConcurrentHashMap<>();
+
+    private volatile HealthSummary summary = new HealthSummary();
+
+    HealthBoard(HandOffLags lags) {
+        this.lags = lags;
+    }
+
+    /** Keeps what a report says of the tables that its pool holds. The rest is out of date, and is ignored. */
+    public void accept(Catalog catalog, PoolReport report) {
+        for (PoolReport.Entry entry : report.tables()) {
+            Table table = catalog.find(entry.table());
+            if (table != null && report.pool().equals(catalog.poolOf(table))) {
+                reports.put(table.id(), new Received(report.pool(), entry, System.nanoTime()));
+            }
+        }
+    }
+
+    /** The health of a page of tables that this catalog has listed. */
+    public HealthList of(Catalog catalog, TableList page) {
+        return new HealthList(
+                judge(catalog, page.tables().stream().map(TableList.Entry::name))
+                        .toList(),
+                page.more());
+    }
+
+    /** The tables that were in trouble at the last look and still are, the worst first. */
+    public HealthList troubled(Catalog catalog, Predicate<TableName> wanted, int limit) {
+        Stream<TableName> suspects = Stream.of(TableHealth.Status.values())
+                .flatMap(summary::troubled)
+                .filter(wanted);
+        List<TableHealth> found = judge(catalog, suspects)
+                .filter(table -> table.status().isTrouble())
+                .limit(limit + 1L)
+                .toList();
+        return new HealthList(found.subList(0, Math.min(limit, found.size())), found.size() > limit);
+    }
+
+    /** As of the last look, so that asking costs the same however many tables there are. */
+    public HealthSummary summary() {
+        return summary;
+    }
+
+    void look(Catalog catalog) {
+        reports.values().removeIf(received -> !received.isFresh());
+        HealthSummary next = new HealthSummary();
+        TableName after = null;
+        HealthList page;
+        do {
+            page = of(catalog, catalog.tables(null, after, Limits.PAGE_SIZE));
+            for (TableHealth table : page.tables()) {
+                next.add(table);
+                after = table.name();
+            }
+        } while (page.more());
+        summary = next;
+    }
+
+    TableHealth judge(Catalog catalog, Table table) {
+        String pool = catalog.poolOf(table);
+        Received received = reports.get(table.id());
+        PoolReport.Entry report =
+                received != null && received.isFresh() && received.pool.equals(pool) ? received.report : null;
+        return HealthRules.judge(
+                catalog,
+                table,
+                pool,
+                report,
+                source -> lags.longestMs(
+                        table.id(), source.name(), catalog.clock().clockMs()));
+    }
+
+    private Stream<TableHealth> judge(Catalog catalog, Stream<TableName> names) {
+        return names.flatMap(name -> Stream.ofNullable(catalog.find(name))).map(table -> judge(catalog, table));
+    }
+}

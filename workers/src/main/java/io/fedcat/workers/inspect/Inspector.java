@@ -1,0 +1,126 @@
+package io.fedcat.workers.inspect;
+
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.report.SourceHealth;
+import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.Manifest;
+import io.fedcat.model.table.MovePolicy;
+import io.fedcat.model.table.Snapshot;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.LaneStore;
+import io.fedcat.stores.LogStore;
+import io.fedcat.stores.error.StoreException;
+import io.fedcat.workers.Worker;
+import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.turn.TableClient;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Counts the rows of a table's sources, and measures how far publishing and hand-offs are behind. It only reads. It is a
+ * worker of its own so that it goes on measuring while a publisher or a mover hangs.
+ */
+public final class Inspector extends Worker {
+    private static final Duration EVERY = Duration.ofSeconds(2);
+
+    private record Counted(Snapshot snapshot, long rows) {}
+
+    private final TableClient catalog;
+
+    // Each of these is by the source's name.
+    private final Map<String, Backlog> unpublished = new HashMap<>();
+    private final Map<String, Backlog> unmoved = new HashMap<>();
+    private final Map<String, Counted> snapshots = new HashMap<>();
+
+    private volatile List<SourceHealth> findings = List.of();
+
+    public Inspector(WorkerContext context) {
+        super(context, EVERY);
+        this.catalog = new TableClient(context);
+    }
+
+    /** What the last round found. It is empty until a round has ended. */
+    public List<SourceHealth> findings() {
+        return findings;
+    }
+
+    @Override
+    public boolean round() {
+        Table table = catalog.table();
+        findings =
+                table.sources().stream().map(source -> inspect(table, source)).toList();
+        return false;
+    }
+
+    private SourceHealth inspect(Table table, Source source) {
+        try {
+            return source.kind() == SourceKind.FILES ? inspectFiles(table, source) : inspectLanes(table, source);
+        } catch (StoreException e) {
+            context.reportFailure(new StoreException("could not inspect '" + source.name() + "'", e));
+            return SourceHealth.unknown(source);
+        }
+    }
+
+    private SourceHealth inspectFiles(Table table, Source source) {
+        long rows =
+                source.files().manifests().stream().mapToLong(Manifest::rows).sum();
+        Snapshot snapshot = source.files().snapshot();
+        if (snapshot != null) {
+            rows += snapshots.compute(
+                            source.name(),
+                            (name, last) -> last != null && last.snapshot.equals(snapshot)
+                                    ? last
+                                    : new Counted(
+                                            snapshot,
+                                            context.stores()
+                                                    .files(table, source)
+                                                    .count(snapshot)))
+                    .rows;
+        }
+        return new SourceHealth(source.name(), source.kind(), rows, 0, 0, 0);
+    }
+
+    private SourceHealth inspectLanes(Table table, Source source) {
+        LaneStore store = context.stores().lanes(table, source);
+        LaneBounds bounds = source.lanes();
+        long rows = ranges(source).mapToLong(store::count).sum();
+        long overdueMs = source.move() == null
+                ? 0
+                : lagMs(unmoved, source, bounds.start(), dueBelow(store, source, source.move()));
+        LaneVector written = store instanceof LogStore log ? log.ends(bounds.count()) : bounds.end();
+        return new SourceHealth(
+                source.name(),
+                source.kind(),
+                rows,
+                Backlog.distance(bounds.end(), written),
+                lagMs(unpublished, source, bounds.end(), written),
+                overdueMs);
+    }
+
+    /** For each lane, the position below which rows have outstayed the policy's age by a whole interval. */
+    private static LaneVector dueBelow(LaneStore store, Source source, MovePolicy move) {
+        Instant time =
+                Instant.now().minus(move.leave().duration()).minus(move.every().duration());
+        return LaneVector.of(ranges(source)
+                .mapToLong(range -> range.length() == 0 ? range.from() : store.positionAt(range, time))
+                .toArray());
+    }
+
+    private static long lagMs(Map<String, Backlog> backlogs, Source source, LaneVector reached, LaneVector goal) {
+        return backlogs.computeIfAbsent(source.name(), name -> new Backlog())
+                .lagMs(reached, goal, TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+    }
+
+    private static Stream<LaneRange> ranges(Source source) {
+        return IntStream.range(0, source.lanes().count()).mapToObj(lane -> LaneRange.shownBy(source, lane));
+    }
+}

@@ -1,0 +1,126 @@
+package io.fedcat.workers.pool;
+
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.stores.error.StoreException;
+import io.fedcat.workers.Worker;
+import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.event.Event;
+import io.fedcat.workers.event.Step;
+import io.fedcat.workers.turn.UnknownOutcomeException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One worker in a pool, with what went wrong in its last round. Only one thread at a time runs its rounds. */
+final class Job {
+    private static final Duration FIRST_RETRY = Duration.ofMillis(500);
+    private static final Duration LAST_RETRY = Duration.ofSeconds(5);
+
+    /** Longer than a claim's usual lifetime, for which a worker may rightly wait. */
+    private static final Duration HUNG_AFTER = Duration.ofSeconds(15);
+
+    /** In which queue a job's next round waits, and for how long. */
+    record Next(JobKind kind, Duration pause) {}
+
+    private final String role;
+    private final JobKind kind;
+    private final WorkerContext context;
+    private final Worker worker;
+    private final CompletableFuture<Void> ended = new CompletableFuture<>();
+
+    private Duration retryAfter = FIRST_RETRY;
+    private @Nullable RuntimeException failure;
+    private volatile @Nullable String problem;
+    private volatile Duration blockedFor = Duration.ZERO;
+
+    /** @param role what the worker does, for people */
+    Job(String role, JobKind kind, WorkerContext context, Function<WorkerContext, Worker> create) {
+        this.role = role;
+        this.kind = kind;
+        this.context = context.withListener(context.listener().andThen(this::observe));
+        this.worker = create.apply(this.context);
+    }
+
+    JobKind kind() {
+        return kind;
+    }
+
+    Worker worker() {
+        return worker;
+    }
+
+    /** Completes once the worker has been closed. */
+    CompletableFuture<Void> ended() {
+        return ended;
+    }
+
+    Next round() {
+        failure = null;
+        boolean more = false;
+        try {
+            more = worker.round();
+        } catch (RuntimeException e) {
+            context.reportFailure(e);
+        } catch (Error e) {
+            // Such as a library that only this table's store needs, and that is missing.
+            context.reportFailure(new IllegalStateException(e));
+        }
+        problem = failure != null ? describe(failure) : worker.obstacle().orElse(null);
+        if (failure == null || more) {
+            retryAfter = FIRST_RETRY;
+            return new Next(kind, more ? Duration.ZERO : worker.pause());
+        }
+        Next next = new Next(isCatalogDown(failure) ? kind : JobKind.RETRY, retryAfter);
+        retryAfter = Collections.min(List.of(retryAfter.multipliedBy(2), LAST_RETRY));
+        return next;
+    }
+
+    void close() {
+        try {
+            worker.close();
+        } catch (RuntimeException e) {
+            context.reportFailure(e);
+        } finally {
+            ended.complete(null);
+        }
+    }
+
+    /** Notes for how long the present round has used next to no processor time. */
+    void blockedFor(Duration time) {
+        blockedFor = time;
+    }
+
+    /** Why the worker cannot do its work, if it cannot. */
+    Optional<String> problem() {
+        Duration blocked = blockedFor;
+        String last = problem;
+        if (last == null && blocked.compareTo(HUNG_AFTER) > 0) {
+            return Optional.of("The " + role + " has waited " + blocked.toSeconds() + " s for a store or a claim");
+        }
+        return Optional.ofNullable(last).map(text -> "The " + role + ": " + text);
+    }
+
+    private void observe(Event event) {
+        if (event.step() == Step.FAILED) {
+            failure = event.cause();
+        }
+    }
+
+    private static String describe(RuntimeException failure) {
+        return failure instanceof StoreException || failure instanceof CatalogException
+                ? String.valueOf(failure.getMessage())
+                : failure.toString();
+    }
+
+    /** All tables fail together then, and all should resume together. */
+    private static boolean isCatalogDown(@Nullable RuntimeException failure) {
+        return failure instanceof UnknownOutcomeException
+                || (failure instanceof CatalogException e
+                        && (e.code() == ErrorCode.UNAVAILABLE || e.code() == ErrorCode.OVERLOADED));
+    }
+}

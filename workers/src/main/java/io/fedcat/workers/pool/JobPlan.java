@@ -1,0 +1,117 @@
+package io.fedcat.workers.pool;
+
+import io.fedcat.model.table.MovePolicy;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.cache.TableCache;
+import io.fedcat.workers.Worker;
+import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.collect.Collector;
+import io.fedcat.workers.correct.Inbox;
+import io.fedcat.workers.fold.Folder;
+import io.fedcat.workers.inspect.Inspector;
+import io.fedcat.workers.move.Mover;
+import io.fedcat.workers.move.Route;
+import io.fedcat.workers.publish.Publisher;
+import io.fedcat.workers.render.Renderer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A worker that a table's definition calls for.
+ *
+ * @param role what it does, for people. No two plans of a table have the same role.
+ * @param settings a job is replaced when these change, even if it hangs. So a new location takes effect at once.
+ */
+record JobPlan(String role, JobKind kind, List<?> settings, Function<WorkerContext, Worker> create) {
+    /** Smaller blocks would give a quiet table many tiny files. */
+    private static final int MIN_LANES_PER_HAND_OFF = 16;
+
+    private static final int MAX_BLOCKS = 16;
+
+    static List<JobPlan> of(Table table, int cores, @Nullable Path inbox) {
+        List<String> locations = table.sources().stream().map(Source::location).toList();
+        List<JobPlan> plans = new ArrayList<>();
+        for (Source source : table.sources()) {
+            String name = source.name();
+            if (source.kind() == SourceKind.LOG) {
+                plans.add(new JobPlan(
+                        "publisher of '" + name + "'",
+                        JobKind.PUBLISH,
+                        List.of(source.location()),
+                        context -> new Publisher(context, name, Publisher.DEFAULT_EVERY)));
+            } else if (source.kind() == SourceKind.FILES && !source.showsAttachedTable()) {
+                plans.add(new JobPlan(
+                        "folder of '" + name + "'",
+                        JobKind.FOLD,
+                        List.of(source.location()),
+                        context -> new Folder(context, name, Folder.DEFAULT_EVERY, Folder.DEFAULT_TARGET_BYTES)));
+            }
+            if (source.move() != null) {
+                plans.addAll(movers(source, source.move(), locations, cores));
+            }
+        }
+        List<Source> rowStores = table.sources().stream()
+                .filter(source -> source.kind() == SourceKind.ROWS)
+                .toList();
+        if (inbox != null && rowStores.size() == 1) {
+            Path directory = inbox.resolve(table.name().toString());
+            String rows = rowStores.get(0).name();
+            plans.add(new JobPlan(
+                    "corrector of '" + rows + "'",
+                    JobKind.PUBLISH,
+                    locations,
+                    context -> new Inbox(context, rows, directory)));
+        }
+        if (TableCache.homeOf(table).isPresent()
+                && table.sources().stream().anyMatch(source -> source.kind() != SourceKind.FILES)) {
+            plans.add(new JobPlan(
+                    "renderer", JobKind.RENDER, locations, context -> new Renderer(context, Renderer.DEFAULT_EVERY)));
+        }
+        plans.add(new JobPlan(
+                "inspector",
+                JobKind.INSPECT,
+                List.of(
+                        locations,
+                        table.sources().stream()
+                                .map(source -> Optional.ofNullable(source.move()))
+                                .toList()),
+                Inspector::new));
+        plans.add(collector(locations));
+        return plans;
+    }
+
+    /** All that a dropped table still needs. */
+    static List<JobPlan> ofDroppedTable() {
+        return List.of(collector(List.of()));
+    }
+
+    private static JobPlan collector(List<String> locations) {
+        return new JobPlan(
+                "collector", JobKind.COLLECT, locations, context -> new Collector(context, Collector.DEFAULT_EVERY));
+    }
+
+    /** A mover for each block of lanes, up to one for each core, so that a large table can use the whole process. */
+    private static List<JobPlan> movers(Source source, MovePolicy move, List<String> locations, int cores) {
+        int lanes = source.lanes().count();
+        int lanesPerHandOff = Math.max(MIN_LANES_PER_HAND_OFF, (lanes - 1) / MAX_BLOCKS + 1);
+        int count = Math.min(cores, (lanes - 1) / lanesPerHandOff + 1);
+        // A hand-off begins a tenth of the interval early, so that it has ended when the interval is over.
+        Duration interval = move.every().duration().multipliedBy(9).dividedBy(10);
+        Route route = new Route(source.name(), move.to(), move.leave().duration(), interval, lanesPerHandOff);
+        return IntStream.rangeClosed(1, count)
+                .mapToObj(number -> new JobPlan(
+                        "mover of '" + source.name() + "'" + (number == 1 ? "" : " #" + number),
+                        JobKind.MOVE,
+                        List.of(route, locations),
+                        context -> Mover.staggered(context, route)))
+                .toList();
+    }
+}

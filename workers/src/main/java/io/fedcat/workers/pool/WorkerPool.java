@@ -1,0 +1,258 @@
+package io.fedcat.workers.pool;
+
+import static io.fedcat.client.Blocking.await;
+
+import io.fedcat.client.FedcatClient;
+import io.fedcat.client.HeldClaim;
+import io.fedcat.client.PinnedCut;
+import io.fedcat.model.Limits;
+import io.fedcat.model.claim.ClaimKind;
+import io.fedcat.model.claim.LaneSet;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.error.Problem;
+import io.fedcat.model.report.PoolReport;
+import io.fedcat.model.report.TableList;
+import io.fedcat.model.request.AcquireClaim;
+import io.fedcat.model.request.Outcome;
+import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
+import io.fedcat.stores.StoreSettings;
+import io.fedcat.stores.Stores;
+import io.fedcat.workers.WorkerContext;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs every worker that the definitions of many tables call for, in one process.
+ *
+ * <p>Pools divide the tables through pool claims. Those claims only keep two pools from doing the same work. Correctness rests
+ * on the workers' own claims, so a pool that was frozen and still believes that it holds a table does no harm.
+ */
+public final class WorkerPool implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(WorkerPool.class);
+    private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
+    private static final Duration REPORT_EVERY = Duration.ofSeconds(2);
+    private static final Duration RETRY_CLAIM_AFTER = Duration.ofSeconds(10);
+
+    /** A worker may be killed at any line. Letting it finish only spares its successor the wait for its claim. */
+    private static final Duration GRACE = Duration.ofSeconds(5);
+
+    /** Pools that start together then split the free tables, and take few from each other afterwards. */
+    private static final int MAX_CLAIMS_PER_LOOK = 128;
+
+    private final FedcatClient client;
+    private final StoreSettings settings;
+    private final PoolOptions options;
+    private final String name;
+    private final int cores = Runtime.getRuntime().availableProcessors();
+    private final Scheduler scheduler = new Scheduler(cores);
+    private final CountDownLatch stop = new CountDownLatch(1);
+    private final CompletableFuture<Void> ended;
+
+    // Only the pool's own thread uses what follows.
+    private final Map<TableName, PooledTable> held = new HashMap<>();
+    private final Map<TableName, PooledTable> dropped = new HashMap<>();
+    private final Map<TableName, Long> refusedAtNanos = new HashMap<>();
+    private long reportedAtNanos = System.nanoTime();
+
+    private WorkerPool(FedcatClient client, StoreSettings settings, PoolOptions options) {
+        this.client = client;
+        this.settings = settings;
+        this.options = options;
+        this.name = options.name() + "-" + UUID.randomUUID().toString().substring(0, 6);
+        this.ended = CompletableFuture.runAsync(this::run, task -> new Thread(task, "fedcat-pool").start());
+    }
+
+    /** @param client stays the caller's to close. It should {@linkplain ClientOptions#withHeldTables hold} as many tables as the pool runs. */
+    public static WorkerPool start(FedcatClient client, StoreSettings settings, PoolOptions options) {
+        return new WorkerPool(client, settings, options);
+    }
+
+    /** The holder of its claims. */
+    public String name() {
+        return name;
+    }
+
+    /** Completes once the pool has stopped: after {@link #close}, or exceptionally after a bug. */
+    public CompletableFuture<Void> ended() {
+        return ended.copy();
+    }
+
+    /** Releases the tables to other pools, and waits a few seconds for the rounds that are under way. */
+    @Override
+    public void close() {
+        stop.countDown();
+        ended.join();
+    }
+
+    private void run() {
+        LOG.info("The pool {} runs the workers of {}", name, options.tables());
+        try (scheduler) {
+            Duration pause = Duration.ZERO;
+            while (!stop.await(pause.toNanos(), TimeUnit.NANOSECONDS)) {
+                try {
+                    pause = look() ? Duration.ZERO : LOOK_EVERY;
+                } catch (CatalogException e) {
+                    LOG.warn("Could not list the tables, and goes on with those that it has: {}", e.getMessage());
+                    pause = LOOK_EVERY;
+                }
+                report();
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        } finally {
+            awaitAll(
+                    Stream.concat(held.values().stream(), dropped.values().stream())
+                            .map(PooledTable::stop)
+                            .toList(),
+                    GRACE);
+        }
+    }
+
+    /** Brings the pool in line with the catalog. Returns whether more tables wait to be claimed. */
+    private boolean look() {
+        Map<TableName, TableList.Entry> listed = list();
+        letGo(listed);
+        replan(listed);
+        refusedAtNanos.values().removeIf(at -> System.nanoTime() - at > RETRY_CLAIM_AFTER.toNanos());
+        List<TableList.Entry> wanted = Balancer.toClaim(
+                name,
+                listed.values().stream()
+                        .filter(table -> table.sources() > 0 && !refusedAtNanos.containsKey(table.name()))
+                        .toList());
+        Map<TableName, CompletableFuture<Optional<Acquired>>> attempts = new HashMap<>();
+        wanted.stream().limit(MAX_CLAIMS_PER_LOOK).forEach(table -> attempts.put(table.name(), acquire(table)));
+        attempts.forEach(this::adopt);
+        return wanted.size() > attempts.size();
+    }
+
+    private Map<TableName, TableList.Entry> list() {
+        Map<TableName, TableList.Entry> listed = new HashMap<>();
+        for (TablePattern pattern : options.tables()) {
+            TableName after = null;
+            TableList page;
+            do {
+                page = await(client.tables(pattern.namespace(), after, Limits.PAGE_SIZE));
+                for (TableList.Entry table : page.tables()) {
+                    after = table.name();
+                    if (pattern.matches(table.name())) {
+                        listed.put(table.name(), table);
+                    }
+                }
+            } while (page.more());
+        }
+        return listed;
+    }
+
+    private void letGo(Map<TableName, TableList.Entry> listed) {
+        for (TableName table : List.copyOf(held.keySet())) {
+            TableList.Entry now = listed.get(table);
+            PooledTable pooled = Objects.requireNonNull(held.get(table));
+            if (now == null) {
+                LOG.info("{} was dropped. Its stores are freed once no cut of it is pinned", table);
+                pooled.run(0, JobPlan.ofDroppedTable());
+                dropped.put(table, held.remove(table));
+            } else if (now.id() != pooled.id() || !name.equals(now.pool())) {
+                LOG.info("Gives up {}, whose pool claim has ended", table);
+                held.remove(table).stop();
+            }
+        }
+        dropped.entrySet().removeIf(table -> {
+            // The collector of a new table also frees what an earlier table of its name left behind.
+            boolean done = table.getValue().isCollected() || listed.containsKey(table.getKey());
+            if (done) {
+                table.getValue().stop();
+            }
+            return done;
+        });
+    }
+
+    /** Sources and move policies change only with the schema id. */
+    private void replan(Map<TableName, TableList.Entry> listed) {
+        Map<PooledTable, CompletableFuture<PinnedCut>> cuts = new HashMap<>();
+        held.forEach((table, pooled) -> {
+            if (Objects.requireNonNull(listed.get(table)).schemaId() > pooled.schemaId()) {
+                cuts.put(pooled, client.cut(table));
+            }
+        });
+        cuts.forEach((pooled, cut) -> plan(pooled, await(cut).table()));
+    }
+
+    private record Acquired(Table table, HeldClaim claim) {}
+
+    /** Gives nothing if another pool was quicker. */
+    private CompletableFuture<Optional<Acquired>> acquire(TableList.Entry entry) {
+        return client.cut(entry.name())
+                .thenApply(PinnedCut::table)
+                .thenCompose(table -> client.submit(new AcquireClaim(
+                                table.name(),
+                                table.sources().get(0).name(),
+                                ClaimKind.POOL,
+                                LaneSet.NONE,
+                                name,
+                                options.claimTtl().toMillis(),
+                                entry.pool() != null))
+                        .thenApply(outcome -> outcome instanceof Outcome.Refused<?> refused
+                                        && refused.code() == ErrorCode.CLAIM_HELD
+                                ? Optional.empty()
+                                : Optional.of(new Acquired(
+                                        table,
+                                        client.keepRenewed(outcome.orThrow().claim())))));
+    }
+
+    private void adopt(TableName table, CompletableFuture<Optional<Acquired>> attempt) {
+        try {
+            attempt.join().ifPresent(acquired -> {
+                WorkerContext context = WorkerContext.of(client, Stores.onCallingThreads(settings), table, name)
+                        .withClaimTtl(options.claimTtl())
+                        .withListener(options.listener());
+                PooledTable pooled = new PooledTable(acquired.table.id(), acquired.claim, context, scheduler);
+                held.put(table, pooled);
+                plan(pooled, acquired.table);
+                LOG.info("Takes on {}", table);
+            });
+        } catch (CompletionException e) {
+            // As when the table is in quarantine, or the pool's principal may not write to it.
+            LOG.warn("Could not claim {}: {}", table, Problem.of(e).message());
+            refusedAtNanos.put(table, System.nanoTime());
+        }
+    }
+
+    private void plan(PooledTable pooled, Table table) {
+        pooled.run(table.schema().id(), JobPlan.of(table, cores, options.inbox()));
+    }
+
+    /** A node that misses a report gets the next one, so nothing waits for the answers. */
+    private void report() {
+        if (System.nanoTime() - reportedAtNanos < REPORT_EVERY.toNanos()) {
+            return;
+        }
+        reportedAtNanos = System.nanoTime();
+        List<PoolReport.Entry> entries =
+                held.values().stream().map(PooledTable::report).toList();
+        for (int first = 0; first < entries.size(); first += PoolReport.MAX_TABLES) {
+            client.report(new PoolReport(
+                    name, entries.subList(first, Math.min(first + PoolReport.MAX_TABLES, entries.size()))));
+        }
+    }
+
+    private static void awaitAll(List<CompletableFuture<Void>> futures, Duration limit) {
+        CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+                .orTimeout(limit.toMillis(), TimeUnit.MILLISECONDS)
+                .exceptionally(late -> null)
+                .join();
+    }
+}
