@@ -11,19 +11,19 @@ public final class OldHeap {
 
     private final List<MemoryPoolMXBean> pools;
 
-    /** A collector without an eden, such as ZGC or Shenandoah, lets garbage fill the heap between its cycles. */
-    private final boolean hasEden;
+    /** A collector without generations, such as Shenandoah or the ZGC of JDK 17, lets garbage fill the heap between its cycles. */
+    private final boolean hasYoung;
 
     public OldHeap(List<MemoryPoolMXBean> all) {
         pools = all.stream()
-                .filter(pool -> pool.getType() == MemoryType.HEAP && !isEden(pool))
+                .filter(pool -> pool.getType() == MemoryType.HEAP && !isYoung(pool))
                 .toList();
-        hasEden = all.stream().anyMatch(OldHeap::isEden);
+        hasYoung = all.stream().anyMatch(OldHeap::isYoung);
     }
 
     public long usedBytes() {
         return pools.stream()
-                .mapToLong(pool -> (hasEden ? pool.getUsage() : pool.getCollectionUsage()).getUsed())
+                .mapToLong(pool -> (hasYoung ? pool.getUsage() : pool.getCollectionUsage()).getUsed())
                 .sum();
     }
 
@@ -36,7 +36,7 @@ public final class OldHeap {
                 .orElseGet(Runtime.getRuntime()::maxMemory);
     }
 
-    private static boolean isEden(MemoryPoolMXBean pool) {
-        return pool.getName().contains("Eden");
+    private static boolean isYoung(MemoryPoolMXBean pool) {
+        return pool.getName().contains("Eden") || pool.getName().contains("Young");
     }
 }

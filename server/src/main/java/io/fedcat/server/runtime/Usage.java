@@ -61,6 +61,8 @@ public final class Usage {
 
     public static double collectionSeconds() {
         return ManagementFactory.getGarbageCollectorMXBeans().stream()
+                        // The cycles of ZGC and Shenandoah run beside the node. Their pauses are counted apart.
+                        .filter(collector -> !collector.getName().endsWith("Cycles"))
                         .mapToLong(GarbageCollectorMXBean::getCollectionTime)
                         .sum()
                 / 1000.0;

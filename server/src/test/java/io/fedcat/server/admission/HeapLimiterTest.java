@@ -40,6 +40,15 @@ class HeapLimiterTest {
         assertThatThrownBy(() -> admitWith(pool("Shenandoah", 900, 800))).isInstanceOf(CatalogException.class);
     }
 
+    /** It reports all that was allocated during a cycle as having outlived that cycle. */
+    @Test
+    void theYoungGenerationOfZgcDoesNotCount() {
+        assertThatCode(() -> admitWith(pool("ZGC Young Generation", 800, 700), pool("ZGC Old Generation", 100, 100)))
+                .doesNotThrowAnyException();
+        assertThatThrownBy(() -> admitWith(pool("ZGC Young Generation", 0, 0), pool("ZGC Old Generation", 800, 100)))
+                .isInstanceOf(CatalogException.class);
+    }
+
     @Test
     void commitsThatOnlyMoveBoundsGoOnUntilTheHeapIsNearlyFull() {
         Commit publish = Commit.of("w", new Publish(CLAIM.table(), "log", 1, 0, List.of(LaneRange.of(0, 0, 1))));
