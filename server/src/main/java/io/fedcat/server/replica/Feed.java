@@ -95,10 +95,14 @@ public final class Feed {
      * will do. An empty request is a ping.
      */
     public CompletableFuture<byte[]> answerQuery(Member unusedReplica, byte[] request) {
-        if (request.length == 0) {
-            return CompletableFuture.completedFuture(NOTHING);
-        }
-        ByteReader in = new ByteReader(request);
+        // A voter whose disk has stalled cannot read its history. It fails the ping, so that the replica asks another.
+        return CompletableFuture.runAsync(requireServing, Runnable::run)
+                .thenCompose(serving -> request.length == 0
+                        ? CompletableFuture.completedFuture(NOTHING)
+                        : run(new ByteReader(request)));
+    }
+
+    private CompletableFuture<byte[]> run(ByteReader in) {
         long confirmedIndex = in.number();
         Identity asker = Identity.read(in);
         Query query = Query.read(in);
