@@ -189,23 +189,13 @@ public final class NodeDirectory {
         int room = Math.max(1, voters.size()) * REPLICAS_THAT_FILL_A_VOTER;
         int voterShare = Listing.FULL_SHARE * Math.max(0, room - replicas().size()) / room;
         listings = Listing.format(Stream.concat(
-                        voters.stream()
-                                .map(voter -> new Listing(
-                                        config.urlOf(voter), zoneOf(voter), isBusyLeading(voter) ? 0 : voterShare)),
+                        voters.stream().map(voter -> new Listing(config.urlOf(voter), zoneOf(voter), voterShare)),
                         serving().map(each -> new Listing(config.urlOf(each.member()), each.zone(), each.share())))
                 .toList());
     }
 
     private Stream<NodeAnnouncement> serving() {
         return present.stream().filter(presence -> presence.role() == NodeStatus.Role.REPLICA);
-    }
-
-    /** Every node's rounds wait for the leader, so it serves no readers once the replicas are as many as the voters. */
-    private boolean isBusyLeading(Member voter) {
-        Heard last = heard.get(voter);
-        return last != null
-                && last.presence.role() == NodeStatus.Role.LEADER
-                && replicas().size() >= voters().size();
     }
 
     private String zoneOf(Member voter) {

@@ -2,7 +2,6 @@ package io.fedcat.server.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fedcat.model.cluster.Listing;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.cluster.NodeStatus;
@@ -40,24 +39,6 @@ class NodeDirectoryTest {
         assertThat(replica.voters()).isEqualTo(VOTERS);
         assertThat(replica.present().stream().filter(NodeAnnouncement::canFeed).map(NodeAnnouncement::member))
                 .containsExactlyElementsOf(reached);
-    }
-
-    @Test
-    void theLeaderAsksForNoReadersOnceTheReplicasAreAsManyAsTheVoters() {
-        Member leader = VOTERS.get(0);
-        NodeDirectory directory = NodeDirectory.ofVoter(config(leader), reaching(leader, List.of()), () -> VOTERS);
-        rosters.put(leader, directory);
-        directory.announce(NodeStatus.Role.LEADER);
-
-        for (int i = 0; i < VOTERS.size(); i++) {
-            assertThat(Listing.parseAll(directory.listings()).get(0).share()).isPositive();
-            Member replica = member("replica" + i);
-            NodeDirectory.ofReplica(config(replica), reaching(replica, VOTERS)).announce(NodeStatus.Role.REPLICA);
-        }
-
-        List<Listing> listings = Listing.parseAll(directory.listings());
-        assertThat(listings.get(0).share()).isZero();
-        assertThat(listings.get(1).share()).isPositive();
     }
 
     private Network reaching(Member self, List<Member> reached) {
