@@ -5,6 +5,8 @@ import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.RowReader;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import java.util.function.Function;
 
 /** A store whose rows have positions in lanes: a log or a row store. */
 public interface LaneStore extends Store {
@@ -16,6 +18,14 @@ public interface LaneStore extends Store {
      * collected, is damaged or was never written. An empty range can always be read.
      */
     RowReader read(LaneRange range, Projection columns);
+
+    /**
+     * Prepares to read many short ranges, which a remote store may be able to fetch in one request. The function reads any range
+     * as {@link #read} does, and any number of threads may call it.
+     */
+    default Function<LaneRange, RowReader> prefetch(List<LaneRange> ranges, Projection columns) {
+        return range -> read(range, columns);
+    }
 
     /**
      * The first position of a range that reached this store at or after {@code time}, or the range's end. It tells a

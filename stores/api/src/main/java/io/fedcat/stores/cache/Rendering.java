@@ -31,7 +31,7 @@ final class Rendering {
     /** Reading the newest rows of many lanes is mostly waiting. */
     private static final ForkJoinPool READERS = new ForkJoinPool(16);
 
-    private static final long MAX_READ_AHEAD_POSITIONS = 1_024;
+    private static final long MAX_READ_AHEAD_POSITIONS = 4_096;
 
     /** Each misfit makes a job start again. After this many, the rest of a lane's range is left for the next round. */
     private static final int MAX_SKIPPED_MISFITS = 4;
@@ -143,14 +143,13 @@ final class Rendering {
     /** Starts to read the short ranges at once, and streams the long ones when their turn comes. */
     private Function<LaneRange, RowReader> reader(Source source, List<LaneRange> ranges) {
         Projection columns = Projection.all(table, source);
-        Function<LaneRange, RowReader> read =
-                range -> stores.lanes(table, source).read(range, columns);
-        Map<LaneRange, CompletableFuture<List<Row>>> ahead = new HashMap<>();
-        ranges.stream()
+        List<LaneRange> brief = ranges.stream()
                 .filter(range -> range.length() <= MAX_READ_AHEAD_POSITIONS)
-                .forEach(range -> ahead.put(
-                        range,
-                        CompletableFuture.supplyAsync(() -> read.apply(range).toList(), stores.executor(READERS))));
+                .toList();
+        Function<LaneRange, RowReader> read = stores.lanes(table, source).prefetch(brief, columns);
+        Map<LaneRange, CompletableFuture<List<Row>>> ahead = new HashMap<>();
+        brief.forEach(range -> ahead.put(
+                range, CompletableFuture.supplyAsync(() -> read.apply(range).toList(), stores.executor(READERS))));
         return range -> {
             CompletableFuture<List<Row>> rows = ahead.remove(range);
             return rows == null ? read.apply(range) : RowReader.of(await(rows));

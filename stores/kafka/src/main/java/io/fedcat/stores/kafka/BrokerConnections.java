@@ -1,6 +1,9 @@
 package io.fedcat.stores.kafka;
 
+import io.fedcat.model.change.LaneRange;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,6 +17,8 @@ import org.apache.kafka.clients.MetadataRecoveryStrategy;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.NetworkClientUtils;
 import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -27,6 +32,8 @@ import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.FetchRequest;
@@ -34,15 +41,17 @@ import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
 import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
 import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.LogContext;
 
 /**
- * Sends two requests of Kafka's protocol that its public clients make for themselves but do not offer: where a leader epoch
- * ends, and which offsets the stored batches cover. It is the only class that uses the client library's internals, so it
+ * Sends requests of Kafka's protocol that its public clients make for themselves but do not offer: where a leader epoch ends,
+ * which offsets the stored batches cover, and a fetch that holds only under a given leader epoch. It is the only class that uses the client library's internals, so it
  * is the one to look at when that library is upgraded. One thread at a time may use it.
  */
 final class BrokerConnections implements AutoCloseable {
     private static final int FETCH_BYTES = 1 << 20;
+    private static final int MAX_RESPONSE_BYTES = 32 << 20;
     private static final int TIMEOUT_MS = 10_000;
     private static final int BACKOFF_MS = 50;
     private static final long IDLE_MS = 300_000;
@@ -125,11 +134,69 @@ final class BrokerConnections implements AutoCloseable {
                 response.data().responses().get(0).partitions().get(0);
         Errors.forCode(found.errorCode()).maybeThrow();
         return StreamSupport.stream(FetchResponse.recordsOrFail(found).batches().spliterator(), false)
-                .map(batch -> new Batch(
-                        batch.baseOffset(),
-                        batch.nextOffset(),
-                        batch.countOrNull() == null || batch.countOrNull() == batch.nextOffset() - batch.baseOffset()))
+                .map(batch -> new Batch(batch.baseOffset(), batch.nextOffset(), isWhole(batch)))
                 .toList();
+    }
+
+    /**
+     * The committed records of each range that one response covers. A range is left out if its partition gave an error, or has
+     * an aborted transaction or an offset that no stored batch accounts for.
+     */
+    Map<LaneRange, List<ConsumerRecord<byte[], byte[]>>> recordsOf(Node node, Map<Leader, LaneRange> ranges) {
+        Map<TopicPartition, FetchRequest.PartitionData> wanted = new HashMap<>();
+        ranges.forEach((leader, range) -> wanted.put(
+                leader.partition,
+                new FetchRequest.PartitionData(
+                        leader.topicId,
+                        range.from(),
+                        FetchRequest.INVALID_LOG_START_OFFSET,
+                        FETCH_BYTES,
+                        leader.epoch)));
+        FetchResponse response = (FetchResponse) send(
+                node,
+                FetchRequest.Builder.forConsumer(ApiKeys.FETCH.latestVersion(), 0, 1, wanted)
+                        .isolationLevel(IsolationLevel.READ_COMMITTED)
+                        .setMaxBytes(MAX_RESPONSE_BYTES));
+        response.error().maybeThrow();
+        Map<Integer, FetchResponseData.PartitionData> found = new HashMap<>();
+        // A broker that is too old to know topics by their ids answers without one.
+        response.data().responses().stream()
+                .filter(topic -> ranges.keySet().stream().allMatch(leader -> leader.topicId.equals(topic.topicId())))
+                .forEach(topic ->
+                        topic.partitions().forEach(partition -> found.put(partition.partitionIndex(), partition)));
+        Map<LaneRange, List<ConsumerRecord<byte[], byte[]>>> records = new HashMap<>();
+        ranges.forEach((leader, range) -> Optional.ofNullable(found.get(range.lane()))
+                .filter(partition -> partition.errorCode() == Errors.NONE.code())
+                .filter(partition -> partition.abortedTransactions() == null
+                        || partition.abortedTransactions().isEmpty())
+                .flatMap(partition -> recordsIn(partition, leader.partition, range))
+                .ifPresent(all -> records.put(range, all)));
+        return records;
+    }
+
+    private static Optional<List<ConsumerRecord<byte[], byte[]>>> recordsIn(
+            FetchResponseData.PartitionData found, TopicPartition partition, LaneRange range) {
+        List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
+        long covered = range.from();
+        for (RecordBatch batch : FetchResponse.recordsOrFail(found).batches()) {
+            if (covered >= range.to() || batch.baseOffset() > covered || !isWhole(batch)) {
+                break;
+            }
+            batch.ensureValid();
+            for (Record record : batch.isControlBatch() ? List.<Record>of() : batch) {
+                if (record.offset() >= range.from() && record.offset() < range.to()) {
+                    byte[] value = Utils.toNullableArray(record.value());
+                    records.add(new ConsumerRecord<>(
+                            partition.topic(), partition.partition(), record.offset(), null, value));
+                }
+            }
+            covered = batch.nextOffset();
+        }
+        return covered >= range.to() ? Optional.of(records) : Optional.empty();
+    }
+
+    private static boolean isWhole(RecordBatch batch) {
+        return batch.countOrNull() == null || batch.countOrNull() == batch.nextOffset() - batch.baseOffset();
     }
 
     @Override

@@ -15,11 +15,13 @@ import io.fedcat.stores.hold.TrimLimit;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.RowReader;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -40,6 +42,7 @@ final class KafkaLog implements LogStore {
     private final TopicChecks checks;
     private final Map<Uuid, Holds> holdsByTopicId = new ConcurrentHashMap<>();
     private final AvroSchemas schemas;
+    private final BatchFetch batchFetch;
 
     KafkaLog(Tenancy tenancy, String topicName, TopicOptions options, Clients clients) {
         this.tenancy = tenancy;
@@ -47,6 +50,7 @@ final class KafkaLog implements LogStore {
         this.clients = clients;
         this.topic = new Topic(clients, topicName);
         this.checks = new TopicChecks(topic, new LogErrors(tenancy));
+        this.batchFetch = new BatchFetch(topic, checks);
         this.schemas = new AvroSchemas(clients.settings());
     }
 
@@ -89,7 +93,19 @@ final class KafkaLog implements LogStore {
 
     @Override
     public RowReader read(LaneRange range, Projection columns) {
-        return new RecordReader(new CheckedCursor(topic, checks, range, options.ignoresGaps()), columns, schemas);
+        CheckedCursor cursor = new CheckedCursor(topic, checks, range, options.ignoresGaps());
+        return new RecordReader(cursor::next, cursor::close, columns, schemas);
+    }
+
+    @Override
+    public Function<LaneRange, RowReader> prefetch(List<LaneRange> ranges, Projection columns) {
+        Map<LaneRange, List<ConsumerRecord<byte[], byte[]>>> fetched = batchFetch.fetch(ranges);
+        return range -> {
+            List<ConsumerRecord<byte[], byte[]>> records = fetched.get(range);
+            return records == null
+                    ? read(range, columns)
+                    : new RecordReader(new ArrayDeque<>(records)::poll, () -> {}, columns, schemas);
+        };
     }
 
     @Override

@@ -4,12 +4,14 @@ import io.fedcat.stores.row.JsonRecords;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
 /** Turns records' values into rows. The first byte tells Avro from JSON, so one topic may have both. */
 final class RecordReader implements RowReader {
-    private final CheckedCursor cursor;
+    private final Supplier<@Nullable ConsumerRecord<byte[], byte[]>> records;
+    private final Runnable onClose;
     private final Projection columns;
     private final JsonRecords json;
     private final AvroRecords avro;
@@ -17,8 +19,13 @@ final class RecordReader implements RowReader {
     /** Kept until it has been decoded, so that one that does not fit cannot be skipped by asking again. */
     private @Nullable ConsumerRecord<byte[], byte[]> record;
 
-    RecordReader(CheckedCursor cursor, Projection columns, AvroSchemas schemas) {
-        this.cursor = cursor;
+    RecordReader(
+            Supplier<@Nullable ConsumerRecord<byte[], byte[]>> records,
+            Runnable onClose,
+            Projection columns,
+            AvroSchemas schemas) {
+        this.records = records;
+        this.onClose = onClose;
         this.columns = columns;
         this.json = new JsonRecords(columns);
         this.avro = new AvroRecords(columns, schemas);
@@ -27,7 +34,7 @@ final class RecordReader implements RowReader {
     @Override
     public @Nullable Row next() {
         if (record == null) {
-            record = cursor.next();
+            record = records.get();
         }
         Row row = record == null ? null : decode(record.partition(), record.offset(), record.value());
         record = null;
@@ -36,7 +43,7 @@ final class RecordReader implements RowReader {
 
     @Override
     public void close() {
-        cursor.close();
+        onClose.run();
     }
 
     private Row decode(int lane, long position, byte @Nullable [] value) {

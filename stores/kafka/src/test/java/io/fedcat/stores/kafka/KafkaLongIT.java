@@ -18,6 +18,7 @@ import io.fedcat.stores.error.MisfitException;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Row;
+import io.fedcat.stores.row.RowReader;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -98,6 +100,48 @@ class KafkaLongIT extends LogStoreContract {
     }
 
     @Test
+    void prefetchedRangesNeedNoFurtherRequest() throws Exception {
+        log.append(0, ids(0, 5));
+        try (Producer<byte[], byte[]> producer = producer(Map.of("transactional.id", topic))) {
+            producer.initTransactions();
+            begin(producer, 5, 6);
+            producer.commitTransaction();
+        }
+        await().atMost(PATIENCE).until(() -> log.ends(2).get(0) == 7);
+        log.append(1, ids(10, 14));
+        List<LaneRange> ranges = List.of(new LaneRange(0, 3, 7, 1), new LaneRange(1, 1, 3, 1));
+
+        Function<LaneRange, RowReader> read = log.prefetch(ranges, events.all());
+        admin.deleteTopics(List.of(topic)).all().get();
+
+        assertThat(RowReader.concat(ranges, read).toList())
+                .extracting(row -> row.get(0))
+                .containsExactly(3L, 4L, 5L, 11L, 12L);
+    }
+
+    @Test
+    void aPrefetchShowsNoAbortedRecordAndHidesNoLoss() {
+        try (Producer<byte[], byte[]> producer = producer(Map.of("transactional.id", topic))) {
+            producer.initTransactions();
+            begin(producer, 0, 2);
+            producer.abortTransaction();
+        }
+        log.append(0, ids(2, 3));
+        await().atMost(PATIENCE).until(() -> log.ends(2).get(0) == 4);
+        log.append(1, ids(10, 12));
+
+        assertThat(prefetched(new LaneRange(0, 0, 4, 1)))
+                .extracting(row -> row.get(0))
+                .containsExactly(2L);
+        assertThatExceptionOfType(MissingDataException.class)
+                .as("a range beyond the end")
+                .isThrownBy(() -> prefetched(new LaneRange(1, 0, 3, 1)));
+        assertThatExceptionOfType(MissingDataException.class)
+                .as("a range that a leader published whose records are lost")
+                .isThrownBy(() -> prefetched(new LaneRange(1, 0, 2, 6)));
+    }
+
+    @Test
     void findsPartitionsThatWereAdded() throws Exception {
         log.append(0, ids(0, 1));
         admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(3))).all().get();
@@ -165,6 +209,10 @@ class KafkaLongIT extends LogStoreContract {
 
     private List<Row> read(long from, long to) {
         return log.read(LaneRange.of(0, from, to), events.all()).toList();
+    }
+
+    private List<Row> prefetched(LaneRange range) {
+        return log.prefetch(List.of(range), events.all()).apply(range).toList();
     }
 
     private void begin(Producer<byte[], byte[]> producer, long fromId, long toId) {
