@@ -71,14 +71,13 @@ public final class CacheCollector {
         for (Map.Entry<String, Use> entry : unused.entrySet()) {
             Use use = entry.getValue();
             use.lastVersion = Math.min(use.lastVersion, now.version());
-            if (now.horizon() > use.lastVersion) {
-                Long bytes = files.get(entry.getKey());
-                if (bytes == null) {
-                    directory.deleteIndex(entry.getKey());
-                } else {
-                    directory.deleteFile(entry.getKey());
-                    freed += bytes;
-                }
+            Long bytes = files.get(entry.getKey());
+            if (bytes == null) {
+                // No cut reads an old index, and every query pays for listing it.
+                directory.deleteIndex(entry.getKey());
+            } else if (now.horizon() > use.lastVersion) {
+                directory.deleteFile(entry.getKey());
+                freed += bytes;
             }
         }
         return freed;

@@ -74,7 +74,7 @@ public final class LaneRanges {
     }
 
     /** Divides the set into batches of at most this many positions, each of as few lanes as possible. */
-    List<List<LaneRange>> batches(long maxPositions) {
+    public List<List<LaneRange>> batches(long maxPositions) {
         List<List<LaneRange>> batches = new ArrayList<>();
         long room = 0;
         for (LaneRange range : toList()) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -22,6 +23,9 @@ final class RenderPlan {
 
     /** A file with this many positions of each of its lanes has few lanes, so a hand-off touches few such files. */
     private static final long SETTLED_PER_LANE = 8_192;
+
+    /** So few that a file of at least half the full size is settled. */
+    private static final int LANES_PER_SLICE = (int) (MAX_POSITIONS / 2 / SETTLED_PER_LANE);
 
     /** One file to write. Its rows come from cached files and, for the {@code fresh} ranges, from the store. */
     record Job(List<CacheDirectory.Selection> copied, List<LaneRange> fresh) {
@@ -65,8 +69,33 @@ final class RenderPlan {
                         gaps.take(use.chunk().ranges())));
             }
         }
+        backlogSlices(gaps.toList()).forEach(slice -> jobs.add(new Job(List.of(), gaps.take(slice))));
         gaps.batches(MAX_POSITIONS).forEach(batch -> jobs.add(new Job(List.of(), batch)));
         return jobs;
+    }
+
+    /**
+     * Cuts a backlog across neighbouring lanes, so that each file has rows of about the same age. A file of one whole lane would
+     * span all times and all rising keys, and no filter could rule it out.
+     */
+    private static List<List<LaneRange>> backlogSlices(List<LaneRange> gaps) {
+        List<List<LaneRange>> slices = new ArrayList<>();
+        Map<Integer, List<LaneRange>> blocks = gaps.stream()
+                .filter(range -> range.length() >= SETTLED_PER_LANE)
+                .collect(Collectors.groupingBy(
+                        range -> range.lane() / LANES_PER_SLICE, TreeMap::new, Collectors.toList()));
+        for (List<LaneRange> block : blocks.values()) {
+            // Rounding may add one position of each range to a slice.
+            long count = LaneRanges.positions(block) / Math.max(1, MAX_POSITIONS - block.size()) + 1;
+            for (long index = 0; count > 1 && index < count; index++) {
+                long slice = index;
+                slices.add(block.stream()
+                        .map(range -> range.onFrom(range.from() + range.length() * slice / count)
+                                .upTo(range.from() + range.length() * (slice + 1) / count))
+                        .toList());
+            }
+        }
+        return slices;
     }
 
     /** New rows arrive as files of many lanes. Merging turns them into files of few lanes, each with a long range. */

@@ -71,6 +71,23 @@ class RenderPlanTest {
         assertThat(maxCopiedToComplete).isLessThan(5 * RenderPlan.MAX_POSITIONS);
     }
 
+    @Test
+    void aBacklogBecomesFullFilesOfRowsOfOneAge() {
+        long[] end = new long[LANES];
+        Arrays.setAll(end, lane -> 200_000 + lane);
+        Table table = table(new long[LANES], end);
+
+        follow(table, RenderPlan::toComplete);
+
+        assertThat(cover(table).gaps()).isEmpty();
+        assertThat(decoded).isEqualTo(Arrays.stream(end).sum());
+        assertThat(RenderPlan.toMerge(cover(table))).isEmpty();
+        assertThat(chunks).allSatisfy(chunk -> {
+            assertThat(chunk.positions()).isBetween(RenderPlan.MAX_POSITIONS / 2, RenderPlan.MAX_POSITIONS);
+            assertThat(chunk.ranges()).allMatch(range -> range.length() < 20_000);
+        });
+    }
+
     private void follow(Table table, Function<SourceCover, List<RenderPlan.Job>> plan) {
         SourceCover cover = cover(table);
         ChunkSchema schema = ChunkSchema.of(table, cover.source(), HOME);
