@@ -55,6 +55,12 @@
     </dependency>
     <dependency>
       <groupId>io.fedcat</groupId>
+      <artifactId>fedcat-stores-s3</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.fedcat</groupId>
       <artifactId>fedcat-stores-iceberg</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

@@ -2,6 +2,7 @@ package io.fedcat.stores;
 
 import io.fedcat.model.schema.ColumnType;
 import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,11 @@ public record DataFile(String path, long rows, long bytes, Map<Integer, Range> r
 
     public static final int ORIGIN_LANE = 2_000_000_002;
     public static final int ORIGIN_POSITION = 2_000_000_003;
+
+    /** The field ids that say where a cached row is in its log or row store. They are checked and copied along with any column. */
+    public static final int CACHED_LANE = 2_000_000_011;
+
+    public static final int CACHED_POSITION = 2_000_000_012;
 
     /**
      * Every value of a column in the file, but for nulls, lies between these two, inclusive. They are of the column's

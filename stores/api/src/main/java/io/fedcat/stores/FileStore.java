@@ -7,6 +7,7 @@ import io.fedcat.stores.attach.ExistingTable;
 import io.fedcat.stores.cache.CacheDirectory;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.RowReader;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -63,6 +64,15 @@ public interface FileStore extends Store {
      * @throws io.fedcat.stores.error.MissingDataException if they do not match their checksums. Attached files have none.
      */
     void check(DataFile file, Projection columns);
+
+    /**
+     * For an engine that can only open local files. Afterwards, a local file has the footer and these columns, and they have passed
+     * their checksums. The store is not asked if an earlier call left them there and they are still sound.
+     *
+     * @param into a path that ends with the file's own name and is never used for another file. One caller at a time may copy to
+     *     it, but others may read it meanwhile.
+     */
+    void copy(DataFile file, Projection columns, Path into);
 
     /**
      * Writes a snapshot with the rows of the bounds' snapshot and of all their manifests. No row is copied.

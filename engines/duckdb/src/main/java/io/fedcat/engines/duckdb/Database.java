@@ -10,12 +10,17 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.Objects;
 import java.util.Properties;
+import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.duckdb.DuckDBConnection;
 import org.duckdb.DuckDBDriver;
 import org.duckdb.DuckDBFunctions;
 import org.duckdb.DuckDBTableFunction;
@@ -34,11 +39,17 @@ final class Database implements AutoCloseable {
     private final AtomicReference<@Nullable RuntimeException> scanFailure = new AtomicReference<>();
     private final Set<String> allowedFiles = new HashSet<>();
 
+    private final Queue<Runnable> afterClose = new ConcurrentLinkedQueue<>();
+
     private Database(Connection connection) {
         this.connection = connection;
     }
 
     static Database open(SqlOptions options) {
+        return Databases.open(options);
+    }
+
+    static Database start(SqlOptions options) {
         Properties settings = new Properties();
         settings.setProperty("threads", Integer.toString(options.threads()));
         settings.setProperty("memory_limit", options.memoryMib() + "MiB");
@@ -56,11 +67,16 @@ final class Database implements AutoCloseable {
         settings.setProperty("enable_external_file_cache", "false");
         try {
             Database database = new Database(DriverManager.getConnection("jdbc:duckdb:", settings));
-            database.execute("SET TimeZone = 'UTC'; BEGIN");
+            database.execute("SET TimeZone = 'UTC'");
             return database;
         } catch (SQLException e) {
             throw new QueryException("could not start DuckDB: " + e.getMessage(), e);
         }
+    }
+
+    /** From here on {@code now()} stands still, so a database that was started ahead of time must not begin before its query. */
+    void begin() {
+        execute("BEGIN");
     }
 
     void execute(String sql) {
@@ -127,6 +143,11 @@ final class Database implements AutoCloseable {
         }
     }
 
+    /** Runs a task once DuckDB can no longer read any file. Any thread may call this. */
+    void afterClose(Runnable task) {
+        afterClose.add(task);
+    }
+
     /** Keeps what a scan in Java threw, since DuckDB passes on only its text. */
     void noteScanFailure(RuntimeException failure) {
         scanFailure.compareAndSet(null, failure);
@@ -160,12 +181,26 @@ final class Database implements AutoCloseable {
                 error);
     }
 
+    /** No scan runs once this returns. A second connection keeps the database alive, so that it can shut down in the background. */
     @Override
     public void close() {
-        try {
-            connection.close();
+        try (Connection closing = connection) {
+            if (!closing.isClosed()) {
+                Connection last = closing.unwrap(DuckDBConnection.class).duplicate();
+                afterClose(() -> Databases.inBackgroundIfFree(() -> closeLast(last)));
+            }
         } catch (SQLException e) {
             throw explain(e);
+        } finally {
+            Stream.generate(afterClose::poll).takeWhile(Objects::nonNull).forEach(Runnable::run);
+        }
+    }
+
+    private static void closeLast(Connection last) {
+        try {
+            last.close();
+        } catch (SQLException e) {
+            throw new QueryException("could not stop DuckDB: " + e.getMessage(), e);
         }
     }
 }

@@ -4,7 +4,6 @@ import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.table.Table;
-import io.fedcat.stores.Stores;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
 import java.sql.SQLException;
@@ -63,19 +62,19 @@ final class SplitFunction implements DuckDBTableFunction<TableScan, SplitFunctio
         }
     }
 
-    private final Stores stores;
+    private final ReadAhead readers;
     private final TableScan scan;
     private final Supplier<Stream<Split>> splits;
     private final long expectedRows;
     private final Consumer<RuntimeException> onFailure;
 
     SplitFunction(
-            Stores stores,
+            ReadAhead readers,
             Table table,
             Supplier<Stream<Split>> splits,
             long expectedRows,
             Consumer<RuntimeException> onFailure) {
-        this.stores = stores;
+        this.readers = readers;
         this.scan = TableScan.of(table);
         this.splits = splits;
         this.expectedRows = expectedRows;
@@ -135,7 +134,7 @@ final class SplitFunction implements DuckDBTableFunction<TableScan, SplitFunctio
             if (split == null) {
                 break;
             }
-            cursor.reader = pass.scan.read(stores, split);
+            cursor.reader = readers.read(pass.scan, split);
         }
         List<Column> columns = pass.scan.columns();
         for (int column = 0; column < columns.size(); column++) {

@@ -133,7 +133,7 @@ public final class SqlEngine {
                 "CREATE SCHEMA IF NOT EXISTS " + Sql.name(table.name().namespace())));
         TrialPlan trial = TrialPlan.of(database, query, tables);
         List<TableView> views = tables.stream()
-                .map(table -> TableView.of(stores, trial.needOf(table), options))
+                .map(table -> TableView.of(stores, trial.needOf(table), query.readsRows(), options, database))
                 .toList();
         views.forEach(view -> view.createIn(database));
         return views;

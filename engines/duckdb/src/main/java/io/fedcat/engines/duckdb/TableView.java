@@ -7,47 +7,44 @@ import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
-import io.fedcat.stores.Location;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.cache.TableCache;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/**
- * Shows one table of a cut to DuckDB, as a view over the files that DuckDB reads, and the splits that we do.
- *
- * @param cached files of the table's cache that DuckDB reads. They are checked already, since a damaged one is read from its
- *     store instead, and that must be known before the view is defined.
- */
-record TableView(Stores stores, TableScan scan, List<ListedFiles> listed, List<ListedFiles> cached, List<Split> lanes) {
+/** Shows one table of a cut to DuckDB, as a view over the files that DuckDB reads, and the splits that we do. */
+record TableView(
+        Stores stores,
+        TableScan scan,
+        List<ListedFiles> listed,
+        CachedFiles cached,
+        List<Split> lanes,
+        ReadAhead readers) {
     /** A query that may stop early is given no list, since all of a list is checked before the first row. */
-    static TableView of(Stores stores, Need need, SqlOptions options) {
+    static TableView of(Stores stores, Need need, boolean readsRows, SqlOptions options, Database database) {
         TableScan scan = need.scan();
         long most = need.mayStopEarly() ? 0 : options.mostListedFiles();
         List<Split> lanes = scan.laneSplitsThroughCache(stores);
-        if (lanes.size() <= most) {
-            lanes = lanes.parallelStream()
-                    .map(split -> isLocalCache(split) ? scan.asFileIfPossible(stores, split) : split)
-                    .toList();
+        ReadAhead readers = new ReadAhead(stores, scan);
+        if (readsRows && !need.mayStopEarly()) {
+            readers.start(lanes, database);
         }
-        List<Split.OfFile> cached = lanes.stream()
-                .filter(Split.OfFile.class::isInstance)
-                .map(Split.OfFile.class::cast)
-                .toList();
+        CachedFiles cached = CachedFiles.among(lanes, most, stores, scan, database);
         return new TableView(
                 stores,
                 scan,
                 scan.table().sources().stream()
                         .filter(source -> source.kind() == SourceKind.FILES)
-                        .map(source -> ListedFiles.first(most, stores, scan, source))
+                        .map(source -> ListedFiles.first(most, stores, scan, source, database))
                         .toList(),
-                cached.isEmpty()
-                        ? List.of()
-                        : List.of(new ListedFiles(
-                                scan, scan.table().source(cached.get(0).source()), cached, true)),
-                lanes.stream().filter(split -> !(split instanceof Split.OfFile)).toList());
+                cached,
+                lanes.stream()
+                        .filter(split -> !cached.files().containsKey(split))
+                        .toList(),
+                readers);
     }
 
     /** A query with the table's columns. */
@@ -58,20 +55,25 @@ record TableView(Stores stores, TableScan scan, List<ListedFiles> listed, List<L
     void createIn(Database database) {
         Table table = scan.table();
         List<String> parts = new ArrayList<>();
-        listed.stream()
-                .filter(some -> !some.files().isEmpty())
-                .forEach(some -> parts.add(some.select(database, "files")));
-        cached.forEach(some -> parts.add(some.select(database, "cache")));
+        for (ListedFiles some : listed) {
+            ParquetScan parquet = new ParquetScan(database, table, some.source());
+            List<LocalFile> whole = new ArrayList<>(some.files());
+            // Cached files have the field ids of the file store beside which they lie.
+            if (TableCache.homeOf(table).filter(some.source()::equals).isPresent()) {
+                whole.addAll(cached.whole());
+                parquet.ofParts(cached.parts()).ifPresent(parts::add);
+            }
+            parquet.ofWhole(whole).ifPresent(parts::add);
+        }
         if (!lanes.isEmpty() || !listed.stream().allMatch(ListedFiles::all)) {
             String function = "splits_of_table_" + table.id();
             long laneRows = lanes.stream().mapToLong(Split::mostRows).sum();
             database.register(
-                    function, new SplitFunction(stores, table, this::unlisted, laneRows, database::noteScanFailure));
+                    function, new SplitFunction(readers, table, this::unlisted, laneRows, database::noteScanFailure));
             parts.add(select(table, RowVectors::expression) + " FROM " + function + "()");
         }
         database.execute("CREATE VIEW %s AS %s"
-                .formatted(
-                        Sql.name(table.name()), parts.isEmpty() ? noRows(table) : String.join(" UNION ALL ", parts)));
+                .formatted(Sql.name(table.name()), parts.isEmpty() ? noRows(table) : union(parts)));
     }
 
     /** Checks what DuckDB is about to read. What we read is checked as it is opened. */
@@ -79,9 +81,14 @@ record TableView(Stores stores, TableScan scan, List<ListedFiles> listed, List<L
         listed.forEach(some -> some.check(stores, cancelled));
     }
 
-    private static boolean isLocalCache(Split split) {
-        return split instanceof Split.OfCache cached
-                && new Location(cached.file().path()).isLocal();
+    /**
+     * If a query needs no column of a union, as with {@code count(*)}, DuckDB still reads the first. So the first is a constant. A real
+     * column would cost a scan, would not have been checked, and may be absent from a local copy.
+     */
+    private static String union(List<String> parts) {
+        return parts.stream()
+                .map(part -> "SELECT true AS \"first-column\", * FROM (%s)".formatted(part))
+                .collect(joining(" UNION ALL ", "SELECT * EXCLUDE (\"first-column\") FROM (", ")"));
     }
 
     private Stream<Split> unlisted() {

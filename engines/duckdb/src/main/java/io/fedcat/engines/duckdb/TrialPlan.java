@@ -10,6 +10,7 @@ import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds what a query needs of each table, so that files can be ruled out or checked before DuckDB opens them.
@@ -30,6 +31,8 @@ final class TrialPlan {
 
     private static final Set<String> ROW_BY_ROW = Set.of("LOGICAL_PROJECTION", "LOGICAL_FILTER");
 
+    private static @Nullable String otherOptimizers;
+
     private final JsonNode plan;
 
     private TrialPlan(JsonNode plan) {
@@ -40,14 +43,20 @@ final class TrialPlan {
         for (Table table : tables) {
             database.execute("CREATE TABLE %s AS %s".formatted(Sql.name(table.name()), TableView.noRows(table)));
         }
-        String others = database.text("SELECT string_agg(name) FROM duckdb_optimizers() WHERE name NOT IN (%s)"
-                .formatted(OPTIMIZERS.stream().map(Sql::string).collect(joining(", "))));
-        database.execute("SET disabled_optimizers = " + Sql.string(others));
+        database.execute("SET disabled_optimizers = " + Sql.string(otherOptimizers(database)));
         JsonNode plan = Trees.parse(database.text("SELECT json_serialize_plan(%s, optimize := true, skip_null := true)"
                 .formatted(Sql.string(query.select()))));
         database.execute("RESET disabled_optimizers");
         tables.forEach(table -> database.execute("DROP TABLE " + Sql.name(table.name())));
         return new TrialPlan(plan);
+    }
+
+    private static synchronized String otherOptimizers(Database database) {
+        if (otherOptimizers == null) {
+            otherOptimizers = database.text("SELECT string_agg(name) FROM duckdb_optimizers() WHERE name NOT IN (%s)"
+                    .formatted(OPTIMIZERS.stream().map(Sql::string).collect(joining(", "))));
+        }
+        return otherOptimizers;
     }
 
     /** Every use of the table reads the same view, so it must have what any of them needs. */

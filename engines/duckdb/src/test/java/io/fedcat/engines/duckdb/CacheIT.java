@@ -105,6 +105,56 @@ class CacheIT {
     }
 
     @Test
+    void aCorrectionInALongLaneDecodesOneRowAndCopiesOneFile() {
+        TestTable table = CATALOG.create("t.long_lanes", "note string");
+        table.put(ROWS, 0, 140_000, id -> Map.of());
+        render(table);
+
+        table.correct(Correction.update(Map.of("id", 7), Map.of("note", "corrected")));
+
+        assertThat(CATALOG.query("SELECT count(*), count(note) FROM t.long_lanes"))
+                .containsExactly(row(140_000L, 1L));
+        TableCache.Progress progress = render(table);
+        assertThat(progress).extracting("files", "decoded").containsExactly(1, 1L);
+        assertThat(progress.copied()).isLessThan(71_000);
+    }
+
+    @Test
+    void duckDbItselfReadsWhatAHandOffHasLeftOfAFile() {
+        TestTable table = CATALOG.create("t.partly");
+        table.put(LOG, 0, 100, id -> Map.of());
+        Instant between = Instant.now().plusMillis(1);
+        await().until(() -> Instant.now().isAfter(between));
+        table.put(LOG, 100, 200, id -> Map.of());
+        render(table);
+        table.moveOlder(LOG, FILES, between);
+
+        assertThat(available(table).pieces()).singleElement().matches(piece -> !piece.whole());
+        assertThat(CATALOG.query("EXPLAIN FROM t.partly").toString()).doesNotContainIgnoringCase("splits_of_table");
+        assertThat(CATALOG.query("SELECT count(*), count(DISTINCT id) FROM t.partly"))
+                .containsExactly(row(200L, 200L));
+    }
+
+    @Test
+    void eachPartlyValidFileGivesItsOwnRangesWhateverTheColumnsAreCalled() {
+        TestTable table = CATALOG.create("t.parts", "file_index int", "lane int", "pos int");
+        for (long first = 0; first < 300; first += 100) {
+            table.put(ROWS, first, first + 100, id -> Map.of("file_index", 0, "lane", 7, "pos", 1));
+            render(table);
+        }
+        for (long id = 50; id < 300; id += 100) {
+            table.correct(Correction.update(Map.of("id", id), Map.of("pos", 2)));
+        }
+
+        assertThat(available(table).pieces()).hasSize(3).noneMatch(Cover.Piece::whole);
+        assertThat(CATALOG.query(
+                        "SELECT count(*), count(DISTINCT id), sum(pos)::int FROM t.parts WHERE file_index = 0"))
+                .containsExactly(row(300L, 300L, 303));
+        assertThat(CATALOG.query("SELECT id FROM t.parts WHERE id > 140 ORDER BY pos DESC, id LIMIT 3"))
+                .containsExactly(row(150L), row(250L), row(141L));
+    }
+
+    @Test
     void aBadRecordIsLeftForQueriesToMeet() {
         TestTable table = CATALOG.create("t.bad", "n int");
         table.produce("{\"id\": 1}");
@@ -243,6 +293,9 @@ class CacheIT {
         collector.collect(() -> retention(1000, 900));
         collector.collect(() -> retention(1100, 1000));
         assertThat(replaced).as("while version 1000 is pinned").exists();
+        assertThat(table.cacheFiles("indexes"))
+                .as("old indexes need not wait for that")
+                .hasSize(1);
         assertThat(collector.collect(() -> retention(1100, 1001))).isPositive();
         assertThat(replaced).doesNotExist();
 

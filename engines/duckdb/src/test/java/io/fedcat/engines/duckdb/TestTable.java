@@ -56,6 +56,10 @@ final class TestTable {
 
     /** @param columns besides the key {@code id}, each as its name and type */
     TestTable(FedcatClient client, Stores stores, Path dir, String name, String... columns) {
+        this(client, stores, dir, dir.resolve(name).resolve(FILES).toString(), name, columns);
+    }
+
+    TestTable(FedcatClient client, Stores stores, Path dir, String filesAt, String name, String[] columns) {
         context = WorkerContext.of(client, stores, TableName.parse(name), "test");
         List<ColumnSpec> specs = new ArrayList<>(List.of(new ColumnSpec("id", ColumnType.parse("long"), true)));
         for (String column : columns) {
@@ -69,7 +73,7 @@ final class TestTable {
                 List.of(
                         SourceSpec.log(LOG, home.resolve(LOG).toString(), 2),
                         SourceSpec.rows(ROWS, home.resolve(ROWS).toString(), 2),
-                        SourceSpec.files(FILES, home.resolve(FILES).toString()))));
+                        SourceSpec.files(FILES, filesAt))));
     }
 
     Cut cut() {

@@ -28,6 +28,23 @@ public sealed interface Split {
         }
     }
 
+    /** The newest positions of many lanes of a log, which are cheaper to fetch together. */
+    record OfLanes(String source, List<LaneRange> ranges) implements Split {
+        public OfLanes {
+            ranges = List.copyOf(ranges);
+        }
+
+        @Override
+        public long mostRows() {
+            return ranges.stream().mapToLong(LaneRange::length).sum();
+        }
+
+        @Override
+        public String toString() {
+            return "%d short ranges of '%s'".formatted(ranges.size(), source);
+        }
+    }
+
     /**
      * Positions of a log or a row store whose rows are in a file of the table's cache. If the file is gone or damaged, they are
      * read from the store.

@@ -13,11 +13,13 @@ import io.fedcat.stores.FileStore;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.cache.CacheDirectory;
 import io.fedcat.stores.cache.Cover;
+import io.fedcat.stores.cache.LaneRanges;
 import io.fedcat.stores.cache.TableCache;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -36,6 +38,12 @@ import org.jspecify.annotations.Nullable;
 public record TableScan(Table table, List<Column> columns, Filter filter) {
     /** Long lanes are cut up, so that one busy partition does not leave all threads but one idle. */
     static final long SPLIT_POSITIONS = 250_000;
+
+    /** Short ranges of a log are fetched together, into memory, up to this many positions. */
+    private static final long BATCH_POSITIONS = 4_096;
+
+    /** A mover adds its rows to one lane of a row store, which one thread would take long to read. */
+    private static final long SPLITS_PER_GAP = 4;
 
     public TableScan {
         columns = List.copyOf(columns);
@@ -103,7 +111,7 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
     public List<Split> laneSplitsThroughCache(Stores stores) {
         Cover cover = stores.cache(table).available(table);
         List<Split> splits = new ArrayList<>();
-        cover.gaps().forEach(gap -> laneSplits(gap.source(), gap.range()).forEach(splits::add));
+        table.sources().forEach(source -> splits.addAll(gapSplits(source, cover)));
         if (!cover.pieces().isEmpty()) {
             CacheDirectory cache = stores.files(table, cacheHome()).cache();
             Projection filtered = Projection.of(
@@ -124,7 +132,7 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
      */
     public Split asFileIfPossible(Stores stores, Split split) {
         if (split instanceof Split.OfCache cached && cached.whole()) {
-            Split.OfFile file = new Split.OfFile(cacheHome().name(), cached.file());
+            Split.OfFile file = fileOf(cached);
             try {
                 check(stores, file);
                 return file;
@@ -144,6 +152,9 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
         if (split instanceof Split.OfFile ofFile) {
             return stores.files(table, source).read(ofFile.file(), projection);
         }
+        if (split instanceof Split.OfLanes lanes) {
+            return RowReader.concat(lanes.ranges(), stores.lanes(table, source).prefetch(lanes.ranges(), projection));
+        }
         return stores.lanes(table, source).read(((Split.OfLane) split).range(), projection);
     }
 
@@ -162,6 +173,17 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
     public void check(Stores stores, Split.OfFile split) {
         Source source = table.source(split.source());
         stores.files(table, source).check(split.file(), Projection.of(table, source, columns));
+    }
+
+    /** As {@link #check}, for a file that is not on the local disk. See {@link io.fedcat.stores.FileStore#copy}. */
+    public void copy(Stores stores, Split.OfFile split, Path into) {
+        Source source = table.source(split.source());
+        stores.files(table, source).copy(split.file(), Projection.of(table, source, columns), into);
+    }
+
+    /** All of a cached file as a file of the table's own file store, including any rows that the split does not want. */
+    public Split.OfFile fileOf(Split.OfCache split) {
+        return new Split.OfFile(cacheHome().name(), split.file());
     }
 
     /** The rows of every split in turn, for a caller that needs no engine. */
@@ -233,18 +255,41 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
         return files.map(file -> new Split.OfFile(source.name(), file));
     }
 
+    /** A query usually lacks a few records of every partition of a log, and one request for each would cost more than all the rest. */
+    private static List<Split> gapSplits(Source source, Cover cover) {
+        List<Split> splits = new ArrayList<>();
+        List<LaneRange> brief = new ArrayList<>();
+        for (Cover.Gap gap : cover.gaps()) {
+            if (!gap.source().equals(source.name())) {
+                continue;
+            }
+            if (source.kind() == SourceKind.LOG && gap.range().length() <= BATCH_POSITIONS) {
+                brief.add(gap.range());
+            } else {
+                long size = Math.max(
+                        BATCH_POSITIONS, Math.min(SPLIT_POSITIONS, gap.range().length() / SPLITS_PER_GAP));
+                laneSplits(source.name(), gap.range(), source.kind() == SourceKind.LOG ? SPLIT_POSITIONS : size)
+                        .forEach(splits::add);
+            }
+        }
+        new LaneRanges(brief)
+                .batches(BATCH_POSITIONS)
+                .forEach(batch -> splits.add(new Split.OfLanes(source.name(), batch)));
+        return splits;
+    }
+
     private static Stream<Split> laneSplits(Source source) {
         return IntStream.range(0, source.lanes().count())
                 .mapToObj(lane -> LaneRange.shownBy(source, lane))
-                .flatMap(lane -> laneSplits(source.name(), lane));
+                .flatMap(lane -> laneSplits(source.name(), lane, SPLIT_POSITIONS));
     }
 
-    private static Stream<Split> laneSplits(String source, LaneRange range) {
-        return Stream.iterate(range, rest -> rest.length() > 0, rest -> rest.onFrom(stop(rest)))
-                .map(rest -> new Split.OfLane(source, rest.upTo(stop(rest))));
+    private static Stream<Split> laneSplits(String source, LaneRange range, long size) {
+        return Stream.iterate(range, rest -> rest.length() > 0, rest -> rest.onFrom(stop(rest, size)))
+                .map(rest -> new Split.OfLane(source, rest.upTo(stop(rest, size))));
     }
 
-    private static long stop(LaneRange rest) {
-        return rest.from() + Math.min(SPLIT_POSITIONS, rest.length());
+    private static long stop(LaneRange rest, long size) {
+        return rest.from() + Math.min(size, rest.length());
     }
 }

@@ -14,11 +14,13 @@ import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.iceberg.parquet.CheckedFile;
 import io.fedcat.stores.iceberg.parquet.FileField;
+import io.fedcat.stores.iceberg.parquet.LocalCopies;
 import io.fedcat.stores.iceberg.parquet.ParquetReader;
 import io.fedcat.stores.iceberg.parquet.ParquetWriter;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.RowReader;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -113,7 +115,21 @@ final class IcebergStore implements FileStore {
     @Override
     public void check(io.fedcat.stores.DataFile file, Projection columns) {
         requireLength(file);
-        CheckedFile.check(io.newInputFile(file.path()), FileField.of(columns).subList(0, columns.size()));
+        CheckedFile.check(io.newInputFile(file.path()), fieldsForEngines(columns));
+    }
+
+    @Override
+    public void copy(io.fedcat.stores.DataFile file, Projection columns, Path into) {
+        List<FileField> fields = fieldsForEngines(columns);
+        if (!LocalCopies.isSound(into, file.bytes(), fields)) {
+            requireLength(file);
+            LocalCopies.copy(io.newInputFile(file.path(), file.bytes()), fields, into);
+        }
+    }
+
+    /** The columns, and the lane and position that only a cached file has. */
+    private static List<FileField> fieldsForEngines(Projection columns) {
+        return FileField.ofCached(columns).subList(0, columns.size() + 2);
     }
 
     @Override

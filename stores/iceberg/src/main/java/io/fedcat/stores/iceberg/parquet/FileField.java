@@ -19,10 +19,11 @@ public record FileField(int id, String name, ColumnType type) {
             new FileField(DataFile.ORIGIN_POSITION, "origin-position", ColumnType.of(ColumnType.Kind.LONG)));
 
     /** Where a cached row is in its log or row store. */
-    static final FileField LANE = new FileField(2_000_000_011, "cached-lane", ColumnType.of(ColumnType.Kind.INT));
+    static final FileField LANE =
+            new FileField(DataFile.CACHED_LANE, "cached-lane", ColumnType.of(ColumnType.Kind.INT));
 
     static final FileField POSITION =
-            new FileField(2_000_000_012, "cached-position", ColumnType.of(ColumnType.Kind.LONG));
+            new FileField(DataFile.CACHED_POSITION, "cached-position", ColumnType.of(ColumnType.Kind.LONG));
 
     /** The fields of a cached file: one for each column, then the row's lane and position, then its origin. */
     public static List<FileField> ofCached(Projection columns) {

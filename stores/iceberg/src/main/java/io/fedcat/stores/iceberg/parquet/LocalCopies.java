@@ -2,6 +2,7 @@ package io.fedcat.stores.iceberg.parquet;
 
 import io.fedcat.stores.Location;
 import io.fedcat.stores.disk.Disk;
+import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -12,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.InputFile;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,28 @@ public final class LocalCopies implements AutoCloseable {
 
     public LocalCopies(FileIO io) {
         this.io = io;
+    }
+
+    /** Adds the footer and these fields of a file to a copy that outlives any job. */
+    public static void copy(InputFile original, List<FileField> fields, Path into) {
+        try (CheckedFile file = CheckedFile.open(original)) {
+            copy(file, file.spansOf(fields), into);
+        } catch (IOException e) {
+            throw new StoreException("could not copy %s to %s".formatted(original.location(), into), e);
+        }
+    }
+
+    /** Whether a copy has these fields. A hole fails its checksum, and a file without checksums is copied whole and in order. */
+    public static boolean isSound(Path copy, long bytes, List<FileField> fields) {
+        try {
+            if (copy.toFile().length() != bytes) {
+                return false;
+            }
+            CheckedFile.check(org.apache.iceberg.Files.localInput(copy.toFile()), fields);
+            return true;
+        } catch (MissingDataException absentOrDamaged) {
+            return false;
+        }
     }
 
     /** A local path at which these fields of a file can be read. They have passed their checksums. */
@@ -97,20 +121,24 @@ public final class LocalCopies implements AutoCloseable {
     private String copy(CheckedFile file, List<CheckedFile.Span> spans) {
         try {
             Path path = Files.createTempFile(directory(), null, ".parquet");
-            byte[] buffer = new byte[(int) Math.min(BUFFER_BYTES, file.length())];
-            try (RandomAccessFile copy = new RandomAccessFile(path.toFile(), "rw")) {
-                for (CheckedFile.Span span : spans) {
-                    copy.seek(span.from());
-                    for (long at = span.from(); at < span.to(); at += buffer.length) {
-                        int count = (int) Math.min(buffer.length, span.to() - at);
-                        file.read(at, buffer, 0, count);
-                        copy.write(buffer, 0, count);
-                    }
-                }
-            }
+            copy(file, spans, path);
             return path.toString();
         } catch (IOException e) {
             throw new StoreException("could not make a local copy of a Parquet file", e);
+        }
+    }
+
+    private static void copy(CheckedFile file, List<CheckedFile.Span> spans, Path into) throws IOException {
+        byte[] buffer = new byte[(int) Math.min(BUFFER_BYTES, file.length())];
+        try (RandomAccessFile copy = new RandomAccessFile(into.toFile(), "rw")) {
+            for (CheckedFile.Span span : spans) {
+                copy.seek(span.from());
+                for (long at = span.from(); at < span.to(); at += buffer.length) {
+                    int count = (int) Math.min(buffer.length, span.to() - at);
+                    file.read(at, buffer, 0, count);
+                    copy.write(buffer, 0, count);
+                }
+            }
         }
     }
 

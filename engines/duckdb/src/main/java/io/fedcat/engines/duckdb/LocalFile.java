@@ -1,0 +1,39 @@
+package io.fedcat.engines.duckdb;
+
+import io.fedcat.engines.splits.Split;
+import io.fedcat.engines.splits.TableScan;
+import io.fedcat.stores.Location;
+import io.fedcat.stores.Stores;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A file as DuckDB can open it.
+ *
+ * @param copy null if the file itself is on the local disk
+ */
+record LocalFile(Split.OfFile split, LocalCopyCache.@Nullable Copy copy) {
+    /** Empty for a remote file whose copy has no room. A copy stays until the database is closed. */
+    static Optional<LocalFile> of(Split.OfFile split, Database database) {
+        if (new Location(split.file().path()).isLocal()) {
+            return Optional.of(new LocalFile(split, null));
+        }
+        return LocalCopyCache.ofThisProcess().acquire(split.file()).map(copy -> {
+            database.afterClose(copy::release);
+            return new LocalFile(split, copy);
+        });
+    }
+
+    String path() {
+        return copy == null ? split.file().path() : copy.path().toString();
+    }
+
+    /** Checks the scan's columns, and fetches them if a copy lacks them. DuckDB checks no checksum by itself. */
+    void prepare(Stores stores, TableScan scan) {
+        if (copy == null) {
+            scan.check(stores, split);
+        } else {
+            copy.fill(path -> scan.copy(stores, split, path));
+        }
+    }
+}

@@ -1,0 +1,96 @@
+package io.fedcat.engines.duckdb;
+
+import static java.util.stream.Collectors.joining;
+
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.DataFile;
+import io.fedcat.stores.row.Projection;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/** The SQL with which DuckDB reads files of one file store by itself. */
+record ParquetScan(Database database, Table table, Source source) {
+    private static final Pattern GLOB_CHARACTER = Pattern.compile("[*?\\[]");
+
+    /** The rows that a cached file has in some ranges. */
+    record Part(LocalFile file, List<LaneRange> ranges) {}
+
+    Optional<String> ofWhole(List<LocalFile> files) {
+        return files.isEmpty() ? Optional.empty() : Optional.of(read("whole", files, fields(Column::name)));
+    }
+
+    /** One scan for all the files, since each scan takes milliseconds to plan. */
+    Optional<String> ofParts(List<Part> parts) {
+        if (parts.isEmpty()) {
+            return Optional.empty();
+        }
+        // Under its own name, a column of the table could hide the lane, the position or DuckDB's file_index.
+        Function<Column, String> alias = column -> "column_" + column.id();
+        String fields = String.join(
+                ", ",
+                fields(alias),
+                field(DataFile.CACHED_LANE, "lane", "integer"),
+                field(DataFile.CACHED_POSITION, "pos", "bigint"));
+        return Optional.of("SELECT %s FROM (%s WHERE CASE %s END)"
+                .formatted(
+                        table.schema().columns().stream()
+                                .map(column -> alias.apply(column) + " AS " + Sql.name(column.name()))
+                                .collect(joining(", ")),
+                        read("parts", parts.stream().map(Part::file).toList(), fields),
+                        IntStream.range(0, parts.size())
+                                .mapToObj(index -> "WHEN file_index = %s THEN %s"
+                                        .formatted(
+                                                index, within(parts.get(index).ranges())))
+                                .collect(joining(" "))));
+    }
+
+    private static String within(List<LaneRange> ranges) {
+        return ranges.stream()
+                .map(range ->
+                        "lane = %s AND pos BETWEEN %s AND %s".formatted(range.lane(), range.from(), range.to() - 1))
+                .collect(joining(" OR "));
+    }
+
+    /** The paths go into a variable as one string. Written into the SQL as a list, they take far more memory. */
+    private String read(String kind, List<LocalFile> files, String fields) {
+        String variable = "%s_%s_of_table_%s".formatted(kind, table.sources().indexOf(source), table.id());
+        database.setVariable(variable, files.stream().map(this::allowedPattern).collect(joining("\0")));
+        // Given a schema, DuckDB expects one row, and would order its joins by that.
+        return "FROM read_parquet(string_split(getvariable('%s'), chr(0)), schema = MAP {%s}, explicit_cardinality = %s)"
+                .formatted(
+                        variable,
+                        fields,
+                        files.stream()
+                                .mapToLong(file -> file.split().mostRows())
+                                .sum());
+    }
+
+    private String fields(Function<Column, String> name) {
+        Projection mapping = Projection.all(table, source);
+        return IntStream.range(0, mapping.size())
+                .mapToObj(i -> field(
+                        Integer.parseInt(mapping.fields().get(i).name()),
+                        name.apply(mapping.columns().get(i)),
+                        Sql.type(mapping.columns().get(i).type())))
+                .collect(joining(", "));
+    }
+
+    /** Reads a field by its id, widens it to the type, and gives null for a file that lacks it. */
+    private static String field(int id, String name, String type) {
+        return "%s: {name: %s, type: %s, default_value: NULL}".formatted(id, Sql.string(name), Sql.string(type));
+    }
+
+    /** DuckDB takes every path for a pattern, and would read x1.parquet when asked for x[1].parquet. */
+    private String allowedPattern(LocalFile file) {
+        String pattern = GLOB_CHARACTER.matcher(file.path()).replaceAll("[$0]");
+        // DuckDB checks a pattern, and then the file that matches it.
+        database.allowFiles(file.path(), pattern);
+        return pattern;
+    }
+}

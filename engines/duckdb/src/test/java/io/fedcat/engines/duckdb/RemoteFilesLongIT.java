@@ -1,0 +1,111 @@
+package io.fedcat.engines.duckdb;
+
+import static io.fedcat.engines.duckdb.TestCatalog.row;
+import static io.fedcat.engines.duckdb.TestTable.FILES;
+import static io.fedcat.engines.duckdb.TestTable.LOG;
+import static io.fedcat.engines.duckdb.TestTable.ROWS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fedcat.local.stores.S3Server;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.StoreSettings;
+import io.fedcat.stores.Stores;
+import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.workers.correct.Correction;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Queries of files on S3, which DuckDB reads from local copies. */
+@SuppressWarnings("NullAway.Init") // JUnit fills the fields.
+class RemoteFilesLongIT {
+    @RegisterExtension
+    static final TestCatalog CATALOG = new TestCatalog();
+
+    @TempDir
+    private static Path dir;
+
+    private static S3Server server;
+    private static Stores stores;
+
+    @BeforeAll
+    static void start() {
+        server = new S3Server(dir.resolve("s3"));
+        server.start();
+        stores = new Stores(new StoreSettings(Map.of(server.location(), server.settings())));
+    }
+
+    @AfterAll
+    static void stop() {
+        stores.close();
+        server.close();
+    }
+
+    @Test
+    void aColumnIsFetchedOnceAndADamagedCopyAgain() throws IOException {
+        TestTable table = create("t.once");
+        table.put(FILES, 0, 1000, id -> Map.of("a", id, "b", 2 * id));
+        String name = table.files().get(0).getFileName().toString();
+        assertThat(query("SELECT sum(a)::int FROM t.once")).containsExactly(row(499_500));
+
+        Path copy = find(Path.of(System.getProperty("java.io.tmpdir")), "fedcat-copies-", name);
+        Files.write(copy, new byte[(int) Files.size(copy)]);
+        assertThat(query("SELECT sum(a)::int FROM t.once")).containsExactly(row(499_500));
+
+        Files.delete(find(server.bucket().resolve(".."), "lake", name));
+        assertThat(query("SELECT sum(a)::int FROM t.once")).containsExactly(row(499_500));
+        assertThatThrownBy(() -> query("SELECT sum(b) FROM t.once")).isInstanceOf(MissingDataException.class);
+    }
+
+    @Test
+    void historyAndAPartlyValidCacheAreReadWithNoColumnOrWithAll() {
+        TestTable table = create("t.mixed");
+        table.put(FILES, 0, 100, id -> Map.of("a", 1));
+        table.put(LOG, 100, 200, id -> Map.of("a", 1));
+        table.put(ROWS, 200, 300, id -> Map.of("a", 1));
+        Table cut = table.cut().table();
+        stores.cache(cut).render(cut);
+        table.correct(Correction.update(Map.of("id", 250), Map.of("a", 5)));
+
+        assertThat(query("SELECT count(*) FROM t.mixed")).containsExactly(row(300L));
+        assertThat(query("SELECT sum(a)::int FROM t.mixed")).containsExactly(row(304));
+        assertThat(query("FROM t.mixed")).hasSize(300).contains(row(250L, 5L, null));
+    }
+
+    private static TestTable create(String name) {
+        return new TestTable(
+                CATALOG.client(), stores, dir, server.location() + "/" + name, name, new String[] {"a long", "b long"});
+    }
+
+    private static List<List<@Nullable Object>> query(String sql) {
+        return new SqlEngine(stores, SqlOptions.forThreads(2), new Sandbox(16))
+                .query(sql, CATALOG.newest())
+                .toList();
+    }
+
+    /** The file whose name ends as this one does, below a directory of {@code parent} that has the prefix. */
+    private static Path find(Path parent, String prefix, String name) throws IOException {
+        List<Path> found = new ArrayList<>();
+        try (DirectoryStream<Path> directories = Files.newDirectoryStream(parent, prefix + "*")) {
+            for (Path directory : directories) {
+                try (Stream<Path> files = Files.walk(directory)) {
+                    files.filter(file -> file.toString().endsWith(name.substring(name.length() - 40)))
+                            .forEach(found::add);
+                }
+            }
+        }
+        return found.get(0);
+    }
+}
