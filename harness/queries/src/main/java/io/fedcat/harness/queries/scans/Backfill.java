@@ -2,6 +2,7 @@ package io.fedcat.harness.queries.scans;
 
 import io.fedcat.model.change.CreateTable;
 import io.fedcat.model.change.Destination;
+import io.fedcat.model.change.DetachSource;
 import io.fedcat.model.change.HandOff;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.Publish;
@@ -53,6 +54,12 @@ final class Backfill {
                 position += count;
             }
         });
+        long schemaId =
+                context.client().cut(context.table()).join().table().schema().id();
+        context.client()
+                .submit(Commit.of(context.name(), new DetachSource(context.table(), schemaId, LOG)))
+                .join()
+                .orThrow();
         try (Folder folder = new Folder(context, FILES, Duration.ZERO, 1)) {
             folder.drain();
         }

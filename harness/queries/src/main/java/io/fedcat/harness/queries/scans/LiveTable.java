@@ -81,7 +81,7 @@ final class LiveTable {
     void startWriters() {
         long startedAt = System.nanoTime();
         long loaded = appendedPerPartition;
-        testbed.run(new Periodic(context.withName("producer"), Duration.ofMillis(50), () -> {
+        testbed.run(new Periodic(context.withName("producer"), Duration.ofMillis(100), () -> {
             long ms = Duration.ofNanos(System.nanoTime() - startedAt).toMillis();
             appendUpTo(loaded + ms * events.eventsPerSecond() / 1000 / events.partitions());
         }));
@@ -108,8 +108,13 @@ final class LiveTable {
         WorkerContext own = context.withName("mover-of-" + from);
         Mover mover = new Mover(own, Route.of(from, to).every(Duration.ZERO), () -> arrivals.timeLeaving(keep));
         testbed.run(new Periodic(own, Route.DEFAULT_EVERY.dividedBy(16), () -> {
-            arrivals.note(sum(now().source(from).lanes().end()));
+            Source source = now().source(from);
+            arrivals.note(sum(source.lanes().end()));
             mover.round();
+            // One hand-off into a row store is limited, so a mover that has fallen behind needs a second.
+            if (positionsIn(source) > keep + Route.DEFAULT_EVERY.toSeconds() * events.eventsPerSecond()) {
+                mover.round();
+            }
         }));
     }
 

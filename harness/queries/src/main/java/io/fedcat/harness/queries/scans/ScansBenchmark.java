@@ -13,9 +13,11 @@ import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.render.Renderer;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -65,6 +67,9 @@ public final class ScansBenchmark extends Benchmark {
             description = "The pause between corrections of random rows.")
     Duration correctEvery = Duration.ofMillis(200);
 
+    @Option(names = "--render-every", paramLabel = "TIME", description = "The pause between the renderer's rounds.")
+    Duration renderEvery = Renderer.DEFAULT_EVERY;
+
     @Option(names = "--threads", paramLabel = "N", description = "Threads of the engine.")
     int threads = 4;
 
@@ -80,7 +85,7 @@ public final class ScansBenchmark extends Benchmark {
     private final SplittableRandom random = new SplittableRandom();
 
     @Override
-    protected Report run(Testbed testbed) {
+    protected Report run(Testbed testbed) throws IOException {
         Limits.between("--partitions", partitions, 1, Limits.LANES_PER_SOURCE);
         Limits.between("--file-rows", fileRows, 1, Integer.MAX_VALUE);
         Limits.between("--recent-rows", recentRows, partitions, Integer.MAX_VALUE);
@@ -121,7 +126,7 @@ public final class ScansBenchmark extends Benchmark {
         }
         if (repeats > 0) {
             testbed.say("Rendering the cache");
-            startRenderer(testbed, context);
+            RendererProcess.start(testbed, LIVE, renderEvery);
             testbed.say("Querying through the cache");
             figures.addAll(measure("cache", repeats, analyst, live, events, corrections));
         }
@@ -137,14 +142,6 @@ public final class ScansBenchmark extends Benchmark {
                 figures);
     }
 
-    /** Returns once the renderer has caught up. */
-    private static void startRenderer(Testbed testbed, WorkerContext writers) {
-        Renderer renderer = new Renderer(
-                WorkerContext.of(writers.client(), testbed.openStores(), LIVE, "renderer"), Renderer.DEFAULT_EVERY);
-        renderer.drain();
-        testbed.run(renderer);
-    }
-
     /** The two tables take turns, so that both meet the same load. The first fifth of the rounds warms the engine. */
     private List<Figure> measure(
             String phase, int rounds, Analyst analyst, LiveTable live, Events events, Corrections corrections) {
@@ -153,7 +150,12 @@ public final class ScansBenchmark extends Benchmark {
         for (int round = -Math.max(1, rounds / 4); round < rounds; round++) {
             long end = events.endOf(live.now().source(LiveTable.LOG).lanes().end());
             Map<String, Query> ofFiles = queries(events, events.initialRows());
-            for (Map.Entry<String, Query> query : queries(events, end).entrySet()) {
+            List<Map.Entry<String, Query>> queries =
+                    new ArrayList<>(queries(events, end).entrySet());
+            queries.forEach(query -> times.putIfAbsent(query.getKey(), new ArrayList<>()));
+            // So that no query always follows the heaviest.
+            Collections.shuffle(queries);
+            for (Map.Entry<String, Query> query : queries) {
                 Duration time = analyst.timeLive(query.getValue(), LIVE, corrections);
                 Duration baseline = analyst.timeStatic(
                         requireNonNull(ofFiles.get(query.getKey())), ALL_IN_FILES, events.initialRows());

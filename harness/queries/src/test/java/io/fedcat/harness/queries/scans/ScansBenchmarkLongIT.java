@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 
-class ScansBenchmarkIT {
+class ScansBenchmarkLongIT {
     @Test
     void everyAnswerIsRightWithAndWithoutTheCache(@TempDir Path dir) throws IOException {
         Path file = dir.resolve("report.json");
