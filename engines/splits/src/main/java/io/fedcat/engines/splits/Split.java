@@ -28,18 +28,6 @@ public sealed interface Split {
         }
     }
 
-    /** The rows of a row store's lane that have one key, found through the store's index. */
-    record OfKey(String source, LaneRange range, List<String> key) implements Split {
-        public OfKey {
-            key = List.copyOf(key);
-        }
-
-        @Override
-        public long mostRows() {
-            return 1;
-        }
-    }
-
     /** The newest positions of many lanes of a log, which are cheaper to fetch together. */
     record OfLanes(String source, List<LaneRange> ranges) implements Split {
         public OfLanes {

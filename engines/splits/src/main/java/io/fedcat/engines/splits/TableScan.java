@@ -109,9 +109,9 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
 
     /** The splits of all logs and row stores: the cached files that may match the filter, and the positions that are not cached. */
     public List<Split> laneSplitsThroughCache(Stores stores) {
+        Cover cover = stores.cache(table).available(table);
         List<Split> splits = new ArrayList<>();
-        Cover cover = stores.cache(table).available(Pushdown.addKeyLookups(this, splits));
-        List<Cover.Gap> gaps = new ArrayList<>(cover.gaps());
+        table.sources().forEach(source -> splits.addAll(gapSplits(source, cover)));
         if (!cover.pieces().isEmpty()) {
             CacheDirectory cache = stores.files(table, cacheHome()).cache();
             Projection filtered = Projection.of(
@@ -119,15 +119,10 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
             for (Cover.Piece piece : cover.pieces()) {
                 DataFile file = cache.describe(piece.file(), filtered);
                 if (file.rows() > 0 && filter.mayMatch(file)) {
-                    if (Pushdown.ONLY_STATISTICS) {
-                        piece.ranges().forEach(range -> gaps.add(new Cover.Gap(piece.source(), range)));
-                    } else {
-                        splits.add(new Split.OfCache(piece.source(), file, piece.ranges(), piece.whole()));
-                    }
+                    splits.add(new Split.OfCache(piece.source(), file, piece.ranges(), piece.whole()));
                 }
             }
         }
-        table.sources().forEach(source -> splits.addAll(gapSplits(source, Pushdown.joined(source, gaps))));
         return splits;
     }
 
@@ -156,9 +151,6 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
         Projection projection = Projection.of(table, source, columns);
         if (split instanceof Split.OfFile ofFile) {
             return stores.files(table, source).read(ofFile.file(), projection);
-        }
-        if (split instanceof Split.OfKey key) {
-            return Pushdown.find(stores, this, key);
         }
         if (split instanceof Split.OfLanes lanes) {
             return RowReader.concat(lanes.ranges(), stores.lanes(table, source).prefetch(lanes.ranges(), projection));

@@ -26,7 +26,6 @@ public final class Wire {
     private enum SplitKind {
         FILE,
         CACHE,
-        KEY,
         LANES,
         LANE
     }
@@ -57,9 +56,6 @@ public final class Wire {
         } else if (split instanceof Split.OfCache cached) {
             write(out.number(SplitKind.CACHE.ordinal()), cached.file());
             out.list(cached.ranges(), Wire::write).flag(cached.whole());
-        } else if (split instanceof Split.OfKey key) {
-            write(out.number(SplitKind.KEY.ordinal()), key.range());
-            out.list(key.key(), ByteWriter::text);
         } else if (split instanceof Split.OfLanes lanes) {
             out.number(SplitKind.LANES.ordinal()).list(lanes.ranges(), Wire::write);
         } else {
@@ -74,7 +70,6 @@ public final class Wire {
         return switch (in.oneOf(List.of(SplitKind.values()))) {
             case FILE -> new Split.OfFile(source, readFile(in));
             case CACHE -> new Split.OfCache(source, readFile(in), in.list(Wire::readRange), in.flag());
-            case KEY -> new Split.OfKey(source, readRange(in), in.list(ByteReader::text));
             case LANES -> new Split.OfLanes(source, in.list(Wire::readRange));
             case LANE -> new Split.OfLane(source, readRange(in));
         };
