@@ -242,6 +242,7 @@
         <module>harness/iceberg-spark3</module>
         <module>harness/iceberg-flink</module>
         <module>harness/engines</module>
+        <module>harness/adbc</module>
       </modules>
       <build>
         <plugins>

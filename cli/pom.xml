@@ -168,6 +168,13 @@
           <type>pom</type>
           <scope>test</scope>
         </dependency>
+        <dependency>
+          <groupId>io.fedcat</groupId>
+          <artifactId>fedcat-harness-adbc</artifactId>
+          <version>${project.version}</version>
+          <type>pom</type>
+          <scope>test</scope>
+        </dependency>
         <!-- This talks to the Trino of the next profile. -->
         <dependency>
           <groupId>io.trino</groupId>

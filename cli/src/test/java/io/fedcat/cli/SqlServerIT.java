@@ -3,7 +3,6 @@ package io.fedcat.cli;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import io.fedcat.cli.support.ExitCode;
 import io.fedcat.client.Credentials;
@@ -29,6 +28,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.jdbc.JdbcCatalog;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -40,7 +43,7 @@ import org.junit.jupiter.api.io.TempDir;
 @SuppressWarnings("NullAway.Init") // JUnit fills the fields.
 class SqlServerIT {
     /** It sends some batches, and then computes for days. */
-    private static final String ENDLESS = "FROM range(100000000000000) WHERE range < 50000 OR hash(range) = 1";
+    private static final String ENDLESS = "FROM range(100000000000000) WHERE range < 5000000 OR hash(range) = 1";
 
     @TempDir
     static Path dir;
@@ -187,13 +190,22 @@ class SqlServerIT {
         try (Connection jdbc = server.jdbc(reader("impatient"));
                 Connection other = server.jdbc(reader("patient"))) {
             Statement statement = jdbc.createStatement();
-            ResultSet endless = statement.executeQuery(ENDLESS.replace("50000", "5000000"));
+            ResultSet endless = statement.executeQuery(ENDLESS);
             assertThat(endless.next()).isTrue();
             assertThat(rows(other, "SELECT 1")).containsExactly("1");
 
             statement.cancel();
 
             assertThat(rows(jdbc, "SELECT 2")).containsExactly("2");
+        }
+    }
+
+    @Test
+    void aDeepQueryDoesNotKillTheServer() throws SQLException {
+        try (Connection jdbc = server.jdbc(reader("digger"))) {
+            assertThat(rows(jdbc, "SELECT 1" + "+1".repeat(899))).containsExactly("900");
+            assertThatThrownBy(() -> rows(jdbc, "SELECT NULL::int" + "[]".repeat(100)))
+                    .hasStackTraceContaining("nested more than");
         }
     }
 
@@ -211,19 +223,37 @@ class SqlServerIT {
     }
 
     @Test
-    void aQueryEndsAtItsLimits() throws IOException {
-        try (SqlServerProcess strict =
-                new SqlServerProcess(cluster, "--max-queries 1 --query-timeout 5s --query-memory 400")) {
-            String line = "sql --server " + strict.url();
-            run(line, "SELECT count(*) FROM (%s)".formatted(ENDLESS)).assertFailed(ExitCode.FAILED, "limit of 5 s");
-            await().atMost(Duration.ofMinutes(1))
-                    .untilAsserted(() -> assertThat(
-                                    run(line + " --csv", "SELECT 1 AS a").text())
-                            .isEqualTo("a\n1\n"));
+    void aTablesManifestsCannotNameAnotherTeamsFiles() throws IOException, SQLException {
+        Path warehouse = dir.resolve("stores/borrower/warehouse");
+        String metadata = IcebergTables.partitionedByPort(warehouse);
+        Path definition = Files.writeString(
+                dir.resolve("borrower.yaml"),
+                "{table: borrower.calls, columns: [{name: id, type: long, key: true}, {name: port, type: string}], sources: []}");
+        run("table create -f", definition).text();
+        run("table attach-iceberg borrower.calls", metadata).text();
+        assertThat(remote("", "FROM borrower.calls").text()).contains("Santos");
+
+        Path theirs = Files.copy(warehouse.resolve("Durban.parquet"), dir.resolve("stores/secret/theirs.parquet"));
+        try (JdbcCatalog owner = IcebergTables.catalog(warehouse)) {
+            Table table = owner.loadTable(IcebergTables.NAME);
+            table.newAppend()
+                    .appendFile(DataFiles.builder(table.spec())
+                            .withPath(table.location() + "/../../../../secret/theirs.parquet")
+                            .withPartitionPath("port=Durban")
+                            .withRecordCount(1)
+                            .withFileSizeInBytes(Files.size(theirs))
+                            .build())
+                    .commit();
+            metadata = ((HasTableOperations) table).operations().current().metadataFileLocation();
         }
-        // A row that is larger than the server's heap fails only its own query.
-        assertThat(remote("", "SELECT repeat('x', 300000000)").exitCode()).isEqualTo(ExitCode.FAILED.number());
-        assertThat(remote("--csv", "SELECT 1 AS a").text()).isEqualTo("a\n1\n");
+        run("table attach-iceberg borrower.calls --replace --accept-other-rows", metadata)
+                .text();
+
+        assertThat(run("sql --local", "FROM borrower.calls").err()).contains("3 rows");
+        for (String sql :
+                List.of("FROM borrower.calls", "FROM borrower.calls LIMIT 9", "EXPLAIN FROM borrower.calls")) {
+            remote("", sql).assertFailed(ExitCode.FAILED, "outside the locations");
+        }
     }
 
     @Test

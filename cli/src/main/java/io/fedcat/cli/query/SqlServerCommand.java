@@ -7,7 +7,7 @@ import io.fedcat.engines.flight.server.AllowedLocations;
 import io.fedcat.engines.flight.server.Listener;
 import io.fedcat.engines.flight.server.QueryLimits;
 import io.fedcat.engines.flight.server.SqlServer;
-import io.fedcat.stores.Stores;
+import io.fedcat.stores.StoreSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -84,18 +84,16 @@ public final class SqlServerCommand extends CatalogCommand implements Callable<I
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        try (Stores stores = new Stores()) {
-            SqlServer server = new SqlServer(
-                    clientOptions(),
-                    stores,
-                    listener(),
-                    limits(),
-                    locations == null ? null : new AllowedLocations(locations));
-            Runtime.getRuntime().addShutdownHook(new Thread(server::close, "sql-server-stop"));
-            print(Map.of("url", server.url()), "Serving Arrow Flight SQL at " + server.url());
-            out().flush();
-            new CountDownLatch(1).await();
-        }
+        SqlServer server = new SqlServer(
+                clientOptions(),
+                StoreSettings.ofThisProcess(),
+                listener(),
+                limits(),
+                locations == null ? null : new AllowedLocations(locations));
+        Runtime.getRuntime().addShutdownHook(new Thread(server::close, "sql-server-stop"));
+        print(Map.of("url", server.url()), "Serving Arrow Flight SQL at " + server.url());
+        out().flush();
+        new CountDownLatch(1).await();
         return 0;
     }
 

@@ -31,7 +31,13 @@ public final class IcebergProvider implements FileStore.Provider {
 
     @Override
     public FileStore open(Tenancy tenancy, StoreSettings settings) {
-        return new IcebergStore(tenancy, fileIo(tenancy.location(), settings));
+        SupportsPrefixOperations io = fileIo(tenancy.location(), settings);
+        return new IcebergStore(
+                tenancy,
+                settings.confinement()
+                        .<SupportsPrefixOperations>map(allowed -> new ConfinedFileIO(
+                                io, Layout.rootOf(tenancy.location()), path -> allowed.test(tenancy.table(), path)))
+                        .orElse(io));
     }
 
     @Override

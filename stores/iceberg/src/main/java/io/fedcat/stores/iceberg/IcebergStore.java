@@ -84,13 +84,22 @@ final class IcebergStore implements FileStore {
 
     @Override
     public Stream<io.fedcat.stores.DataFile> list(FileBounds bounds, Projection columns, Projection read) {
-        return new FileListing(this, null, columns, read).files(bounds, any -> true);
+        return new FileListing(this, null, columns, read)
+                .files(bounds, any -> true)
+                .map(this::readable);
     }
 
     @Override
     public Stream<io.fedcat.stores.DataFile> plan(
             FileBounds bounds, Projection columns, Projection read, Predicate<ColumnRanges> mayMatch) {
-        return new FileListing(this, manifests, columns, read).files(bounds, mayMatch);
+        return new FileListing(this, manifests, columns, read)
+                .files(bounds, mayMatch)
+                .map(this::readable);
+    }
+
+    private io.fedcat.stores.DataFile readable(io.fedcat.stores.DataFile file) {
+        ConfinedFileIO.requireReadable(io, file.path());
+        return file;
     }
 
     @Override

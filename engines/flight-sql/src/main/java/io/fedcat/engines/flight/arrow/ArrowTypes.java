@@ -26,11 +26,15 @@ public final class ArrowTypes {
     private static final Pattern WITH_ARGUMENTS = Pattern.compile("(\\w+)\\((.*)\\)", Pattern.DOTALL);
     private static final Pattern MEMBER = Pattern.compile("(?:\"((?:[^\"]|\"\")*+)\"|(\\S+)) (.+)", Pattern.DOTALL);
 
+    /** Arrow's readers refuse a schema that is more than 64 deep, and a map counts twice. */
+    private static final int MAX_DEPTH = 30;
+
     private ArrowTypes() {}
 
+    /** @throws ArithmeticException if a type is nested too deeply */
     public static Schema schemaOf(List<ResultColumn> columns) {
         return new Schema(columns.stream()
-                .map(column -> field(column.name(), column.type()))
+                .map(column -> field(column.name(), column.type(), 0))
                 .toList());
     }
 
@@ -42,10 +46,13 @@ public final class ArrowTypes {
                 .toList();
     }
 
-    private static Field field(String name, String type) {
+    private static Field field(String name, String type, int depth) {
+        if (depth > MAX_DEPTH) {
+            throw new ArithmeticException("Its type is nested more than %d deep".formatted(MAX_DEPTH));
+        }
         Matcher list = LIST.matcher(type);
         if (list.matches()) {
-            return field(name, type, new ArrowType.List(), List.of(field("item", list.group(1))));
+            return field(name, type, new ArrowType.List(), List.of(field("item", list.group(1), depth + 1)));
         }
         Matcher applied = WITH_ARGUMENTS.matcher(type);
         if (!applied.matches()) {
@@ -65,13 +72,15 @@ public final class ArrowTypes {
                         name,
                         type,
                         new ArrowType.Struct(),
-                        arguments.stream().map(ArrowTypes::member).toList());
+                        arguments.stream()
+                                .map(member -> member(member, depth + 1))
+                                .toList());
             case "TUPLE" -> {
                 List<Field> members = new ArrayList<>();
-                arguments.forEach(member -> members.add(field("element" + (members.size() + 1), member)));
+                arguments.forEach(member -> members.add(field("element" + (members.size() + 1), member, depth + 1)));
                 yield field(name, type, new ArrowType.Struct(), members);
             }
-            case "MAP" -> field(name, type, new ArrowType.Map(false), List.of(entries(arguments)));
+            case "MAP" -> field(name, type, new ArrowType.Map(false), List.of(entries(arguments, depth + 1)));
             default -> field(name, type, new ArrowType.Utf8(), List.of());
         };
     }
@@ -100,23 +109,25 @@ public final class ArrowTypes {
         };
     }
 
-    private static Field member(String nameAndType) {
+    private static Field member(String nameAndType, int depth) {
         Matcher member = MEMBER.matcher(nameAndType);
         if (!member.matches()) {
             throw new IllegalArgumentException("expected a struct's member as a name and a type; found " + nameAndType);
         }
         return field(
-                member.group(1) == null ? member.group(2) : member.group(1).replace("\"\"", "\""), member.group(3));
+                member.group(1) == null ? member.group(2) : member.group(1).replace("\"\"", "\""),
+                member.group(3),
+                depth);
     }
 
-    private static Field entries(List<String> keyAndValue) {
-        Field key = field("key", keyAndValue.get(0));
+    private static Field entries(List<String> keyAndValue, int depth) {
+        Field key = field("key", keyAndValue.get(0), depth);
         return new Field(
                 "entries",
                 FieldType.notNullable(new ArrowType.Struct()),
                 List.of(
                         new Field("key", FieldType.notNullable(key.getType()), key.getChildren()),
-                        field("value", keyAndValue.get(1))));
+                        field("value", keyAndValue.get(1), depth)));
     }
 
     /** Splits at the commas that are outside parentheses and quotes. */

@@ -6,6 +6,7 @@ import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Location;
+import io.fedcat.stores.StoreSettings;
 import java.util.List;
 
 /**
@@ -30,6 +31,11 @@ public record AllowedLocations(List<String> patterns) {
                 throw e;
             }
         };
+    }
+
+    /** Holds the files that a source's snapshots and manifests name to the same list. */
+    StoreSettings confine(StoreSettings settings) {
+        return settings.confinedTo((table, path) -> allows(table.namespace(), path));
     }
 
     boolean allows(String namespace, String location) {

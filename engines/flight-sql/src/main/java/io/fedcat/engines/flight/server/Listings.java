@@ -20,10 +20,11 @@ import org.apache.arrow.flight.sql.impl.FlightSql.CommandGetTables;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of Flight SQL's listings, which show only what the caller may read. A namespace is a schema. There is no catalog above
- * the schemas, so that tools write a table as {@code namespace.name}.
+ * The rows of Flight SQL's listings, which show only what the caller may read. A namespace is a schema. The one catalog has no
+ * name, so that tools write a table as {@code namespace.name}. Without any catalog, ADBC would list nothing.
  */
 final class Listings {
+    static final String CATALOG = "";
     static final String TABLE_TYPE = "TABLE";
 
     private Listings() {}
@@ -35,7 +36,7 @@ final class Listings {
                         request.hasDbSchemaFilterPattern() ? request.getDbSchemaFilterPattern() : "%")
                 .map(TableName::namespace)
                 .distinct()
-                .map(namespace -> row(null, namespace))
+                .map(namespace -> row(CATALOG, namespace))
                 .toList();
     }
 
@@ -51,8 +52,9 @@ final class Listings {
                         || isLike(name.name(), request.getTableNameFilterPattern()))
                 .flatMap(name -> request.getIncludeSchema()
                         ? columnsOf(caller, name).stream()
-                                .map(columns -> row(null, name.namespace(), name.name(), TABLE_TYPE, schemaOf(columns)))
-                        : Stream.of(row(null, name.namespace(), name.name(), TABLE_TYPE)))
+                                .map(columns ->
+                                        row(CATALOG, name.namespace(), name.name(), TABLE_TYPE, schemaOf(columns)))
+                        : Stream.of(row(CATALOG, name.namespace(), name.name(), TABLE_TYPE)))
                 .toList();
     }
 
@@ -66,7 +68,7 @@ final class Listings {
                             .filter(Column::key)
                             .toList();
                     keys.forEach(key -> rows.add(
-                            row(null, name.namespace(), name.name(), key.name(), keys.indexOf(key) + 1, null)));
+                            row(CATALOG, name.namespace(), name.name(), key.name(), keys.indexOf(key) + 1, null)));
                 });
         return rows;
     }

@@ -106,7 +106,8 @@ abstract class MetadataProducer extends BasicFlightSqlProducer {
 
     @Override
     public final void getStreamCatalogs(CallContext call, ServerStreamListener client) {
-        queries.list(Callers.of(call), Schemas.GET_CATALOGS_SCHEMA, List::of, client);
+        queries.list(
+                Callers.of(call), Schemas.GET_CATALOGS_SCHEMA, () -> List.of(Listings.row(Listings.CATALOG)), client);
     }
 
     @Override

@@ -28,6 +28,9 @@ final class Queries implements AutoCloseable {
     /** A batch is about 1 MiB, so only a single row of this size reaches the limit. */
     private static final long MAX_BATCH_BYTES = 128 << 20;
 
+    /** A query's syntax tree takes hundreds of times the memory of its text, in a heap that all queries share. */
+    private static final int MAX_SQL_CHARACTERS = 128 * 1024;
+
     private static final long WATCH_EVERY_MS = 50;
 
     private final SqlEngine engine;
@@ -36,9 +39,9 @@ final class Queries implements AutoCloseable {
     private final AllowedLocations locations;
     private final Duration timeout;
     private final Set<Run> running = ConcurrentHashMap.newKeySet();
-    private final ExecutorService threads = Executors.newCachedThreadPool(work -> daemon(work, "sql-query"));
+    private final ExecutorService threads = EngineThreads.newPool("sql-query");
     private final ScheduledExecutorService watchdog =
-            Executors.newSingleThreadScheduledExecutor(work -> daemon(work, "sql-watchdog"));
+            Executors.newSingleThreadScheduledExecutor(work -> new Thread(work, "sql-watchdog"));
 
     Queries(SqlEngine engine, BufferAllocator memory, QueryLimits limits, AllowedLocations locations) {
         this.locations = locations;
@@ -52,13 +55,13 @@ final class Queries implements AutoCloseable {
 
     Description describe(Caller caller, String sql) {
         try (Admission.Slot slot = admission.enter(caller)) {
-            return engine.describe(ShowTables.expand(sql, caller::catalog), locations.guarding(caller.cuts()));
+            return engine.describe(textOf(caller, sql), locations.guarding(caller.cuts()));
         }
     }
 
     String withParameters(Caller caller, String template, List<String> constants) {
         try (Admission.Slot slot = admission.enter(caller)) {
-            return engine.withParameters(template, constants);
+            return engine.withParameters(textOf(caller, template), constants);
         }
     }
 
@@ -109,10 +112,13 @@ final class Queries implements AutoCloseable {
         });
     }
 
-    private static Thread daemon(Runnable work, String name) {
-        Thread thread = new Thread(work, name);
-        thread.setDaemon(true);
-        return thread;
+    private static String textOf(Caller caller, String sql) {
+        if (sql.length() > MAX_SQL_CHARACTERS) {
+            throw Statuses.of(
+                    CallStatus.INVALID_ARGUMENT,
+                    "expected a query of at most %d characters; found %d".formatted(MAX_SQL_CHARACTERS, sql.length()));
+        }
+        return ShowTables.expand(sql, caller::catalog);
     }
 
     private interface Work {
@@ -138,8 +144,8 @@ final class Queries implements AutoCloseable {
                 if (stream.hasEnded()) {
                     return;
                 }
-                try (QueryResult rows = engine.query(
-                        ShowTables.expand(statement.sql(), caller::catalog), locations.guarding(caller.cuts()))) {
+                try (QueryResult rows =
+                        engine.query(textOf(caller, statement.sql()), locations.guarding(caller.cuts()))) {
                     result = rows;
                     if (statement.columns() != null && !statement.columns().equals(rows.columns())) {
                         throw Statuses.of(

@@ -137,7 +137,12 @@ final class QueryProducer extends MetadataProducer {
     }
 
     private Description describe(CallContext call, String sql) {
-        return translating(() -> queries.describe(Callers.of(call), sql));
+        return translating(() -> {
+            Description description = queries.describe(Callers.of(call), sql);
+            // Here a type that Arrow cannot carry still gets a message that says so.
+            ArrowTypes.schemaOf(description.columns());
+            return description;
+        });
     }
 
     private List<ResultColumn> columnsOf(Statement statement, CallContext call) {

@@ -7,6 +7,7 @@ import io.fedcat.engines.duckdb.Sandbox;
 import io.fedcat.engines.duckdb.SqlEngine;
 import io.fedcat.engines.flight.arrow.ArrowMemory;
 import io.fedcat.engines.splits.CutSource;
+import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
 import io.grpc.netty.NettyServerBuilder;
 import java.io.IOException;
@@ -33,6 +34,7 @@ public final class SqlServer implements AutoCloseable {
     private static final int MAX_CALLS_PER_CONNECTION = 128;
     private static final Duration GRACE = Duration.ofSeconds(20);
 
+    private final Stores stores;
     private final Callers callers;
     private final Queries queries;
     private final FlightServer flight;
@@ -44,7 +46,7 @@ public final class SqlServer implements AutoCloseable {
      */
     public SqlServer(
             ClientOptions catalog,
-            Stores stores,
+            StoreSettings settings,
             Listener listener,
             QueryLimits limits,
             @Nullable AllowedLocations locations)
@@ -52,10 +54,12 @@ public final class SqlServer implements AutoCloseable {
         boolean catalogIsSecured = catalog.nodes().stream().allMatch(node -> "https".equals(node.getScheme()));
         requireNotExposed(listener, catalogIsSecured, locations != null);
         BufferAllocator memory = ArrowMemory.newAllocator();
+        AllowedLocations allowed = requireNonNullElse(locations, AllowedLocations.ANY);
+        stores = new Stores(allowed.confine(settings));
         SqlEngine engine = new SqlEngine(stores, limits.perQuery(), new Sandbox(limits.maxSpillMib()));
         warmUp(engine);
         callers = new Callers(catalog, catalogIsSecured, limits);
-        queries = new Queries(engine, memory, limits, requireNonNullElse(locations, AllowedLocations.ANY));
+        queries = new Queries(engine, memory, limits, allowed);
         try {
             flight = builder(memory, listener)
                     .producer(new QueryProducer(queries, memory, limits))
@@ -90,6 +94,7 @@ public final class SqlServer implements AutoCloseable {
         }
         queries.close();
         callers.close();
+        stores.close();
     }
 
     /** Loads DuckDB before the port opens, so that an open port means a ready server. */
@@ -107,6 +112,7 @@ public final class SqlServer implements AutoCloseable {
                 .keepAliveTime(30, TimeUnit.SECONDS);
         FlightServer.Builder builder = FlightServer.builder()
                 .allocator(memory)
+                .executor(EngineThreads.newPool("sql-call"))
                 .maxInboundMessageSize(MAX_REQUEST_BYTES)
                 .backpressureThreshold(2 << 20)
                 .transportHint("grpc.builderConsumer", transport);

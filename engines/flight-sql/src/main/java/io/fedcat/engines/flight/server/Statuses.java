@@ -33,7 +33,10 @@ final class Statuses {
                     .toRuntimeException();
         }
         if (failure instanceof QueryException) {
-            return of(CallStatus.INVALID_ARGUMENT, String.valueOf(failure.getMessage()));
+            // DuckDB adds a native stack trace to its internal errors, whose addresses would help to exploit one.
+            return of(
+                    CallStatus.INVALID_ARGUMENT,
+                    String.valueOf(failure.getMessage()).replaceFirst("(?s)\\s*Stack Trace:.*", ""));
         }
         if (failure instanceof ArithmeticException) {
             return of(

@@ -1,0 +1,99 @@
+package io.fedcat.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.fedcat.cli.support.ExitCode;
+import io.fedcat.client.FedcatClient;
+import io.fedcat.engines.flight.arrow.ArrowMemory;
+import io.fedcat.local.Jvm;
+import io.fedcat.local.LocalCluster;
+import io.fedcat.stores.Stores;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The tests of {@code fedcat sql-server} that wait for a limit, or need another class path. */
+@Timeout(300)
+@SuppressWarnings("NullAway.Init") // JUnit fills the fields.
+class SqlServerLongIT {
+    @TempDir
+    static Path dir;
+
+    private static LocalCluster cluster;
+    private static SqlServerProcess server;
+
+    @BeforeAll
+    static void start() throws IOException {
+        cluster = LocalCluster.in(dir.resolve("cluster"))
+                .nodes(1)
+                .heap("256m")
+                .secured()
+                .start();
+        server = new SqlServerProcess(cluster, "--max-queries 1 --query-timeout 10s");
+    }
+
+    @AfterAll
+    static void stop() {
+        server.close();
+        cluster.close();
+    }
+
+    @Test
+    void arrowsAdbcDriverListsAndQueries() throws IOException {
+        try (FedcatClient client = cluster.connect();
+                Stores stores = new Stores()) {
+            new MovingTable(client, stores, dir, dir + "/files").step();
+        }
+        Process adbc = new ProcessBuilder(
+                        Jvm.JAVA.toString(),
+                        ArrowMemory.JVM_OPTION,
+                        "-cp",
+                        StockEngine.classPathOf("adbc"),
+                        "src/test/resources/AdbcSession.java",
+                        server.url(),
+                        cluster.keyring().orElseThrow().authority().toString(),
+                        Files.readString(server.credentialFile()).strip(),
+                        "SELECT count(*) AS n, max(price) AS dearest FROM port.moves",
+                        "FROM read_text('/etc/hostname')")
+                .redirectErrorStream(true)
+                .start();
+        cluster.own(adbc.toHandle());
+
+        assertThat(new String(adbc.getInputStream().readAllBytes(), UTF_8))
+                .contains("\"table_name\":\"moves\"", "\"column_name\":\"price\"")
+                .contains("n\tdearest\n50\t49.25\n")
+                .contains("read_text is not allowed");
+    }
+
+    @Test
+    void aQueryThatIsOutOfTimeStopsAndFreesTheOnlySlot() {
+        query("SELECT count(*) FROM range(100000000000000) WHERE hash(range) = 1")
+                .assertFailed(ExitCode.FAILED, "limit of 10 s");
+
+        assertServing();
+    }
+
+    @Test
+    void aRowThatIsLargerThanTheHeapFailsOnlyItsOwnQuery() {
+        assertThat(query("SELECT repeat('x', 300000000)").exitCode()).isEqualTo(ExitCode.FAILED.number());
+
+        assertServing();
+    }
+
+    private static void assertServing() {
+        await().atMost(Duration.ofMinutes(1))
+                .untilAsserted(() -> assertThat(query("SELECT 1 AS a").text()).isEqualTo("a\n1\n"));
+    }
+
+    private static Run query(String sql) {
+        return Run.of(SqlServerProcess.asOperator(cluster) + " sql --csv --server " + server.url(), sql);
+    }
+}
