@@ -243,6 +243,7 @@
         <module>harness/iceberg-flink</module>
         <module>harness/engines</module>
         <module>harness/adbc</module>
+        <module>release/kubernetes</module>
       </modules>
       <build>
         <plugins>
@@ -273,6 +274,12 @@
       <id>release</id>
       <modules>
         <module>release</module>
+      </modules>
+    </profile>
+    <profile>
+      <id>image</id>
+      <modules>
+        <module>release/kubernetes</module>
       </modules>
     </profile>
 

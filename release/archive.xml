@@ -38,6 +38,7 @@
         <include>python/fedcat/*.py</include>
         <include>release/alerts.yaml</include>
         <include>release/fedcat.service</include>
+        <include>release/kubernetes/chart/**</include>
       </includes>
     </fileSet>
     <fileSet>

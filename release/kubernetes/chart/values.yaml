@@ -1,0 +1,105 @@
+# docs/kubernetes.md explains these.
+
+# The cluster's id. Give each founding a new one. Required.
+cluster: ""
+
+# True for the first install only. It prepares the voters' disks, and starts nothing that serves.
+founding: false
+
+image:
+  # Where you pushed the image. Required.
+  repository: ""
+  # Default: the chart's appVersion.
+  tag: ""
+  pullPolicy: IfNotPresent
+  pullSecrets: []
+
+clusterDomain: cluster.local
+
+security:
+  # False lets anyone who reaches a pod do anything.
+  enabled: true
+  # Holds ca.pem, operators.sha256, and node-POD.pem and node-POD.key for each voter and read replica.
+  nodeSecret: fedcat-nodes
+  # A kubernetes.io/tls Secret for the SQL server and the Iceberg REST front.
+  endpointSecret: fedcat-endpoints
+  # Holds the workers' access key, under the key "credential".
+  workerSecret: fedcat-workers
+  # More keys of each node's security section, such as oidc.
+  settings: {}
+
+# More keys of each node's configuration, such as retention_ms.
+nodeSettings: {}
+
+voters:
+  # To change this on a running cluster, follow docs/kubernetes.md.
+  count: 3
+  storage:
+    size: 20Gi
+    className: ""
+  # No two voters share a value of this label.
+  topologyKey: kubernetes.io/hostname
+  # Empty keeps the witness in the pod's memory, where it outlives a container but not the pod. A memory-backed directory
+  # of the host, such as /dev/shm, also outlives a pod that is replaced on the same host.
+  witnessHostPath: ""
+  javaOptions: -XX:MaxRAMPercentage=60
+  resources:
+    requests: {cpu: "2", memory: 4Gi}
+    limits: {memory: 4Gi}
+  nodeSelector: {}
+  tolerations: []
+
+replicas:
+  count: 0
+  javaOptions: -XX:MaxRAMPercentage=60
+  resources:
+    requests: {cpu: "2", memory: 4Gi}
+    limits: {memory: 4Gi}
+  nodeSelector: {}
+  tolerations: []
+
+# How the workers and the two endpoints reach the stores.
+stores:
+  # Holds stores.json, as in docs/real-stores.md.
+  secret: ""
+  # For access by the pod's identity, as to S3.
+  serviceAccountName: ""
+  env: []
+  volumes: []
+  volumeMounts: []
+
+workers:
+  count: 2
+  # Patterns of tables, and other arguments of 'fedcat workers'.
+  arguments: []
+  javaOptions: -XX:MaxRAMPercentage=50
+  resources:
+    requests: {cpu: "2", memory: 4Gi}
+    limits: {memory: 4Gi}
+  nodeSelector: {}
+  tolerations: []
+
+sqlServer:
+  count: 1
+  # Where each namespace's sources may be, as in docs/sql-server.md. Required with security.
+  locations: []
+  # The limit on memory must hold --max-queries times --query-memory, and the heap.
+  arguments: [--max-queries=4, --query-threads=4, --query-memory=1024]
+  javaOptions: -Xmx2g
+  serviceType: ClusterIP
+  resources:
+    requests: {cpu: "2", memory: 8Gi}
+    limits: {memory: 8Gi}
+  nodeSelector: {}
+  tolerations: []
+
+icebergRest:
+  count: 1
+  arguments: []
+  javaOptions: -XX:MaxRAMPercentage=50
+  serviceType: ClusterIP
+  resources:
+    requests: {cpu: "1", memory: 2Gi}
+    limits: {memory: 2Gi}
+  nodeSelector: {}
+  tolerations: []
