@@ -86,12 +86,13 @@ public final class Catalog implements CatalogView {
     private static Step decideOnce(State now, Command.Submit submit, Rights rights) {
         RequestKind kind = RequestKind.of(submit.request());
         int fingerprint = fingerprintOf(submit.fingerprint(), submit.sender());
-        Answer settled = now.outcomes().answerById(kind, submit.id(), fingerprint, now.clockMs());
+        String principal = submit.sender().principal();
+        Answer settled = now.outcomes().answerById(kind, principal, submit.id(), fingerprint, now.clockMs());
         if (settled != null) {
             return new Step(new Catalog(now), settled, List.of());
         }
         Decision decision = Decision.of(now, submit.request(), rights);
-        Outcomes outcomes = now.outcomes().remember(kind, submit.id(), fingerprint, decision.outcome());
+        Outcomes outcomes = now.outcomes().remember(kind, principal, submit.id(), fingerprint, decision.outcome());
         return new Step(
                 new Catalog(decision.state().with(outcomes)),
                 new Answer.Decided(decision.outcome()),
@@ -100,9 +101,10 @@ public final class Catalog implements CatalogView {
 
     private static Step skip(State now, Command.Skip skip) {
         int fingerprint = fingerprintOf(skip.fingerprint(), skip.sender());
-        Answer settled = now.outcomes().answerToSkipped(skip.id(), fingerprint, now.clockMs());
+        String principal = skip.sender().principal();
+        Answer settled = now.outcomes().answerToSkipped(principal, skip.id(), fingerprint, now.clockMs());
         Outcome<?> refusal = Decision.skipped(now).outcome();
-        Outcomes outcomes = now.outcomes().rememberSkipped(skip.id(), fingerprint, refusal, now.clockMs());
+        Outcomes outcomes = now.outcomes().rememberSkipped(principal, skip.id(), fingerprint, refusal, now.clockMs());
         return new Step(
                 new Catalog(now.with(outcomes)), settled == null ? new Answer.Decided(refusal) : settled, List.of());
     }

@@ -169,6 +169,49 @@ class AccessTest {
         assertThat(refusal.toString()).doesNotContain("payroll-export");
     }
 
+    @Test
+    void aReadersRequestsAboutPinsDoNotCrowdOutThoseOfAnotherReader() {
+        Identity ana = principal("ana", READ, "tidewater");
+        Identity eve = principal("eve", READ, "other");
+        RequestId id = new RequestId(f.now(), "once");
+        RequestId late = new RequestId(f.now(), "late");
+        TakePin take = new TakePin("anas", null, "ana", Limits.TTL_MS);
+        Answer first = send(ana, id, take);
+        RequestId idOfEve = new RequestId(f.now(), "eves");
+        TakePin takeOfEve = new TakePin("p", null, "一".repeat(Limits.TEXT_LENGTH), Limits.TTL_MS);
+        send(eve, idOfEve, takeOfEve);
+
+        for (int i = 0; i < 25_000; i++) {
+            f.tick(1);
+            send(eve, new RequestId(f.now(), "renewal" + i), new RenewPin("p", TTL_MS));
+        }
+        f.catalog = Snapshots.restore(Snapshots.of(f.catalog));
+
+        assertThat(send(ana, id, take)).isEqualTo(first);
+        assertThat(outcomeOf(send(ana, late, new RenewPin("anas", TTL_MS)))).isInstanceOf(Outcome.Saved.class);
+        assertThat(outcomeOf(send(eve, idOfEve, takeOfEve))).isInstanceOf(Outcome.Unknown.class);
+        assertRejected(send(principal("bob", READ, "other"), id, take), ErrorCode.ID_REUSED);
+    }
+
+    /** The catalog keeps nothing for a principal that has gone quiet, and must still not apply its old request again. */
+    @Test
+    void anOldIdStaysForgottenWhenItsPrincipalComesBack() {
+        Identity ana = principal("ana", READ, "tidewater");
+        RequestId id = new RequestId(f.now(), "once");
+        TakePin take = new TakePin("p", null, "ana", TTL_MS);
+        send(ana, id, take);
+
+        f.tick(16 * 60_000);
+        f.catalog = Snapshots.restore(Snapshots.of(f.catalog));
+        submit(ana, new TakePin("other", null, "ana", TTL_MS)).orThrow();
+
+        assertThat(outcomeOf(send(ana, id, take))).isInstanceOf(Outcome.Unknown.class);
+    }
+
+    private static Outcome<?> outcomeOf(Answer answer) {
+        return ((Answer.Decided) answer).outcome();
+    }
+
     /** The receipt of each short renewal repeats the pin's long holder. Together they pass the memory for outcomes. */
     @Test
     void aReadersRequestsAboutPinsDoNotCrowdOutTheOutcomeOfACommit() {

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
@@ -23,7 +24,6 @@ import org.pcollections.TreePMap;
  * one number separates the ids that may have been decided before from those that surely were not.
  */
 final class OutcomeStore {
-    static final OutcomeStore EMPTY = new OutcomeStore(TreePMap.empty(), 0, 0, 0);
 
     /** Room for the key of a usual id, or for the outcome of a saved commit. */
     private static final int USUAL_BYTES = 32;
@@ -31,7 +31,14 @@ final class OutcomeStore {
     private static final long COHORT_MS = 250;
     private static final long MEMORY_MS = Duration.ofMinutes(15).toMillis();
     private static final int ENOUGH_ENTRIES = 1_000_000;
-    private static final long MAX_BYTES = 64 << 20;
+
+    static final long MAX_BYTES = 64 << 20;
+
+    /** An entry's footprint is at least this, so that {@link #MAX_BYTES} bounds the index too. It is room for a million. */
+    private static final int MIN_ENTRY_FOOTPRINT = 64;
+
+    /** What the objects of a cohort take. */
+    private static final int COHORT_FOOTPRINT = 384;
 
     /** An id from far ahead would stay for as long, and forgetting it would make every honest id look forgotten. */
     private static final long MAX_AHEAD_MS = Duration.ofMinutes(1).toMillis();
@@ -93,19 +100,42 @@ final class OutcomeStore {
     }
 
     OutcomeStore remember(RequestId id, int fingerprint, Outcome<?> outcome) {
-        ByteWriter value = new ByteWriter(USUAL_BYTES).signed(fingerprint);
-        OutcomeCodec.write(value, outcome);
-        PackedMap before = Objects.requireNonNullElseGet(cohorts.get(cohortEnd(id)), PackedMap::empty);
-        PackedMap after = before.plus(key(id), value.toArray());
-        OutcomeStore kept = new OutcomeStore(
-                cohorts.plus(cohortEnd(id), after),
-                entries + 1,
-                bytes + after.length() - before.length(),
-                forgottenBelowMs);
+        OutcomeStore kept = plus(id, fingerprint, outcome);
         while (kept.isTooLarge()) {
             kept = kept.forgetOldest();
         }
         return kept;
+    }
+
+    /** Like {@link #remember}, but the caller keeps the size within bounds. */
+    OutcomeStore plus(RequestId id, int fingerprint, Outcome<?> outcome) {
+        ByteWriter value = new ByteWriter(USUAL_BYTES).signed(fingerprint);
+        OutcomeCodec.write(value, outcome);
+        PackedMap before = Objects.requireNonNullElseGet(cohorts.get(cohortEnd(id)), PackedMap::empty);
+        PackedMap after = before.plus(key(id), value.toArray());
+        return new OutcomeStore(
+                cohorts.plus(cohortEnd(id), after),
+                entries + 1,
+                bytes + after.length() - before.length(),
+                forgottenBelowMs);
+    }
+
+    /** Roughly the bytes of memory that it takes. */
+    long footprint() {
+        return Math.max(bytes, MIN_ENTRY_FOOTPRINT * entries) + (long) COHORT_FOOTPRINT * cohorts.size();
+    }
+
+    Set<Long> cohortEnds() {
+        return cohorts.keySet();
+    }
+
+    long forgottenBelowMs() {
+        return forgottenBelowMs;
+    }
+
+    /** Whether the cohort that ends at that time has been remembered for long enough. */
+    static boolean isOld(long cohortEndMs, long clockMs) {
+        return clockMs - cohortEndMs >= MEMORY_MS;
     }
 
     OutcomeStore rememberIfNew(RequestId id, int fingerprint, Outcome<?> outcome, long clockMs) {
@@ -114,7 +144,7 @@ final class OutcomeStore {
 
     OutcomeStore forgetOld(long clockMs) {
         OutcomeStore kept = this;
-        while (!kept.cohorts.isEmpty() && clockMs - kept.cohorts.firstKey() >= MEMORY_MS) {
+        while (!kept.cohorts.isEmpty() && isOld(kept.cohorts.firstKey(), clockMs)) {
             kept = kept.forgetOldest();
         }
         return kept;
@@ -124,7 +154,7 @@ final class OutcomeStore {
         return bytes > MAX_BYTES || (entries > ENOUGH_ENTRIES && entries - oldest().count() >= ENOUGH_ENTRIES);
     }
 
-    private OutcomeStore forgetOldest() {
+    OutcomeStore forgetOldest() {
         return new OutcomeStore(
                 cohorts.minusFirstEntry(), entries - oldest().count(), bytes - oldest().length(), cohorts.firstKey());
     }
@@ -133,7 +163,7 @@ final class OutcomeStore {
         return cohorts.firstEntry().getValue();
     }
 
-    private static long cohortEnd(RequestId id) {
+    static long cohortEnd(RequestId id) {
         return (id.bornMs() / COHORT_MS + 1) * COHORT_MS;
     }
 

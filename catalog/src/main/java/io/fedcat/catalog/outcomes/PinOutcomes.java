@@ -1,0 +1,138 @@
+package io.fedcat.catalog.outcomes;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fedcat.catalog.snapshot.FrameReader;
+import io.fedcat.catalog.snapshot.FrameWriter;
+import io.fedcat.model.codec.ByteReader;
+import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.request.Outcome;
+import io.fedcat.model.request.RequestId;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.TreePMap;
+import org.pcollections.TreePSet;
+
+/**
+ * The outcomes of requests about pins, in one {@link OutcomeStore} for each principal. The stores share one budget of
+ * memory. When it is spent, the largest store forgets its oldest cohort, so a principal's flood shortens the memory of
+ * that principal alone.
+ *
+ * @param stores by principal. The order decides between stores of equal size, in the same way on every replica
+ * @param owners by the end of a cohort, the principals that have such a cohort
+ * @param footprint the sum of the stores' footprints
+ * @param forgottenBelowMs stands for the stores that have been dropped: an id that is older may have been in one of them
+ */
+record PinOutcomes(
+        TreePMap<String, OutcomeStore> stores,
+        TreePMap<Long, TreePSet<String>> owners,
+        long footprint,
+        long forgottenBelowMs) {
+
+    static PinOutcomes forgottenBelow(long clockMs) {
+        return new PinOutcomes(TreePMap.empty(), TreePMap.empty(), 0, clockMs);
+    }
+
+    OutcomeStore storeOf(String principal) {
+        OutcomeStore store = stores.get(principal);
+        return store == null ? OutcomeStore.forgottenBelow(forgottenBelowMs) : store;
+    }
+
+    /** The store that remembers the id, whichever principal used it. */
+    @Nullable
+    OutcomeStore storeWith(RequestId id) {
+        TreePSet<String> principals = owners.get(OutcomeStore.cohortEnd(id));
+        return principals == null
+                ? null
+                : principals.stream()
+                        .map(this::storeOf)
+                        .filter(store -> store.contains(id))
+                        .findFirst()
+                        .orElse(null);
+    }
+
+    PinOutcomes remember(String principal, RequestId id, int fingerprint, Outcome<?> outcome) {
+        PinOutcomes kept = withOwner(OutcomeStore.cohortEnd(id), principal)
+                .with(principal, storeOf(principal).plus(id, fingerprint, outcome));
+        while (kept.footprint > OutcomeStore.MAX_BYTES) {
+            kept = kept.forgetOldestOf(kept.largest());
+        }
+        return kept;
+    }
+
+    PinOutcomes forgetOld(long clockMs) {
+        PinOutcomes kept = this;
+        while (!kept.owners.isEmpty() && OutcomeStore.isOld(kept.owners.firstKey(), clockMs)) {
+            kept = kept.forgetOldestOf(kept.owners.firstEntry().getValue().first());
+        }
+        return kept.owners.size() == owners.size() ? kept : kept.withoutSpentStores(clockMs);
+    }
+
+    private String largest() {
+        return stores.entrySet().stream()
+                .max(Comparator.comparingLong(each -> each.getValue().footprint()))
+                .orElseThrow()
+                .getKey();
+    }
+
+    private PinOutcomes forgetOldestOf(String principal) {
+        OutcomeStore smaller = storeOf(principal).forgetOldest();
+        long cohortEnd = smaller.forgottenBelowMs();
+        TreePSet<String> others = requireNonNull(owners.get(cohortEnd)).minus(principal);
+        return new PinOutcomes(
+                        stores,
+                        others.isEmpty() ? owners.minus(cohortEnd) : owners.plus(cohortEnd, others),
+                        footprint,
+                        forgottenBelowMs)
+                .with(principal, smaller);
+    }
+
+    /** An empty store stays until what it forgot is old. Dropping it sooner would make other principals' recent ids look forgotten. */
+    private PinOutcomes withoutSpentStores(long clockMs) {
+        TreePMap<String, OutcomeStore> kept = stores;
+        long belowMs = forgottenBelowMs;
+        for (Map.Entry<String, OutcomeStore> each : stores.entrySet()) {
+            OutcomeStore store = each.getValue();
+            if (store.cohortEnds().isEmpty() && OutcomeStore.isOld(store.forgottenBelowMs(), clockMs)) {
+                kept = kept.minus(each.getKey());
+                belowMs = Math.max(belowMs, store.forgottenBelowMs());
+            }
+        }
+        return new PinOutcomes(kept, owners, footprint, belowMs);
+    }
+
+    private PinOutcomes with(String principal, OutcomeStore store) {
+        long growth = store.footprint() - storeOf(principal).footprint();
+        return new PinOutcomes(stores.plus(principal, store), owners, footprint + growth, forgottenBelowMs);
+    }
+
+    private PinOutcomes withOwner(long cohortEnd, String principal) {
+        TreePSet<String> principals = owners.getOrDefault(cohortEnd, TreePSet.empty());
+        return principals.contains(principal)
+                ? this
+                : new PinOutcomes(
+                        stores, owners.plus(cohortEnd, principals.plus(principal)), footprint, forgottenBelowMs);
+    }
+
+    void write(FrameWriter out) throws IOException {
+        out.item().number(forgottenBelowMs);
+        out.items(stores.keySet(), ByteWriter::text);
+        for (OutcomeStore store : stores.values()) {
+            store.write(out);
+        }
+    }
+
+    static PinOutcomes read(FrameReader in) throws IOException {
+        PinOutcomes read = forgottenBelow(in.item().number());
+        for (String principal : in.items(ByteReader::text)) {
+            OutcomeStore store = OutcomeStore.read(in);
+            read = read.with(principal, store);
+            for (long cohortEnd : store.cohortEnds()) {
+                read = read.withOwner(cohortEnd, principal);
+            }
+        }
+        return read;
+    }
+}
