@@ -19,7 +19,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** While readers are busy, movers that fall due together wait, and other work passes them. The order of versions shows it on any machine. */
+/**
+ * Other work passes movers that fall due together, and while readers are busy those movers wait. The order of versions shows
+ * it on any machine.
+ */
 class BurstIT {
     private static final int MOVERS = 2400;
 
@@ -69,6 +72,52 @@ class BurstIT {
         assertThat(known).isBetween(1L, 2L * MOVERS - 1);
         // A slow machine may leave a few unanswered. A client that gives up on all that are under way leaves 256.
         assertThat(granted - known).isLessThan(32);
+    }
+
+    @Test
+    void otherWorkPassesABurstAlsoWithoutReaders() {
+        LocalCluster cluster = TESTBED.cluster(builder -> builder.nodes(1));
+        FedcatClient client = TESTBED.client(cluster);
+        Events abusive = Events.create(client, MOVERS);
+        Events quiet = Events.create(client, 1);
+        long abusiveWriter = abusive.fillLog(1);
+        long quietWriter = quiet.fillLog(1);
+        long mover = abusive.claim(LOG, MOVE);
+
+        // Nothing slows this burst, so a fast node could finish it before the other work is sent.
+        cluster.node(0).freeze();
+        List<CompletableFuture<Outcome<Receipt.Committed>>> burst = IntStream.range(0, MOVERS)
+                .mapToObj(lane -> abusive.send(abusive.handOff(mover, lane, 0, 1)))
+                .toList();
+        var quietPublish = quiet.send(quiet.publish(quietWriter, 0, 1, 2));
+        var ownPublish = abusive.send(abusive.publish(abusiveWriter, 0, 1, 2));
+        cluster.node(0).thaw();
+
+        long halfABurstLater =
+                burst.stream().map(BurstIT::versionOf).sorted().toList().get(MOVERS / 2);
+        assertThat(List.of(versionOf(quietPublish), versionOf(ownPublish)))
+                .allSatisfy(version -> assertThat(version).isLessThan(halfABurstLater));
+    }
+
+    /** Beside busy readers, a burst of this size is spread over more than this client's timeout. */
+    @Test
+    void withoutReadersNoClaimOfABurstWaitsOutItsTime() {
+        LocalCluster cluster = TESTBED.cluster(builder -> builder.nodes(1));
+        FedcatClient patient = TESTBED.client(cluster);
+        // The first burst only warms the node up.
+        claimEachLane(Events.create(patient, MOVERS), patient);
+        Events table = Events.create(patient, MOVERS);
+        FedcatClient hasty = TESTBED.client(cluster.node(0).clientOptions().withTimeout(Duration.ofSeconds(2)));
+
+        assertThat(claimEachLane(table, hasty)).hasOnlyElementsOfType(Outcome.Saved.class);
+        assertThat(patient.claims(table.name()).join().claims()).hasSize(MOVERS);
+    }
+
+    private static List<Outcome<Receipt.Granted>> claimEachLane(Events table, FedcatClient client) {
+        List<CompletableFuture<Outcome<Receipt.Granted>>> burst = IntStream.range(0, MOVERS)
+                .mapToObj(lane -> client.submit(table.claimRequest(LOG, MOVE, false, lane)))
+                .toList();
+        return burst.stream().map(CompletableFuture::join).toList();
     }
 
     private static LocalCluster clusterWithBusyReaders() throws IOException {

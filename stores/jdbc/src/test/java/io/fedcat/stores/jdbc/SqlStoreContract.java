@@ -94,6 +94,20 @@ abstract class SqlStoreContract extends RowStoreContract {
         }
     }
 
+    /** The catalog refuses such fields, but the store's SQL must not depend on that. */
+    @Test
+    void hostileFieldsAreMereNames() {
+        String hostile = "x'); DROP TABLE versions; --\" ?#%41 *[a] $(id)";
+        Fixture mapped = events().map("id", "id " + hostile).map("note", "note " + hostile);
+        List<Row> corrected = rows(0, 1, "corrected");
+
+        open().stage(new Revision(1, 1, 0, 0, 0, rows(0, 1, "first"), List.of()), mapped.all());
+        open().stage(new Revision(2, 1, 0, 1, 1, corrected, List.of()), mapped.all());
+
+        assertThat(open().read(new LaneRange(0, 0, 1, 2), mapped.all()).toList())
+                .isEqualTo(corrected);
+    }
+
     /** Stages five rows, then corrects the second and deletes the third. Returns the rows that {@link #SHOWN} has. */
     final List<Row> fill() {
         List<Row> first = rows(0, 5, "first");
