@@ -13,6 +13,8 @@ from .held import HeldClaim, HeldPin
 from .nodes import Nodes
 from .outcome import Outcome, Unknown, outcome_of
 
+MAX_HELD_CUTS = 64
+
 
 class Client:
     """A client that threads may share. It keeps no connection open, so it needs no closing. Times are in seconds.
@@ -43,6 +45,8 @@ class Client:
         self._timeout = timeout
         self._cutting = threading.Lock()
         self._highest_version = 0
+        # By path, the ETag and the tables of the last cut, with the least recently used first. `_cutting` guards it.
+        self._held: dict[str, tuple[str, str]] = {}
         self._clock_ms = 0
 
     def cut(self, *tables: str, pin: str | None = None) -> Cut:
@@ -55,7 +59,7 @@ class Client:
         if not self._cutting.acquire(timeout=self._timeout):
             raise Unavailable("the catalog did not answer this client's earlier cuts in time")
         try:
-            cut = cut_of(self._get("/v1/cut?" + urlencode(query), asked_at), asked_at)
+            cut = cut_of(self._fresh_cut("/v1/cut?" + urlencode(query), asked_at), asked_at)
             if cut.version < self._highest_version:
                 raise Unavailable(
                     f"expected version {self._highest_version} or later, which this client has seen; "
@@ -90,6 +94,27 @@ class Client:
 
     def _id_from_last_reading(self) -> str:
         return f"{self._clock_ms}-{secrets.token_hex(16)}"
+
+    def _fresh_cut(self, path: str, asked_at: float) -> dict:
+        """Asks conditionally, so that a node sends only a newer version and pin if the tables have not changed."""
+        held = self._held.pop(path, None)
+        reply = self._nodes.call(path, asked_at + self._timeout, headers={"If-None-Match": held[0]} if held else None)
+        if held and reply.status == 304:
+            body = {
+                "version": int(reply.headers["Fedcat-Version"]),
+                "pinned_for_ms": int(reply.headers["Fedcat-Pinned-For-Ms"]),
+                "tables": json.loads(held[1]),
+            }
+        elif reply.status == 200:
+            body = reply.body
+            # They are held as text, because the caller may change the lists and dicts that its cut has.
+            held = (reply.headers["ETag"], json.dumps(body["tables"]))
+        else:
+            raise reply.error()
+        self._held[path] = held
+        if len(self._held) > MAX_HELD_CUTS:
+            del self._held[next(iter(self._held))]
+        return body
 
     def _get(self, path: str, asked_at: float) -> dict:
         reply = self._nodes.call(path, asked_at + self._timeout)

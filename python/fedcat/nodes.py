@@ -1,11 +1,13 @@
 """Sees one call through, on node after node."""
 
+import gzip
 import http.client
 import itertools
 import json
 import random
 import ssl
 import time
+import zlib
 from collections.abc import Callable
 from dataclasses import dataclass
 from urllib.parse import urlsplit
@@ -31,6 +33,7 @@ class Reply:
     status: int
     body: dict
     first_attempt: bool
+    headers: http.client.HTTPMessage
 
     def error(self) -> CatalogError:
         return CatalogError(self.body["code"], self.body["message"])
@@ -49,7 +52,7 @@ class Nodes:
 
     def call(self, path: str, deadline: float, body: bytes | None = None, headers: dict | None = None) -> Reply:
         """The first reply that does not ask for a retry. Raises `Unavailable` once `time.monotonic()` is `deadline`."""
-        headers = {"Fedcat-Nodes": "?", **(headers or {})}
+        headers = {"Fedcat-Nodes": "?", "Accept-Encoding": "gzip", **(headers or {})}
         # Whoever reads a credential on the wire can use it.
         if self._tls and (credential := self._credential()):
             headers["Authorization"] = f"Bearer {credential}"
@@ -62,15 +65,17 @@ class Nodes:
             if left <= 0:
                 break
             try:
-                status, others, answer = self._send(address, path, body, headers, min(patience, left))
-            except (OSError, http.client.HTTPException, json.JSONDecodeError) as broken:
+                status, reply_headers, answer = self._send(address, path, body, headers, min(patience, left))
+            except (OSError, http.client.HTTPException, json.JSONDecodeError, EOFError, zlib.error) as broken:
                 failure = f"{address}: {broken}"
                 if getattr(broken, "reason", None) == NO_TIME_ALERT:
                     hints.append(NO_TIME_PAUSE)
             else:
                 if status <= 500:
+                    nodes = reply_headers.get("Fedcat-Nodes", "").split(",")
+                    others = [urlsplit(node.partition(";")[0]).netloc for node in nodes if node]
                     self._addresses = list(dict.fromkeys([address, *others, *self._given]))
-                    return Reply(status, answer, first_attempt=failure is None)
+                    return Reply(status, answer, first_attempt=failure is None, headers=reply_headers)
                 failure = f"{address}: {answer.get('message')}"
                 if answer.get("code") == "overloaded":
                     hints.append(answer.get("retry_after_ms", 0) / 1000 or UNHINTED_PAUSE)
@@ -93,8 +98,9 @@ class Nodes:
         try:
             connection.request("GET" if body is None else "POST", path, body, headers)
             response = connection.getresponse()
-            nodes = response.getheader("Fedcat-Nodes", "").split(",")
-            others = [urlsplit(node.partition(";")[0]).netloc for node in nodes if node]
-            return response.status, others, json.loads(response.read())
+            content = response.read()
+            if response.getheader("Content-Encoding") == "gzip":
+                content = gzip.decompress(content)
+            return response.status, response.headers, {} if response.status == 304 else json.loads(content)
         finally:
             connection.close()

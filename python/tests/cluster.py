@@ -69,10 +69,11 @@ class Cluster:
 
 
 class Wiretap:
-    """Stands before a node and keeps what is sent to it. It loses the reply to the first commit that is saved."""
+    """Stands before a node and keeps what passes. It loses the reply to the first commit that is saved."""
 
     def __init__(self, node_url: str):
         self.requests = []
+        self.replies = []
         self.lost_reply = None
         self._node = urlsplit(node_url)
         self._listener = socket.create_server(("127.0.0.1", 0))
@@ -98,6 +99,7 @@ class Wiretap:
                     self.lost_reply = reply
                     client.shutdown(socket.SHUT_RDWR)
                     return
+                self.replies.append(reply)
                 client.sendall(reply)
 
     def _forward(self, client: socket.socket, node: socket.socket) -> None:

@@ -1,3 +1,4 @@
+import copy
 import itertools
 import os
 import re
@@ -53,6 +54,32 @@ class ClientTest(unittest.TestCase):
         environment = {**os.environ, "FEDCAT_URL": self.cluster.urls}
         output = subprocess.check_output([sys.executable, "-c", example], cwd=ROOT / "python", env=environment, text=True)
         self.assertIn("saved as version", output)
+
+    def test_a_repeated_cut_is_conditional_and_a_shared_one_is_compressed(self):
+        def last_reply_of(call) -> tuple:
+            tap.replies.clear()
+            return call(), b"".join(tap.replies).lower()
+
+        tap = Wiretap(self.cluster.urls.split(",")[0])
+        self.addCleanup(tap.close)
+        client = Client(tap.url, timeout=PATIENCE)
+        first = client.cut(self.table)
+        tables = copy.deepcopy(first.tables)
+        first.table.columns.clear()
+        self.client.commit(create(next(NAMES))).or_raise()
+
+        again, reply = last_reply_of(lambda: client.cut(self.table))
+        self.assertTrue(reply.startswith(b"http/1.1 304"), reply)
+        self.assertEqual((again.version, again.tables), (first.version + 1, tables))
+        self.assertGreater(again.pin_remaining(), 500)
+
+        others, reply = last_reply_of(lambda: Client(tap.url, timeout=PATIENCE).cut(self.table))
+        self.assertIn(b"content-encoding: gzip", reply)
+        self.assertEqual(others.tables, tables)
+
+        with self.client.claim(self.table, "log", "write") as claim:
+            self.client.commit(self.publish(claim, 0)).or_raise()
+        self.assertEqual(self.published(client.cut(self.table)), 1)
 
     def test_an_added_column_begins_where_each_lane_ended(self):
         def add(column: str):
