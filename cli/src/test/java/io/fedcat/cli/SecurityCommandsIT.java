@@ -149,6 +149,8 @@ class SecurityCommandsIT {
         Path home = Files.createDirectories(dir.resolve("stores"));
         Path stores = home.resolve(HOSTILE);
         Map<String, String> mapping = Map.of("select", "id " + HOSTILE, "from", "status " + HOSTILE);
+        // These are the worst fields that the catalog allows a row store. Its SQL is invalid unless it quotes them.
+        Map<String, String> keywords = Map.of("select", "where", "from", "table");
         CreateTable table = new CreateTable(
                 TableName.parse("drop.table"),
                 List.of(
@@ -156,7 +158,8 @@ class SecurityCommandsIT {
                         new ColumnSpec("from", ColumnType.parse("string"), false)),
                 List.of(
                         new SourceSpec("log", SourceKind.LOG, stores + "/log", 2, LaneVector.EMPTY, null, 0, mapping),
-                        SourceSpec.rows("rows", stores + "/rows", 2),
+                        new SourceSpec(
+                                "rows", SourceKind.ROWS, stores + "/rows", 2, LaneVector.EMPTY, null, 0, keywords),
                         SourceSpec.files("files", stores + "/files")));
         Path definition = Files.write(dir.resolve("create.json"), Json.write(Commit.of(HOSTILE, table)));
         Path worker = key("mover", "write", "drop.table");
@@ -177,7 +180,7 @@ class SecurityCommandsIT {
         as(editor, "commit -f", definition).text();
 
         Path row = Files.write(dir.resolve("row.jsonl"), Json.write(Map.of("select", 1, "from", HOSTILE)));
-        as(analyst, "ingest drop.table --source rows", row).assertFailed(ExitCode.REFUSED, "grant of write");
+        as(analyst, "ingest drop.table --source rows", row).assertFailed(ExitCode.REFUSED, "write on drop.table");
         for (String step : List.of(
                 "ingest drop.table " + row,
                 "mover drop.table --once --from log --to rows --leave 0s",

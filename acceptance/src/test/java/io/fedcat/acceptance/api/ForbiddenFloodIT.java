@@ -101,6 +101,16 @@ class ForbiddenFloodIT {
         assertThat(statuses).containsOnly(403);
     }
 
+    @Test
+    void aSmallWriteOverHttpIsToldWhichTableItLacksAGrantOn() {
+        Call claim = Call.post(events.claimRequest(Events.LOG, ClaimKind.MOVE, false));
+
+        Answer answer = honest.get(0).ask(claim.showing(secured.key("reader", Privilege.READ, "*")));
+
+        assertThat(answer.status()).isEqualTo(403);
+        assertThat(answer.problem().message()).contains("write on " + Events.NAME);
+    }
+
     /** These are the only writes that a reader may make. */
     @Test
     void requestsAboutPins() throws Exception {

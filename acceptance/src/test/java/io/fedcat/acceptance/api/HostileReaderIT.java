@@ -2,6 +2,8 @@ package io.fedcat.acceptance.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.fedcat.acceptance.support.Answer;
@@ -11,16 +13,19 @@ import io.fedcat.acceptance.support.Events;
 import io.fedcat.acceptance.support.Http;
 import io.fedcat.acceptance.support.Secured;
 import io.fedcat.acceptance.support.Testbed;
+import io.fedcat.local.ClusterBuilder;
 import io.fedcat.local.LocalNode;
 import io.fedcat.model.access.Privilege;
 import io.fedcat.model.change.ColumnSpec;
 import io.fedcat.model.change.CreateTable;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.codec.Json;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.stream.StreamRequest;
 import io.fedcat.model.stream.Wanted;
+import io.fedcat.model.table.Cut;
 import io.fedcat.model.table.TableName;
 import java.io.IOException;
 import java.net.Socket;
@@ -31,6 +36,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -52,7 +58,11 @@ class HostileReaderIT {
     private String ana = "";
 
     private void start(String heap) throws IOException {
-        secured = Secured.start(testbed, builder -> builder.nodes(1).heap(heap));
+        start(builder -> builder.heap(heap));
+    }
+
+    private void start(UnaryOperator<ClusterBuilder> shape) throws IOException {
+        secured = Secured.start(testbed, builder -> shape.apply(builder.nodes(1)));
         node = secured.cluster().node(0);
         mallory = secured.key("mallory", Privilege.READ, "*");
         ana = secured.key("ana", Privilege.READ, "*");
@@ -100,7 +110,7 @@ class HostileReaderIT {
     @Test
     void costlyCutsWithShortReplies() throws Exception {
         start("256m");
-        byte[] wanted = Wanted.encode(createWideTables());
+        byte[] wanted = Wanted.encode(createWideTables(48));
         ByteWriter burst = new ByteWriter();
         for (int i = 0; i < 1000; i++) {
             new StreamRequest(i, StreamRequest.Kind.CUT, false, wanted).write(burst);
@@ -135,7 +145,57 @@ class HostileReaderIT {
         }
     }
 
-    private List<Wanted> createWideTables() {
+    /** Such replies are encoded in steps and sent in pieces, and must arrive whole also before a connection is closed. */
+    @Test
+    void largeRepliesArriveWhole() throws IOException {
+        start("256m");
+        List<TableName> names = createWideTables(3).stream().map(Wanted::table).toList();
+        String target = "/v1/cut?table=wide.t0&table=wide.t1&table=wide.t2";
+        Socket socket = testbed.closing(RawStream.connect(node));
+        socket.getOutputStream()
+                .write(get(target)
+                        .replace("Host:", "Connection: close\r\nHost:")
+                        .getBytes(UTF_8));
+
+        String reply = new String(socket.getInputStream().readAllBytes(), UTF_8);
+
+        Cut asJson = Json.readReply(reply.substring(reply.indexOf('{')).getBytes(UTF_8), Cut.class);
+        assertThat(secured.client(() -> ana).cut(names).join().cut().tables()).isEqualTo(asJson.tables());
+    }
+
+    /** Each header of five bytes becomes objects of about 150, and the decoder holds those until the head ends. */
+    @Test
+    void headersThatNeverEnd() throws IOException {
+        start("96m");
+        sendOnEach(400, get("/v1/clock") + "GET / HTTP/1.1\r\n" + "a:b\r\n".repeat(2000));
+
+        assertAnaIsServed();
+    }
+
+    /** This heap has room for fewer than 384 connections. Mallory gets half, and those that show no key give way to Ana. */
+    @Test
+    void moreConnectionsThanTheHeapHasRoomFor() throws IOException {
+        start(builder -> builder.heap("48m").jvmFlags("-Xmn8m"));
+
+        assertThatThrownBy(() -> {
+                    for (int i = 0; i <= 192; i++) {
+                        testbed.closing(RawStream.open(node, mallory));
+                    }
+                })
+                .hasMessageStartingWith("HTTP/1.1 503");
+        Socket oldest =
+                testbed.closing(new Socket(node.member().host(), node.member().httpPort()));
+        for (int i = 0; i < 400; i++) {
+            testbed.closing(new Socket(node.member().host(), node.member().httpPort()));
+        }
+
+        // The time for a handshake, which is ten seconds, must not be what closes it.
+        oldest.setSoTimeout(5000);
+        assertThatCode(oldest.getInputStream()::readAllBytes).doesNotThrowAnyException();
+        assertAnaIsServed();
+    }
+
+    private List<Wanted> createWideTables(int count) {
         List<ColumnSpec> columns = IntStream.range(0, 5000)
                 .mapToObj(i -> new ColumnSpec("c" + i, ColumnType.parse("int"), i == 0))
                 .toList();
@@ -143,7 +203,7 @@ class HostileReaderIT {
                 .mapToObj(i -> SourceSpec.rows("s" + i, "/s" + i, 1))
                 .toList();
         List<Wanted> tables = new ArrayList<>();
-        for (int i = 0; i < 48; i++) {
+        for (int i = 0; i < count; i++) {
             TableName name = new TableName("wide", "t" + i);
             secured.save(Commit.of("ana", new CreateTable(name, columns, sources)));
             tables.add(new Wanted(name, 0));

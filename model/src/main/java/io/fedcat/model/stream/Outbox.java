@@ -46,7 +46,8 @@ public final class Outbox {
         }
     }
 
-    private void flush() {
+    /** Sends what has been gathered, without waiting for the end of the turn. */
+    public void flush() {
         ByteWriter out = gathered;
         gathered = null;
         if (out != null) {

@@ -20,11 +20,13 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.internal.ContextInternal;
 import io.vertx.ext.web.Router;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One event loop's share of the API: its listener, and the way from each route to its endpoint. */
@@ -44,8 +46,10 @@ final class ApiLoop extends VerticleBase {
             BackupEndpoint backups,
             RequestMemoryLimiter requestMemory,
             ConnectionLimiter connectionLimiter,
+            ConnectionMemory connectionMemory,
             ReplyMemory replies,
             QueryPool queries,
+            TableJson.Index json,
             int loops) {}
 
     private final Shared shared;
@@ -60,13 +64,22 @@ final class ApiLoop extends VerticleBase {
     @Override
     public Future<?> start() {
         EventLoop loop = ((ContextInternal) context).nettyEventLoop();
-        ReadQueue readQueue =
-                new ReadQueue(loop, services.barrier(), Runtime.getRuntime().maxMemory() / 8 / shared.loops);
+        ReadQueue readQueue = new ReadQueue(
+                loop,
+                services.barrier(),
+                Runtime.getRuntime().maxMemory() / 8 / shared.loops,
+                shared.security == null ? ReadQueue.LONG_TURN_NANOS : ReadQueue.SHORT_TURN_NANOS);
         ReadEndpoints reads = new ReadEndpoints(context, readQueue, services, shared.drain, shared.queries);
-        CutEndpoints cuts = new CutEndpoints(reads, shared.metrics, new EncodedTables(shared.loops));
+        CutEndpoints cuts = new CutEndpoints(reads, shared.metrics, new EncodedTables(shared.loops, shared.json));
         AuthFilter authFilter = shared.security == null
                 ? new UnsecuredAuthFilter(new BrowserGuard(shared.config))
-                : new SecuredAuthFilter(context, shared.security, services.machine(), reads);
+                : new SecuredAuthFilter(
+                        context,
+                        shared.security,
+                        services.machine(),
+                        reads,
+                        new FairSender(loop),
+                        shared.connectionMemory);
         WriteEndpoints writes = new WriteEndpoints(
                 context,
                 shared.config,
@@ -76,10 +89,12 @@ final class ApiLoop extends VerticleBase {
                 services,
                 reads,
                 shared.metrics);
-        Router router = router(
-                authFilter,
-                new CallStream.Endpoints(
-                        loop, reads, cuts, writes, shared.drain, shared.metrics, services.nodeDirectory()::listings));
+        CallStream.Endpoints endpoints = new CallStream.Endpoints(
+                loop, reads, cuts, writes, shared.drain, shared.metrics, services.nodeDirectory()::listings);
+        CutShortcut requests = new CutShortcut(
+                target(authFilter, Route.CUT, endpoints),
+                target(authFilter, Route.TABLE_CUT, endpoints),
+                router(authFilter, endpoints));
         HttpServerOptions options = new HttpServerOptions()
                 .setMaxInitialLineLength(LONGEST_REQUEST_LINE)
                 .setAcceptBacklog(BACKLOG)
@@ -88,7 +103,7 @@ final class ApiLoop extends VerticleBase {
                 .setHandle100ContinueAutomatically(true);
         return authFilter
                 .server(vertx, options)
-                .requestHandler(router)
+                .requestHandler(requests)
                 .invalidRequestHandler(request -> HttpExchange.rejectInvalid(request, shared.replies))
                 // Clients hang up all the time, and their retries are the remedy.
                 .exceptionHandler(unused -> {})
@@ -109,7 +124,7 @@ final class ApiLoop extends VerticleBase {
     private Router router(AuthFilter authFilter, CallStream.Endpoints endpoints) {
         Router router = Router.router(vertx);
         for (Route route : Route.values()) {
-            add(router, authFilter, route.method(), route.path(), route.need(), endpoint(route, endpoints));
+            add(router, authFilter, route.method(), route.path(), request -> route.need(), endpoint(route, endpoints));
         }
         for (RequestKind kind : RequestKind.values()) {
             add(
@@ -117,7 +132,7 @@ final class ApiLoop extends VerticleBase {
                     authFilter,
                     "POST",
                     kind.path(),
-                    RouteAccess.of(kind),
+                    request -> WriteEndpoints.accessBeforeBody(request, kind),
                     exchange -> endpoints.writes().submit(exchange, kind));
         }
         router.route()
@@ -184,9 +199,22 @@ final class ApiLoop extends VerticleBase {
             AuthFilter authFilter,
             String method,
             String path,
-            RouteAccess need,
+            Function<HttpServerRequest, RouteAccess> need,
             Consumer<HttpExchange> endpoint) {
-        Consumer<HttpExchange> admitted = exchange -> {
+        Consumer<HttpExchange> admitted = withHints(endpoint);
+        router.route(HttpMethod.valueOf(method), path.replaceAll("\\{(\\w+)}", ":$1"))
+                .handler(routing -> authFilter.admit(
+                        HttpExchange.of(routing, shared.replies), need.apply(routing.request()), admitted));
+    }
+
+    private CutShortcut.Target target(AuthFilter authFilter, Route route, CallStream.Endpoints endpoints) {
+        Consumer<HttpExchange> admitted = withHints(endpoint(route, endpoints));
+        return (request, pathParts) ->
+                authFilter.admit(new HttpExchange(request, pathParts, shared.replies), route.need(), admitted);
+    }
+
+    private Consumer<HttpExchange> withHints(Consumer<HttpExchange> endpoint) {
+        return exchange -> {
             if (exchange.request().headers().contains(Headers.NODES) && !exchange.isFromStranger()) {
                 exchange.request()
                         .response()
@@ -197,7 +225,5 @@ final class ApiLoop extends VerticleBase {
             }
             endpoint.accept(exchange);
         };
-        router.route(HttpMethod.valueOf(method), path.replaceAll("\\{(\\w+)}", ":$1"))
-                .handler(routing -> authFilter.admit(HttpExchange.of(routing, shared.replies), need, admitted));
     }
 }

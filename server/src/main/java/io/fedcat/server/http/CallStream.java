@@ -1,5 +1,6 @@
 package io.fedcat.server.http;
 
+import io.fedcat.catalog.CatalogView;
 import io.fedcat.catalog.access.Rights;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
@@ -17,6 +18,7 @@ import io.fedcat.server.security.Requester;
 import io.fedcat.server.write.EncodedOutcome;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -46,16 +48,18 @@ final class CallStream extends ChannelInboundHandlerAdapter {
     private static final int BYTES_PER_WANTED = 160;
 
     private final String principal;
+    private final ChannelHandlerContext end;
     private final Channel channel;
     private final Requester requester;
     private final Endpoints endpoints;
     private final Outbox outbox;
     private final Frames frames = new Frames(StreamRequest.MAX_BYTES);
     private final RequestMemoryLimiter.Share unfinished;
-    private final ReplyMemory.Reservation encoding;
+
     private final ReplyMemory.Reservation unsent;
     private final RejectionPause pause;
     private final StreamWrites writes;
+    private ReplyMemory.Reservation encoding;
     private long unsentBytes;
     private int unanswered;
 
@@ -73,11 +77,12 @@ final class CallStream extends ChannelInboundHandlerAdapter {
         this.principal = upgraded.principal();
         this.requester = upgraded.requester();
         this.unfinished = endpoints.writes.shareFor(upgraded);
+        this.end = end;
         this.channel = end.channel();
         this.endpoints = endpoints;
         this.pause = new RejectionPause(channel.eventLoop(), this::regulate);
         this.writes = new StreamWrites(endpoints.writes, requester, pause);
-        this.outbox = new Outbox(endpoints.loop, out -> send(end, out));
+        this.outbox = new Outbox(endpoints.loop, this::transmit);
         this.encoding = upgraded.newReservation();
         this.unsent = upgraded.newReservation();
     }
@@ -183,23 +188,60 @@ final class CallStream extends ChannelInboundHandlerAdapter {
                 principal,
                 2L * request.body().length + (long) BYTES_PER_WANTED * tables.size(),
                 CutEndpoints.namesOf(tables),
-                fresh -> {
-                    if (!channel.isWritable()) {
-                        throw ErrorCode.OVERLOADED.exception("this connection has not read its earlier cuts");
-                    }
-                    Rights rights = requester.rightsIn(fresh);
-                    try {
-                        reply(
-                                request,
-                                200,
-                                0,
-                                "",
-                                body -> endpoints.cuts.writeBinary(fresh, tables, rights, body, encoding));
-                    } finally {
-                        encoding.release();
-                    }
-                },
-                failure -> refuse(request, failure));
+                new StreamCut(request, tables));
+    }
+
+    private final class StreamCut extends BinaryCut {
+        private final StreamRequest request;
+
+        StreamCut(StreamRequest request, List<Wanted> tables) {
+            super(tables, endpoints.cuts.encodedTables(), endpoints.metrics::cutServed);
+            this.request = request;
+        }
+
+        @Override
+        Rights rightsIn(CatalogView fresh) {
+            if (!channel.isWritable()) {
+                throw ErrorCode.OVERLOADED.exception("this connection has not read its earlier cuts");
+            }
+            return requester.rightsIn(fresh);
+        }
+
+        /** The cuts of a stream are encoded one after the other, so they can share a reservation. */
+        @Override
+        ReplyMemory.Reservation memory() {
+            return encoding;
+        }
+
+        @Override
+        void send(Consumer<ByteWriter> body) {
+            reply(request, 200, 0, "", out -> {
+                body.accept(out);
+                encoding.release();
+            });
+        }
+
+        @Override
+        void send(ByteBuf body) {
+            ByteWriter head = StreamReply.head(new ByteWriter(), request.id(), 200, hints(request, 0, ""));
+            ByteBuf length = Unpooled.copyInt(head.size() + body.readableBytes());
+            // Earlier replies go first, since a client must not get an older version after a newer one.
+            outbox.flush();
+            // The reply keeps the room that it was encoded in, which another event loop might otherwise take.
+            ReplyMemory.Reservation room = encoding;
+            encoding = room.another();
+            room.awaitReading(body.readableBytes());
+            end.writeAndFlush(Unpooled.wrappedBuffer(length, Unpooled.wrappedBuffer(head.toArray()), body))
+                    .addListener(readOrClosed -> room.release());
+            unanswered--;
+            regulate();
+        }
+
+        @Override
+        public void fail(Throwable failure) {
+            encoding.release();
+            refuse(request, failure);
+        }
     }
 
     private void write(StreamRequest request) {
@@ -229,7 +271,7 @@ final class CallStream extends ChannelInboundHandlerAdapter {
     }
 
     private void reply(StreamRequest request, int status, long clockMs, String leader, Consumer<ByteWriter> body) {
-        Hints hints = new Hints(clockMs, leader, request.wantsNodes() ? endpoints.nodeUrls.get() : "");
+        Hints hints = hints(request, clockMs, leader);
         outbox.send(
                 out -> out.frame(frame -> body.accept(StreamReply.head(frame, request.id(), status, hints))),
                 unanswered == 1);
@@ -238,10 +280,13 @@ final class CallStream extends ChannelInboundHandlerAdapter {
         regulate();
     }
 
-    private void send(ChannelHandlerContext end, ByteWriter frames) {
+    private Hints hints(StreamRequest request, long clockMs, String leader) {
+        return new Hints(clockMs, leader, request.wantsNodes() ? endpoints.nodeUrls.get() : "");
+    }
+
+    private void transmit(ByteWriter frames) {
         int bytes = frames.size();
         ChannelFuture written = end.writeAndFlush(end.alloc().ioBuffer(bytes).writeBytes(frames.array(), 0, bytes));
-        encoding.release();
         if (!written.isDone()) {
             countUnsent(bytes);
             written.addListener(readOrClosed -> countUnsent(-bytes));

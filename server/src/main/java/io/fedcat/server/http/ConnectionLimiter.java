@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Turns new connections away when the event loops cannot keep up with them, and before they take the last of
- * the node's open files. A voter that cannot open its term or a new part of its log must halt, and a crowd that does that
+ * the node's open files or of its {@link ConnectionMemory}. A voter that cannot open its term or a new part of its log must halt, and a crowd that does that
  * to one voter goes on to the next.
  *
  * <p>It sits on the listener, since connections would otherwise pile up, open, in front of a busy event loop.
@@ -49,12 +49,14 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
 
     private final QueueLimit limit;
     private final boolean secured;
+    private final ConnectionMemory memory;
     private final AtomicLong turnedAway = new AtomicLong();
     private final AtomicLong connections = new AtomicLong();
     private final AtomicBoolean onListener = new AtomicBoolean();
     private long warnAtNanos = System.nanoTime();
 
-    ConnectionLimiter(int loops, boolean secured) {
+    ConnectionLimiter(int loops, boolean secured, ConnectionMemory memory) {
+        this.memory = memory;
         this.limit = new QueueLimit(
                 (long) loops * MAX_NEWCOMERS_AT_FIRST, (long) loops * MAX_NEWCOMERS_ONCE_LASTING, System.nanoTime());
         this.secured = secured;
@@ -72,6 +74,7 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
         }
         if (!channel.hasAttr(COUNTED)) {
             count(channel);
+            memory.add(channel);
         }
     }
 
@@ -82,17 +85,29 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
             // It has no event loop yet, which an ordinary close needs.
             channel.unsafe().closeForcibly();
             noteTurnedAway("too many are connected. Raise the limit on open files, or add read replicas.");
-        } else if (limit.admits(newcomers.get(), System.nanoTime())) {
-            newcomers.incrementAndGet();
-            count(channel);
-            listener.fireChannelRead(channel);
-            // One that no event loop would take has been closed.
-            (channel.isOpen() ? channel.eventLoop() : listener.executor()).execute(newcomers::decrementAndGet);
-        } else {
+        } else if (!limit.admits(newcomers.get(), System.nanoTime())) {
             count(channel);
             (secured ? RejectHandler.BEFORE_HANDSHAKE : RejectHandler.withHint(limit.retryAfterMs()))
                     .give(channel, listener.channel().eventLoop());
             noteTurnedAway("they connect faster than they can be served. Reuse clients, or add read replicas.");
+        } else if (!memory.makeRoom()) {
+            channel.unsafe().closeForcibly();
+            noteTurnedAway("too many are connected for this heap. Raise it, or add read replicas.");
+        } else {
+            letIn(listener, channel);
+        }
+    }
+
+    private void letIn(ChannelHandlerContext listener, Channel channel) {
+        newcomers.incrementAndGet();
+        count(channel);
+        listener.fireChannelRead(channel);
+        // One that no event loop would take has been closed.
+        if (channel.isOpen()) {
+            memory.add(channel);
+            channel.eventLoop().execute(newcomers::decrementAndGet);
+        } else {
+            newcomers.decrementAndGet();
         }
     }
 

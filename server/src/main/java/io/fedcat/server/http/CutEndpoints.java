@@ -10,12 +10,15 @@ import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.stream.Wanted;
 import io.fedcat.model.table.TableName;
 import io.fedcat.server.query.Query;
-import io.vertx.core.buffer.Buffer;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.internal.buffer.BufferInternal;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** Serves cuts. The newest come from an {@link EncodedTables}; older ones are rebuilt from history. */
 final class CutEndpoints {
@@ -55,11 +58,7 @@ final class CutEndpoints {
         List<TableName> names = namesOf(wanted);
         String pin = exchange.parameters().get("pin");
         if (pin == null && CutPart.MEDIA_TYPE.equals(exchange.request().getHeader(HttpHeaders.ACCEPT))) {
-            reads.whenFresh(exchange, names, catalog -> {
-                ByteWriter out = new ByteWriter();
-                writeBinary(catalog, wanted, exchange.rights(), out, exchange.replyMemory());
-                exchange.send(200, BINARY, Buffer.buffer(out.size()).appendBytes(out.array(), 0, out.size()));
-            });
+            reads.whenFresh(exchange.principal(), 0, names, new HttpCut(exchange, wanted));
             return;
         }
         reads.whenFresh(exchange, pin == null ? names : List.of(), catalog -> {
@@ -72,19 +71,45 @@ final class CutEndpoints {
         });
     }
 
-    void writeBinary(
-            CatalogView catalog, List<Wanted> wanted, Rights rights, ByteWriter out, ReplyMemory.Reservation memory) {
-        // All the grants come first, so that a forbidden cut costs no encoding.
-        for (int i = 0; i < wanted.size(); i++) {
-            rights.require(Privilege.READ, wanted.get(i).table());
+    EncodedTables encodedTables() {
+        return encoded;
+    }
+
+    private final class HttpCut extends BinaryCut {
+        private final HttpExchange exchange;
+
+        HttpCut(HttpExchange exchange, List<Wanted> wanted) {
+            super(wanted, encoded, metrics::cutServed);
+            this.exchange = exchange;
         }
-        int start = out.size();
-        out.number(catalog.version()).number(catalog.clock().retentionMs());
-        for (Wanted each : wanted) {
-            catalog.requireNotLost(each.held());
-            encoded.writeBinary(catalog.find(each.table()), each.held(), out, memory);
+
+        @Override
+        Rights rightsIn(CatalogView fresh) {
+            exchange.authorize(fresh);
+            return exchange.rights();
         }
-        metrics.cutServed(out.size() - start);
+
+        @Override
+        ReplyMemory.Reservation memory() {
+            return exchange.replyMemory();
+        }
+
+        @Override
+        void send(Consumer<ByteWriter> body) {
+            ByteWriter out = new ByteWriter();
+            body.accept(out);
+            send(Unpooled.wrappedBuffer(out.array(), 0, out.size()));
+        }
+
+        @Override
+        void send(ByteBuf body) {
+            exchange.send(200, BINARY, BufferInternal.buffer(body));
+        }
+
+        @Override
+        public void fail(Throwable failure) {
+            exchange.fail(failure);
+        }
     }
 
     static List<TableName> namesOf(List<Wanted> wanted) {

@@ -1,25 +1,20 @@
 package io.fedcat.server.http;
 
 import io.fedcat.model.codec.ByteWriter;
-import io.fedcat.model.codec.Json;
 import io.fedcat.model.delta.Lineage;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongConsumer;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One version of a table, in each form that a client has asked for. A form is encoded once, when first needed. */
 final class EncodedTable {
-    /** No {@link Lineage.Choice} has either of these keys. */
-    private static final long JSON = Long.MIN_VALUE;
-
-    private static final long COMPRESSED_JSON = JSON + 1;
-
     private final Lineage lineage;
     private final LongConsumer onGrowth;
     private final Map<Long, byte[]> forms = new HashMap<>(4);
     private final long tableBytes;
     private long bytes;
+    private @Nullable TableJson json;
 
     EncodedTable(Lineage lineage, LongConsumer onGrowth) {
         this.lineage = lineage;
@@ -42,31 +37,22 @@ final class EncodedTable {
 
     byte[] forHolderOf(long held, ByteWriter scratch) {
         Lineage.Choice choice = lineage.forHolderOf(held);
-        return once(choice.key(), () -> choice.encode(scratch));
-    }
-
-    byte[] json() {
-        return once(JSON, () -> Json.write(lineage.table()));
-    }
-
-    /** Whether an earlier request has asked for this version's JSON, so that more are likely to. */
-    boolean isShared() {
-        return forms.containsKey(JSON);
-    }
-
-    /** The JSON after its opening brace, for a {@link GzipSplicer}. */
-    byte[] compressedJson() {
-        return once(COMPRESSED_JSON, () -> GzipSplicer.compress(json(), 1));
-    }
-
-    private byte[] once(long form, Supplier<byte[]> encode) {
-        byte[] encoding = forms.get(form);
+        byte[] encoding = forms.get(choice.key());
         if (encoding == null) {
-            encoding = encode.get();
-            forms.put(form, encoding);
+            encoding = choice.encode(scratch);
+            forms.put(choice.key(), encoding);
             grow(encoding.length);
         }
         return encoding;
+    }
+
+    TableJson json(TableJson.Index shared) {
+        if (json == null) {
+            json = shared.of(lineage.table(), tableBytes);
+            // Another thread may be the one that encodes it, so it is charged by an estimate.
+            grow(TableJson.BYTES_PER_TABLE_BYTE * tableBytes);
+        }
+        return json;
     }
 
     private void grow(long more) {

@@ -38,11 +38,13 @@ final class EncodedTables {
     private final long[] seenOnce = new long[7];
 
     private final ByteWriter scratch = new ByteWriter();
+    private final TableJson.Index sharedJson;
     private final long maxBytes;
     private long bytes;
 
     /** @param loops how many event loops have a cache. Together their caches take at most an eighth of the heap. */
-    EncodedTables(int loops) {
+    EncodedTables(int loops, TableJson.Index sharedJson) {
+        this.sharedJson = sharedJson;
         maxBytes = Math.min(MAX_BYTES, Runtime.getRuntime().maxMemory() / 8 / loops);
     }
 
@@ -57,16 +59,32 @@ final class EncodedTables {
             memory.growTo(out.size() + Lineage.bytesOf(table));
             Lineage.of(table).forHolderOf(held).write(out);
         } else {
-            // A scratch buffer never shrinks, so a large table gets a buffer of its own.
-            byte[] part = kept.forHolderOf(held, kept.isSmall() ? scratch : new ByteWriter());
+            byte[] part = partOf(kept, held);
             memory.growTo((long) out.size() + part.length);
             out.raw(part);
         }
     }
 
+    /** Likewise as an array, which may be shared and must not be changed. */
+    byte[] binary(@Nullable Table table, long held) {
+        if (table == null || table.changedAt() == held) {
+            return table == null ? ABSENT : UNCHANGED;
+        }
+        return partOf(keptOrNew(table, MIN_TABLE_BYTES), held);
+    }
+
+    private byte[] partOf(EncodedTable table, long held) {
+        // A scratch buffer never shrinks, so a large table gets a buffer of its own.
+        return table.forHolderOf(held, table.isSmall() ? scratch : new ByteWriter());
+    }
+
+    TableJson json(Table table) {
+        return keptOrNew(table, 0).json(sharedJson);
+    }
+
     /** The table's encodings: those that are kept, or else new ones for this request alone. */
-    EncodedTable forJson(Table table) {
-        EncodedTable kept = kept(table, 0);
+    private EncodedTable keptOrNew(Table table, long minBytes) {
+        EncodedTable kept = kept(table, minBytes);
         return kept == null ? new EncodedTable(Lineage.of(table), unkept -> {}) : kept;
     }
 
@@ -78,6 +96,10 @@ final class EncodedTables {
         }
         if (known.lineage().table().changedAt() == table.changedAt()) {
             return known;
+        }
+        if (known.lineage().table().changedAt() > table.changedAt()) {
+            // A cut of several steps was overtaken by another principal's. A lineage can only go forwards.
+            return null;
         }
         bytes -= known.bytes();
         return keep(known.lineage().then(table));

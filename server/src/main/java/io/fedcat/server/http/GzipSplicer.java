@@ -13,9 +13,18 @@ import java.util.zip.Deflater;
 final class GzipSplicer {
     private static final byte[] HEADER = {0x1f, (byte) 0x8b, Deflater.DEFLATED, 0, 0, 0, 0, 0, 0, (byte) 0xff};
 
-    private final Buffer out = Buffer.buffer(4096).appendBytes(HEADER);
+    private static final int BLOCK_HEADER_BYTES = 5;
+    private static final int TRAILER_BYTES = 8;
+
+    private final Buffer out;
     private final CRC32 checksum = new CRC32();
     private int length;
+
+    /** Makes room for parts and texts of so many bytes, with so many texts among them. */
+    GzipSplicer(int bytes, int texts) {
+        out = Buffer.buffer(HEADER.length + bytes + BLOCK_HEADER_BYTES * texts + TRAILER_BYTES)
+                .appendBytes(HEADER);
+    }
 
     /** Compresses a part into deflate blocks that refer to nothing before them, end on a byte, and do not end the stream. */
     static byte[] compress(byte[] bytes, int from) {

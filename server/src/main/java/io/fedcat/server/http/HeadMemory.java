@@ -27,7 +27,10 @@ final class HeadMemory extends ChannelInboundHandlerAdapter {
     private static final int BYTES_PER_REQUEST = 512;
 
     /** Likewise for each header and each query parameter. */
-    private static final int BYTES_PER_FIELD = 96;
+    private static final int BYTES_PER_FIELD = 152;
+
+    /** A name, a colon and a line end. */
+    private static final int MIN_HEADER_BYTES = 3;
 
     /** The two spaces and the version in a request line, and the two line ends that a head has besides its headers'. */
     private static final int FRAMING_BYTES = "  HTTP/1.1\r\n\r\n".length();
@@ -39,6 +42,9 @@ final class HeadMemory extends ChannelInboundHandlerAdapter {
 
     /** The bytes that the decoder holds of a head that has not all arrived. */
     private long undecoded;
+
+    /** At most how many whole lines those bytes have. The decoder has made a header's objects of each. */
+    private long undecodedLines;
 
     private boolean decodedInThisRead;
 
@@ -77,14 +83,28 @@ final class HeadMemory extends ChannelInboundHandlerAdapter {
             return;
         }
         int arrived = message instanceof ByteBuf bytes ? bytes.readableBytes() : 0;
+        int lines = message instanceof ByteBuf bytes ? lineEndsIn(bytes) : 0;
         undecoded += arrived;
         decodedInThisRead = false;
         context.fireChannelRead(message);
         if (decodedInThisRead) {
             // The decoded sizes leave out optional spaces and the framing of chunks. That error must not add up.
             undecoded = Math.max(0, Math.min(undecoded, arrived));
+            undecodedLines = 0;
         }
+        undecodedLines = Math.min(undecodedLines + lines, undecoded / MIN_HEADER_BYTES);
         charge();
+    }
+
+    private static int lineEndsIn(ByteBuf bytes) {
+        int count = 0;
+        int end = bytes.writerIndex();
+        for (int at = bytes.indexOf(bytes.readerIndex(), end, (byte) '\n');
+                at >= 0;
+                at = bytes.indexOf(at + 1, end, (byte) '\n')) {
+            count++;
+        }
+        return count;
     }
 
     /** @param queued whether the message belongs to a request that waits behind another. Only then is a body counted here */
@@ -108,6 +128,7 @@ final class HeadMemory extends ChannelInboundHandlerAdapter {
     /** The connection has become a call stream, which has no HTTP decoder. */
     void uninstall() {
         undecoded = 0;
+        undecodedLines = 0;
         longestLine = 0;
         allAnswered();
         channel.pipeline().remove(this);
@@ -135,7 +156,10 @@ final class HeadMemory extends ChannelInboundHandlerAdapter {
 
     private void charge() {
         try {
-            share.hold(channel.isActive() ? Math.max(0, undecoded) + longestLine + unanswered : 0);
+            share.hold(
+                    channel.isActive()
+                            ? Math.max(0, undecoded) + BYTES_PER_FIELD * undecodedLines + longestLine + unanswered
+                            : 0);
         } catch (CatalogException noRoom) {
             exceeded = true;
             PipeliningLimiter.abort(channel);

@@ -30,7 +30,9 @@ public final class HttpApi {
                 .setPreferNativeTransport(true)
                 .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
         Security security = Security.of(config);
-        ConnectionLimiter connectionLimiter = new ConnectionLimiter(loops, security != null);
+        ConnectionMemory connectionMemory =
+                new ConnectionMemory(Runtime.getRuntime().maxMemory(), security != null);
+        ConnectionLimiter connectionLimiter = new ConnectionLimiter(loops, security != null, connectionMemory);
         Metrics metrics = new Metrics(services, security, connectionLimiter);
         Drain drain = new Drain();
         ApiLoop.Shared shared = new ApiLoop.Shared(
@@ -42,8 +44,10 @@ public final class HttpApi {
                 new BackupEndpoint(services.queries()),
                 new RequestMemoryLimiter(),
                 connectionLimiter,
+                connectionMemory,
                 ReplyMemory.forThisProcess(),
                 new QueryPool(Math.max(1, loops / 2)),
+                new TableJson.Index(),
                 loops);
         try {
             vertx.deployVerticle(() -> new ApiLoop(shared), new DeploymentOptions().setInstances(loops))

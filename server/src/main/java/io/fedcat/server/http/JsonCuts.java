@@ -10,7 +10,9 @@ import io.fedcat.server.query.FlatCut;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
 /**
@@ -18,8 +20,17 @@ import java.util.regex.Pattern;
  * if the client accepts that. A client that already holds the tables gets {@code 304 Not Modified}.
  */
 final class JsonCuts {
-    /** Tables that take this much memory are turned into JSON in a millisecond or two. Larger cuts are encoded off the loop. */
+    /** Tables that take this much memory are turned into JSON in a few tenths of a millisecond. More is done off the loop. */
+    private static final long MAX_WORK_ON_LOOP = 32 << 10;
+
+    /** Copying the JSON of these takes about as long, even if it is ready. */
     private static final long MAX_TABLE_BYTES_ON_LOOP = 128 << 10;
+
+    /** The JSON of a larger cut is not cached. It is written straight into its reply, which reserves memory as it grows. */
+    private static final long MAX_TABLE_BYTES_CACHED = 512 << 10;
+
+    private static final CharSequence GZIP = HttpHeaders.createOptimized("gzip");
+    private static final byte[] BETWEEN_TABLES = ",{".getBytes(US_ASCII);
 
     private static final Pattern ACCEPTS_GZIP =
             Pattern.compile("(?i)\\bgzip\\b(?!\\s{0,4};\\s{0,4}q=0(\\.0{0,3})?(?![.\\d]))");
@@ -64,11 +75,53 @@ final class JsonCuts {
                     .putHeader(Headers.VERSION, Long.toString(cut.version()))
                     .putHeader(Headers.PINNED_FOR_MS, Long.toString(cut.pinnedForMs()));
             reply(exchange, 304, tag, Buffer.buffer(0));
-        } else if (memoryOf(cut) > MAX_TABLE_BYTES_ON_LOOP) {
+            return;
+        }
+        long tableBytes = memoryOf(cut);
+        if (tableBytes > MAX_TABLE_BYTES_CACHED) {
             reads.encodeOffLoop(exchange, () -> shape.of(cut)).onSuccess(body -> reply(exchange, 200, tag, body));
         } else {
-            reply(exchange, 200, tag, assemble(request, cut, shape));
+            sendFromCache(exchange, cut, shape, tag, tableBytes);
         }
+    }
+
+    private void sendFromCache(HttpExchange exchange, Cut cut, Shape shape, String tag, long tableBytes) {
+        List<TableJson> tables = new ArrayList<>(cut.tables().size());
+        for (Table table : cut.tables()) {
+            tables.add(cache.json(table));
+        }
+        boolean gzip = acceptsGzip(exchange.request()) && claimCompressed(tables);
+        long work = 0;
+        for (TableJson table : tables) {
+            work += table.workLeft(gzip);
+        }
+        Consumer<Buffer> send = body -> {
+            if (gzip) {
+                exchange.request().response().putHeader(HttpHeaders.CONTENT_ENCODING, GZIP);
+            }
+            reply(exchange, 200, tag, body);
+        };
+        if (work <= MAX_WORK_ON_LOOP && tableBytes <= MAX_TABLE_BYTES_ON_LOOP) {
+            send.accept(assemble(cut, tables, shape, gzip));
+            return;
+        }
+        ReplyMemory.Reservation memory = exchange.replyMemory();
+        reads.offLoop(exchange, () -> {
+                    Buffer body = assemble(cut, tables, shape, gzip);
+                    memory.growTo(body.length());
+                    return body;
+                })
+                .onSuccess(send::accept)
+                .onFailure(exchange::fail);
+    }
+
+    private static boolean claimCompressed(List<TableJson> tables) {
+        return tables.stream().allMatch(TableJson::isShared) && tables.stream().allMatch(TableJson::claimCompressed);
+    }
+
+    private static boolean acceptsGzip(HttpServerRequest request) {
+        String accepted = request.getHeader(HttpHeaders.ACCEPT_ENCODING);
+        return accepted != null && ACCEPTS_GZIP.matcher(accepted).find();
     }
 
     private void reply(HttpExchange exchange, int status, String tag, Buffer body) {
@@ -94,31 +147,28 @@ final class JsonCuts {
         return bytes;
     }
 
-    private Buffer assemble(HttpServerRequest request, Cut cut, Shape shape) {
-        List<EncodedTable> tables = cut.tables().stream().map(cache::forJson).toList();
-        String head =
-                "{\"version\":" + cut.version() + ",\"pinned_for_ms\":" + cut.pinnedForMs() + "," + shape.beforeTables;
-        String accepted = request.getHeader(HttpHeaders.ACCEPT_ENCODING);
-        // Compressing costs several times as much as encoding, so it is done only where later requests share the
-        // result.
-        if (accepted != null
-                && ACCEPTS_GZIP.matcher(accepted).find()
-                && tables.stream().allMatch(EncodedTable::isShared)) {
-            request.response().putHeader(HttpHeaders.CONTENT_ENCODING, "gzip");
-            GzipSplicer gzip = new GzipSplicer();
+    private static Buffer assemble(Cut cut, List<TableJson> tables, Shape shape, boolean gzip) {
+        byte[] head = ("{\"version\":" + cut.version() + ",\"pinned_for_ms\":" + cut.pinnedForMs() + ","
+                        + shape.beforeTables)
+                .getBytes(US_ASCII);
+        byte[] tail = shape.afterTables.getBytes(US_ASCII);
+        int bytes = head.length + tail.length;
+        for (TableJson table : tables) {
+            bytes += BETWEEN_TABLES.length + (gzip ? table.compressed() : table.plain()).length;
+        }
+        if (gzip) {
+            GzipSplicer splicer = new GzipSplicer(bytes, tables.size() + 1);
             for (int i = 0; i < tables.size(); i++) {
-                gzip.addText((i == 0 ? head : ",{").getBytes(US_ASCII));
-                gzip.addCompressed(tables.get(i).json(), 1, tables.get(i).compressedJson());
+                splicer.addText(i == 0 ? head : BETWEEN_TABLES);
+                splicer.addCompressed(tables.get(i).plain(), 1, tables.get(i).compressed());
             }
-            return gzip.finishWith(shape.afterTables.getBytes(US_ASCII));
+            return splicer.finishWith(tail);
         }
-        List<byte[]> objects = tables.stream().map(EncodedTable::json).toList();
-        Buffer body = Buffer.buffer(head.length()
-                + 2
-                + objects.stream().mapToInt(object -> object.length + 1).sum());
-        for (int i = 0; i < objects.size(); i++) {
-            body.appendString(i == 0 ? head : ",{").appendBytes(objects.get(i), 1, objects.get(i).length - 1);
+        Buffer body = Buffer.buffer(bytes);
+        for (int i = 0; i < tables.size(); i++) {
+            byte[] object = tables.get(i).plain();
+            body.appendBytes(i == 0 ? head : BETWEEN_TABLES).appendBytes(object, 1, object.length - 1);
         }
-        return body.appendString(shape.afterTables);
+        return body.appendBytes(tail);
     }
 }

@@ -15,6 +15,7 @@ import io.fedcat.model.table.TableName;
 import io.fedcat.server.query.Query;
 import io.fedcat.server.query.QueryPool;
 import io.fedcat.server.query.QueryRunner;
+import io.fedcat.server.read.Read;
 import io.fedcat.server.read.ReadQueue;
 import io.fedcat.server.state.ReplicatedCatalog;
 import io.netty.channel.ChannelFuture;
@@ -69,11 +70,12 @@ final class ReadEndpoints {
                 exchange.principal(),
                 0,
                 tables,
-                fresh -> {
-                    exchange.authorize(fresh);
-                    reader.accept(fresh);
-                },
-                exchange::fail);
+                Read.of(
+                        fresh -> {
+                            exchange.authorize(fresh);
+                            reader.accept(fresh);
+                        },
+                        exchange::fail));
     }
 
     /** For the cheap reads that a write needs. They share one line, which no principal's cuts can hold up. */
@@ -88,39 +90,38 @@ final class ReadEndpoints {
     }
 
     /** Likewise, with a catalog that covers these tables. On a read replica, the read's round brings those that are missing. */
-    void whenFresh(
-            String principal,
-            long bytes,
-            List<TableName> tables,
-            Consumer<CatalogView> reader,
-            Consumer<Throwable> fail) {
-        whenCovered(principal, bytes, tables, System.nanoTime() + LOAD_TIMEOUT_NANOS, reader, fail);
+    void whenFresh(String principal, long bytes, List<TableName> tables, Read read) {
+        whenCovered(principal, bytes, tables, System.nanoTime() + LOAD_TIMEOUT_NANOS, read);
     }
 
-    private void whenCovered(
-            String principal,
-            long bytes,
-            List<TableName> tables,
-            long deadlineNanos,
-            Consumer<CatalogView> reader,
-            Consumer<Throwable> fail) {
+    private void whenCovered(String principal, long bytes, List<TableName> tables, long deadlineNanos, Read read) {
         // Before the ticket, so that the ticket's round asks for them.
         for (int i = 0; i < tables.size(); i++) {
             node.prefetch(tables.get(i));
         }
-        whenFresh(
-                principal,
-                bytes,
-                fresh -> {
-                    if (coversAll(fresh, tables)) {
-                        reader.accept(fresh);
-                    } else if (System.nanoTime() - deadlineNanos < 0) {
-                        whenCovered(principal, bytes, tables, deadlineNanos, reader, fail);
-                    } else {
-                        throw ErrorCode.UNAVAILABLE.exception("this read replica could not load the tables in time");
-                    }
-                },
-                fail);
+        node.requireServing();
+        readQueue.enter(principal, bytes, new Read() {
+            /** Only the first step needs the tables. */
+            private boolean covered;
+
+            @Override
+            public boolean step(CatalogView fresh) {
+                covered = covered || coversAll(fresh, tables);
+                if (covered) {
+                    return read.step(fresh);
+                }
+                if (System.nanoTime() - deadlineNanos >= 0) {
+                    throw ErrorCode.UNAVAILABLE.exception("this read replica could not load the tables in time");
+                }
+                whenCovered(principal, bytes, tables, deadlineNanos, read);
+                return true;
+            }
+
+            @Override
+            public void fail(Throwable failure) {
+                read.fail(failure);
+            }
+        });
     }
 
     private static boolean coversAll(CatalogView catalog, List<TableName> tables) {
@@ -161,7 +162,8 @@ final class ReadEndpoints {
         return offLoop(exchange, () -> JsonReply.encode(query.get(), memory)).onFailure(exchange::fail);
     }
 
-    private <T> Future<T> offLoop(HttpExchange exchange, Supplier<T> work) {
+    /** Does the work on another thread, and completes on the event loop. */
+    <T> Future<T> offLoop(HttpExchange exchange, Supplier<T> work) {
         // Otherwise a client could fill the node's memory with queued work, by hanging up after each request.
         ChannelFuture closed = exchange.channel().closeFuture();
         String principal = exchange.principal();

@@ -96,6 +96,11 @@ final class ReplyMemory {
             }
         }
 
+        /** A new, empty reservation for the same client. */
+        Reservation another() {
+            return new Reservation(principal, disconnect);
+        }
+
         void release() {
             if (bytes > 0) {
                 tryResize(this, 0, false);

@@ -11,6 +11,7 @@ import io.fedcat.server.security.RouteAccess;
 import io.fedcat.server.security.Security;
 import io.fedcat.server.state.ReplicatedCatalog;
 import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AttributeKey;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
@@ -48,6 +49,8 @@ final class SecuredAuthFilter implements AuthFilter {
     private final Security security;
     private final ReplicatedCatalog machine;
     private final ReadEndpoints reads;
+    private final FairSender sender;
+    private final ConnectionMemory memory;
 
     /** What is known of one connection. Behind a proxy, its requests may be from many. */
     private static final class Guest {
@@ -55,9 +58,21 @@ final class SecuredAuthFilter implements AuthFilter {
         private @Nullable String authorization;
         private Requester requester = Requester.STRANGER;
         private @Nullable Identity counted;
+
+        String principal() {
+            return counted == null ? RequestMemoryLimiter.UNIDENTIFIED : counted.principal();
+        }
     }
 
-    SecuredAuthFilter(Context loop, Security security, ReplicatedCatalog machine, ReadEndpoints reads) {
+    SecuredAuthFilter(
+            Context loop,
+            Security security,
+            ReplicatedCatalog machine,
+            ReadEndpoints reads,
+            FairSender sender,
+            ConnectionMemory memory) {
+        this.memory = memory;
+        this.sender = sender;
         this.loop = loop;
         this.security = security;
         this.machine = machine;
@@ -85,6 +100,9 @@ final class SecuredAuthFilter implements AuthFilter {
         Channel channel = channelOf(connection);
         Guest guest = new Guest();
         channel.attr(GUEST).set(guest);
+        channel.pipeline()
+                .addAfter(
+                        channel.pipeline().context(SslHandler.class).name(), null, sender.handlerFor(guest::principal));
         Runnable closeIfStranger = () -> {
             if (guest.counted == null) {
                 channel.close();
@@ -182,6 +200,12 @@ final class SecuredAuthFilter implements AuthFilter {
         Identity before = guest.counted;
         if (channel.isActive() && (before == null || !before.principal().equals(who.principal()))) {
             security.quotas().entered(who);
+            try {
+                memory.chargeTo(channel, who);
+            } catch (CatalogException noRoom) {
+                security.quotas().left(who);
+                throw noRoom;
+            }
             guest.counted = who;
             HeadMemory.chargeTo(channel, who.principal());
             if (before != null) {

@@ -8,6 +8,7 @@ import io.fedcat.model.access.Identity;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.codec.Json;
+import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
 import io.fedcat.model.request.RequestId;
@@ -22,6 +23,8 @@ import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -33,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 final class WriteEndpoints {
     /** Parsing anything larger would be felt by the cuts that share the event loop. */
     private static final int LARGEST_ON_LOOP = 32 << 10;
+
+    /** A write of up to this size is parsed even if its sender may make none of its kind, so that the denial can name the table. */
+    private static final int MAX_EXPLAINED_BYTES = 4 << 10;
 
     private static final long TIMEOUT_MS = 1600;
 
@@ -68,6 +74,15 @@ final class WriteEndpoints {
         this.deadlines = new Deadlines(loop.owner(), TIMEOUT_MS);
     }
 
+    /** What a request needs before its body is read. A small body is read first, and then checked in full. */
+    static RouteAccess accessBeforeBody(HttpServerRequest request, RequestKind kind) {
+        String length = request.getHeader(HttpHeaders.CONTENT_LENGTH);
+        // The HTTP decoder has rejected any length that is not a number.
+        return length != null && Long.parseLong(length) <= MAX_EXPLAINED_BYTES
+                ? RouteAccess.ANY_GRANT
+                : RouteAccess.of(kind);
+    }
+
     void submit(HttpExchange exchange, RequestKind kind) {
         String given = exchange.request().getHeader(Headers.REQUEST_ID);
         RequestId id = given != null
@@ -81,18 +96,36 @@ final class WriteEndpoints {
                 .onFailure(exchange::fail);
     }
 
-    /** A sender that may make no write of this kind is turned away before the write is parsed. */
+    /** A sender that may make no write of this kind is turned away before a large write is parsed. */
     Future<EncodedOutcome> submit(Requester requester, RequestKind kind, int bytes, Supplier<Submission> parse) {
         Identity sender = authFilter.senderOfWrite(requester, kind, bytes);
         RequestMemoryLimiter.Share share =
                 requestMemory.shareFor(requester.rightsIn(services.machine().view()));
         share.hold(bytes);
-        return grants.require(requester, RouteAccess.of(kind)::require)
+        return grants.require(requester, rights -> requireKind(rights, kind, bytes, parse))
                 .compose(allowed -> bytes <= LARGEST_ON_LOOP
                         ? Future.succeededFuture(parse.get())
                         : loop.executeBlocking(parse::get, false))
                 .compose(submission -> submitIfAllowed(requester, sender, submission))
                 .andThen(unused -> share.release());
+    }
+
+    private static void requireKind(Rights rights, RequestKind kind, int bytes, Supplier<Submission> parse) {
+        try {
+            RouteAccess.of(kind).require(rights);
+        } catch (CatalogException general) {
+            throw bytes <= MAX_EXPLAINED_BYTES ? namingTheTable(general, rights, parse) : general;
+        }
+    }
+
+    private static CatalogException namingTheTable(
+            CatalogException general, Rights rights, Supplier<Submission> parse) {
+        try {
+            RequiredGrants.check(rights, parse.get().request());
+            return general;
+        } catch (CatalogException denialOrMalformed) {
+            return denialOrMalformed.code() == ErrorCode.FORBIDDEN ? denialOrMalformed : general;
+        }
     }
 
     /**

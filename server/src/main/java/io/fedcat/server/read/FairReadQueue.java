@@ -1,11 +1,9 @@
 package io.fedcat.server.read;
 
-import io.fedcat.catalog.CatalogView;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.Consumer;
 
 /**
  * The reads that wait on one event loop, in one line for each principal. The lines take turns, and a line that holds more
@@ -16,14 +14,17 @@ import java.util.function.Consumer;
 final class FairReadQueue {
     private static final int MAX_WAITING = 50_000;
 
-    record Waiting(long ticket, long sinceNanos, long bytes, Consumer<CatalogView> read, Consumer<Throwable> fail) {}
+    record Waiting(long ticket, long sinceNanos, long bytes, Read read) {}
 
     private static final class Line {
         private final Deque<Waiting> waiting = new ArrayDeque<>(2);
         private long bytes;
 
-        /** Whether its last turn took a whole slice, and still left reads waiting. */
-        private boolean behind;
+        /** How long it has been served in whole turns since it last had no read that was ready. */
+        private long busyNanos;
+
+        /** Whether its oldest read has done some of its steps. */
+        private boolean begun;
     }
 
     private final long maxBytes;
@@ -50,9 +51,9 @@ final class FairReadQueue {
         return turns.size();
     }
 
-    boolean isBehind(String principal) {
+    long busyNanos(String principal) {
         Line line = byPrincipal.get(principal);
-        return line != null && line.behind;
+        return line == null ? 0 : line.busyNanos;
     }
 
     /** Returns false, and adds nothing, if the queue is full and the principal holds its share of it. */
@@ -81,11 +82,12 @@ final class FairReadQueue {
     Waiting remove() {
         Line line = turns.getFirst();
         Waiting read = line.waiting.removeFirst();
+        line.begun = false;
         line.bytes -= read.bytes;
         bytes -= read.bytes;
         size--;
         if (line.waiting.isEmpty()) {
-            line.behind = false;
+            line.busyNanos = 0;
             turns.removeFirst();
         }
         return read;
@@ -101,8 +103,23 @@ final class FairReadQueue {
         turns.add(turns.removeFirst());
     }
 
-    void markTurnBehind(boolean behind) {
-        turns.getFirst().behind = behind;
+    /** The line that has the turn has used all of it. */
+    void chargeTurn(long nanos) {
+        turns.getFirst().busyNanos += nanos;
+    }
+
+    /** The line that has the turn has no read that is ready. */
+    void markCaughtUp() {
+        turns.getFirst().busyNanos = 0;
+    }
+
+    /** The read that {@link #peek} shows has more steps to do. */
+    void markBegun() {
+        turns.getFirst().begun = true;
+    }
+
+    boolean hasBegun() {
+        return turns.getFirst().begun;
     }
 
     void forgetEmptyLines() {

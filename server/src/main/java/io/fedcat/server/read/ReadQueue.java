@@ -15,12 +15,19 @@ import java.util.function.Consumer;
 /**
  * Where one event loop's requests wait for the {@link ReadBarrier}. It is woken once a round, however many they are.
  *
- * <p>It is also where reads queue when there are too many. They are served in slices, between which the loop gets to its
- * writes, and principals take turns. A cut that would wait too long is refused as it arrives, by the rules of {@link QueueLimit}.
+ * <p>It is also where reads queue when there are too many. Principals take turns of equal time, between which the loop gets to
+ * its sockets and writes. The pace is measured over slices of one or more turns. A cut that would wait too long at that pace is
+ * refused as it arrives, by the rules of {@link QueueLimit}.
  */
 public final class ReadQueue {
     /** The line of the reads that this node makes for itself or its peers. No principal has this name. */
     public static final String NODE = "";
+
+    /** A turn where there are several principals. Another's request waits for about two. Shorter ones slow a saturated node. */
+    public static final long SHORT_TURN_NANOS = MILLISECONDS.toNanos(1);
+
+    /** A turn where all clients are one principal, so that only writes have to pass. */
+    public static final long LONG_TURN_NANOS = MILLISECONDS.toNanos(5);
 
     private static final long FORGET_LINES_MS = 60_000;
     private static final long SWEEP_MS = 50;
@@ -35,24 +42,35 @@ public final class ReadQueue {
 
     private final ScheduledExecutorService loop;
     private final ReadBarrier barrier;
+    private final long turnNanos;
 
     private final FairReadQueue waiting;
     private final AtomicBoolean needsWaking = new AtomicBoolean();
     private final QueueLimit limit =
             new QueueLimit(MAX_WAIT_IN_BURST_NANOS, MAX_WAIT_WHEN_LASTING_NANOS, System.nanoTime());
 
-    /** How many slices in a row have ended with reads unserved that had passed the barrier. Another is then due. */
+    /** Whether the last turn ran out of time. Another is then scheduled. */
+    private boolean behind;
+
+    /** How many slices in a row have ended with reads unserved that had passed the barrier. */
     private long fullSlices;
 
-    private long sliceEndedAtNanos;
+    private long sliceBeganAtNanos;
+    private int readsInSlice;
 
     /** What full slices have lately taken, with the loop's other work between them, and how many reads they served. */
     private double nanosPerSlice;
 
     private double readsPerSlice;
 
-    /** @param maxBytes the memory that the waiting reads may hold, by the sizes that they enter with */
+    /** For reads that all belong to one principal. */
     public ReadQueue(ScheduledExecutorService loop, ReadBarrier barrier, long maxBytes) {
+        this(loop, barrier, maxBytes, LONG_TURN_NANOS);
+    }
+
+    /** @param maxBytes the memory that the waiting reads may hold, by the sizes that they enter with */
+    public ReadQueue(ScheduledExecutorService loop, ReadBarrier barrier, long maxBytes, long turnNanos) {
+        this.turnNanos = turnNanos;
         this.waiting = new FairReadQueue(maxBytes);
         this.loop = loop;
         this.barrier = barrier;
@@ -82,81 +100,109 @@ public final class ReadQueue {
     /** A principal whose line keeps up waits for at most one slice of each line, however long the other lines are. */
     private long expectedWaitNanos(String principal) {
         double slices = waiting.size() / readsPerSlice;
-        return (long) (nanosPerSlice * (waiting.isBehind(principal) ? slices : Math.min(slices, waiting.lineCount())));
+        boolean keepsUp = waiting.busyNanos(principal) <= SLICE_NANOS;
+        return (long) (nanosPerSlice * (keepsUp ? Math.min(slices, waiting.lineCount()) : slices));
     }
 
     /** Calls {@code read} with a catalog that holds every commit saved before now; or, if that fails, {@code fail}. */
     public void enter(String principal, long bytes, Consumer<CatalogView> read, Consumer<Throwable> fail) {
+        enter(principal, bytes, Read.of(read, fail));
+    }
+
+    public void enter(String principal, long bytes, Read read) {
         // Before the ticket, so that its round cannot pass unnoticed.
         if (!needsWaking.get()) {
             needsWaking.set(true);
         }
-        if (!waiting.offer(principal, new Waiting(barrier.ticket(), System.nanoTime(), bytes, read, fail))) {
-            fail.accept(overloaded());
+        if (!waiting.offer(principal, new Waiting(barrier.ticket(), System.nanoTime(), bytes, read))) {
+            read.fail(overloaded());
         }
     }
 
     private void admit() {
-        if (fullSlices == 0) {
-            serveSlice();
+        if (!behind) {
+            serveTurn();
         }
     }
 
-    private void serveSlice() {
+    private void serveTurn() {
         needsWaking.set(true);
         long passed = barrier.passed();
         CatalogView fresh = barrier.fresh().view();
         long startNanos = System.nanoTime();
-        long sinceNanos = fullSlices > 0 ? sliceEndedAtNanos : startNanos;
-        int served = 0;
-        boolean behind = false;
-        // Each line gets at most one turn in a slice. A turn lasts while the line has reads that have passed the
-        // barrier.
-        int turnsLeft = waiting.lineCount();
-        boolean turnHasWholeSlice = true;
-        while (!behind && turnsLeft > 0) {
+        if (!behind) {
+            beginSlice(startNanos);
+        }
+        behind = false;
+        // A line is served while it has reads that have passed the barrier. Time that it leaves goes to the next line.
+        int linesLeft = waiting.lineCount();
+        long spentNanos = 0;
+        boolean lineHasWholeTurn = true;
+        while (!behind && linesLeft > 0) {
             if (waiting.peek().ticket() > passed) {
-                waiting.markTurnBehind(false);
+                waiting.markCaughtUp();
                 waiting.passTurn();
-                turnsLeft--;
-                turnHasWholeSlice = served == 0;
+                linesLeft--;
+                lineHasWholeTurn = spentNanos == 0;
                 continue;
             }
-            boolean endsTurn = waiting.turnHasOneRead();
-            serve(waiting.remove(), fresh);
-            served++;
-            behind = System.nanoTime() - startNanos > SLICE_NANOS;
-            if (endsTurn) {
-                turnsLeft--;
-                turnHasWholeSlice = false;
-            } else if (behind && turnHasWholeSlice) {
-                waiting.markTurnBehind(true);
+            boolean emptiedLine = stepOldestRead(fresh);
+            spentNanos = System.nanoTime() - startNanos;
+            behind = spentNanos > turnNanos;
+            if (emptiedLine) {
+                linesLeft--;
+                lineHasWholeTurn = false;
+            } else if (behind && lineHasWholeTurn) {
+                waiting.chargeTurn(spentNanos);
                 waiting.passTurn();
             }
         }
-        fullSlices = behind ? fullSlices + 1 : 0;
         if (behind) {
-            noteFullSlice(sinceNanos, served);
+            endSliceIfFull(startNanos + spentNanos);
             // Unlike a task that is merely queued, this waits until the loop has read its sockets.
-            loop.schedule(this::serveSlice, 0, MILLISECONDS);
-        } else if (waiting.size() == 0) {
-            needsWaking.set(false);
+            loop.schedule(this::serveTurn, 0, MILLISECONDS);
+        } else {
+            fullSlices = 0;
+            if (waiting.size() == 0) {
+                needsWaking.set(false);
+            }
         }
     }
 
-    private static void serve(Waiting request, CatalogView fresh) {
+    /** Does a step for the line that has the turn, and returns whether that has emptied the line. */
+    private boolean stepOldestRead(CatalogView fresh) {
+        Read read = waiting.peek().read();
+        RuntimeException failure = null;
         try {
-            request.read().accept(fresh);
+            if (!read.step(fresh)) {
+                waiting.markBegun();
+                return false;
+            }
         } catch (RuntimeException e) {
-            request.fail().accept(e);
+            failure = e;
         }
+        boolean wasLast = waiting.turnHasOneRead();
+        waiting.remove();
+        readsInSlice++;
+        if (failure != null) {
+            read.fail(failure);
+        }
+        return wasLast;
     }
 
-    private void noteFullSlice(long sinceNanos, int served) {
-        sliceEndedAtNanos = System.nanoTime();
-        nanosPerSlice +=
-                (Math.min(LONGEST_SLICE_NANOS, sliceEndedAtNanos - sinceNanos) - nanosPerSlice) / SLICES_AVERAGED;
-        readsPerSlice += (served - readsPerSlice) / SLICES_AVERAGED;
+    private void beginSlice(long nowNanos) {
+        sliceBeganAtNanos = nowNanos;
+        readsInSlice = 0;
+    }
+
+    private void endSliceIfFull(long nowNanos) {
+        long nanos = nowNanos - sliceBeganAtNanos;
+        if (nanos > SLICE_NANOS) {
+            fullSlices++;
+            nanosPerSlice += (Math.min(LONGEST_SLICE_NANOS, nanos) - nanosPerSlice) / SLICES_AVERAGED;
+            readsPerSlice += (readsInSlice - readsPerSlice) / SLICES_AVERAGED;
+            beginSlice(nowNanos);
+        }
     }
 
     private void sweep() {
@@ -164,7 +210,7 @@ public final class ReadQueue {
         // This goes once round all the lines, so the turn ends up where it was.
         int linesLeft = waiting.lineCount();
         while (linesLeft > 0) {
-            if (now - waiting.peek().sinceNanos() <= ReadBarrier.PATIENCE_NANOS) {
+            if (waiting.hasBegun() || now - waiting.peek().sinceNanos() <= ReadBarrier.PATIENCE_NANOS) {
                 waiting.passTurn();
                 linesLeft--;
                 continue;
@@ -176,7 +222,7 @@ public final class ReadQueue {
                     ? overloaded()
                     : ErrorCode.UNAVAILABLE.exception(
                             "this node cannot reach a majority of the voters, or has fallen behind them");
-            waiting.remove().fail().accept(why);
+            waiting.remove().read().fail(why);
         }
     }
 

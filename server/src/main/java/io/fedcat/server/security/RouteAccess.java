@@ -13,7 +13,7 @@ public enum RouteAccess {
     NOTHING,
     /** Any grant at all. The endpoint checks each table that it touches. */
     ANY_GRANT,
-    /** {@code write} or {@code alter} on some table. This and the next three are checked before a write's body is read. */
+    /** {@code write} or {@code alter} on some table. This and the next three are checked before a large write's body is read. */
     COMMIT_SOMEWHERE,
     /** {@code write} on some table. */
     WRITE_SOMEWHERE,

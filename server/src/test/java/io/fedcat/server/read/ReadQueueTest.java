@@ -16,6 +16,8 @@ import io.netty.channel.DefaultEventLoop;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.MockTicker;
 import io.netty.util.concurrent.Ticker;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -127,6 +129,33 @@ class ReadQueueTest {
 
         assertThat(mallorysSecond.get()).isInstanceOf(CatalogException.class);
         assertThat(anas.get()).isInstanceOf(Catalog.class);
+    }
+
+    @Test
+    void aCostlyReadLetsAnotherPrincipalPassBetweenItsStepsButNotItsOwnLaterReads() throws Exception {
+        List<String> order = new ArrayList<>();
+        CompletableFuture<List<String>> done = new CompletableFuture<>();
+        forOneRound(() -> {
+            readQueue.enter("mallory", 0, new Read() {
+                private int steps;
+
+                @Override
+                public boolean step(CatalogView fresh) {
+                    await().pollDelay(ReadQueue.LONG_TURN_NANOS, NANOSECONDS).until(() -> true);
+                    order.add("step " + ++steps);
+                    return steps == 3;
+                }
+
+                @Override
+                public void fail(Throwable failure) {
+                    done.completeExceptionally(failure);
+                }
+            });
+            readQueue.enter("mallory", 0, catalog -> done.complete(List.copyOf(order)), done::completeExceptionally);
+            readQueue.enter("ana", 0, catalog -> order.add("ana"), done::completeExceptionally);
+        });
+
+        assertThat(done.get()).containsExactly("step 1", "ana", "step 2", "step 3");
     }
 
     /** The peer loop waits until all have entered. */

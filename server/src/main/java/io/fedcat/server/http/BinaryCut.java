@@ -1,0 +1,121 @@
+package io.fedcat.server.http;
+
+import io.fedcat.catalog.CatalogView;
+import io.fedcat.catalog.access.Rights;
+import io.fedcat.model.access.Privilege;
+import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.delta.Lineage;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.stream.Wanted;
+import io.fedcat.model.table.Table;
+import io.fedcat.server.read.Read;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request for a cut in the binary form, on a call stream or over HTTP. A usual cut is written straight into its reply. A
+ * cut of several large tables is encoded one table in each step, so that it does not hold up its event loop.
+ */
+abstract class BinaryCut implements Read {
+    /** Tables that take this much memory are encoded in about a tenth of a millisecond. */
+    private static final long MAX_TABLE_BYTES_IN_ONE_STEP = 128 << 10;
+
+    private final List<Wanted> wanted;
+    private final EncodedTables encoded;
+    private final IntConsumer served;
+
+    /** The tables of a cut that takes several steps, all as they were at its first step. An absent table is null. */
+    private List<@Nullable Table> tables = List.of();
+
+    /** The cut's head, and then a part for each table that has been encoded. */
+    private List<byte[]> parts = List.of();
+
+    private long bytes;
+
+    /** @param served is told the size of the cut */
+    BinaryCut(List<Wanted> wanted, EncodedTables encoded, IntConsumer served) {
+        this.wanted = wanted;
+        this.encoded = encoded;
+        this.served = served;
+    }
+
+    /** @throws CatalogException if the sender may not be served now */
+    abstract Rights rightsIn(CatalogView fresh);
+
+    /** The reservation for this reply alone. */
+    abstract ReplyMemory.Reservation memory();
+
+    abstract void send(Consumer<ByteWriter> body);
+
+    abstract void send(ByteBuf body);
+
+    @Override
+    public final boolean step(CatalogView fresh) {
+        if (parts.isEmpty()) {
+            requireAllowed(fresh);
+            if (fitsOneStep(fresh)) {
+                send(out -> writeAll(fresh, out));
+                return true;
+            }
+            tables = new ArrayList<>(wanted.size());
+            for (Wanted each : wanted) {
+                tables.add(fresh.find(each.table()));
+            }
+            parts = new ArrayList<>(List.of(writeHead(fresh, new ByteWriter()).toArray()));
+            bytes = parts.get(0).length;
+        }
+        int next = parts.size() - 1;
+        byte[] part = encoded.binary(tables.get(next), wanted.get(next).held());
+        parts.add(part);
+        bytes += part.length;
+        memory().growTo(bytes);
+        if (parts.size() <= wanted.size()) {
+            return false;
+        }
+        ByteBuf body = Unpooled.wrappedBuffer(parts.toArray(byte[][]::new));
+        served.accept(body.readableBytes());
+        send(body);
+        return true;
+    }
+
+    /** All the checks come first, so that a forbidden cut costs no encoding. */
+    private void requireAllowed(CatalogView fresh) {
+        Rights rights = rightsIn(fresh);
+        for (int i = 0; i < wanted.size(); i++) {
+            rights.require(Privilege.READ, wanted.get(i).table());
+        }
+        for (int i = 0; i < wanted.size(); i++) {
+            fresh.requireNotLost(wanted.get(i).held());
+        }
+    }
+
+    private boolean fitsOneStep(CatalogView fresh) {
+        if (wanted.size() <= 1) {
+            return true;
+        }
+        long tableBytes = 0;
+        for (int i = 0; i < wanted.size() && tableBytes <= MAX_TABLE_BYTES_IN_ONE_STEP; i++) {
+            Table table = fresh.find(wanted.get(i).table());
+            tableBytes += table == null || table.changedAt() == wanted.get(i).held() ? 0 : Lineage.bytesOf(table);
+        }
+        return tableBytes <= MAX_TABLE_BYTES_IN_ONE_STEP;
+    }
+
+    private void writeAll(CatalogView fresh, ByteWriter out) {
+        int start = out.size();
+        writeHead(fresh, out);
+        for (Wanted each : wanted) {
+            encoded.writeBinary(fresh.find(each.table()), each.held(), out, memory());
+        }
+        served.accept(out.size() - start);
+    }
+
+    private static ByteWriter writeHead(CatalogView fresh, ByteWriter out) {
+        return out.number(fresh.version()).number(fresh.clock().retentionMs());
+    }
+}
