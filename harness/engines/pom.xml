@@ -81,6 +81,13 @@
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
+    <!-- Named again, because the store leaves out the HTTP library that the Iceberg REST front needs. -->
+    <dependency>
+      <groupId>org.apache.iceberg</groupId>
+      <artifactId>iceberg-core</artifactId>
+      <version>${iceberg.version}</version>
+      <scope>test</scope>
+    </dependency>
     <!-- It also plays the owner of an Iceberg table, who writes Parquet with Iceberg's own writer. -->
     <dependency>
       <groupId>org.apache.iceberg</groupId>
@@ -178,6 +185,13 @@
               <artifactId>*</artifactId>
             </exclusion>
           </exclusions>
+        </dependency>
+        <dependency>
+          <groupId>io.fedcat</groupId>
+          <artifactId>fedcat-harness-iceberg-trino</artifactId>
+          <version>${project.version}</version>
+          <type>pom</type>
+          <scope>test</scope>
         </dependency>
       </dependencies>
     </profile>

@@ -49,25 +49,35 @@ final class AnswerChecker implements AutoCloseable {
             checks.add(CompletableFuture.supplyAsync(() -> checkFedcatSql(some, model, version), threads));
         }
         for (Query query : queries) {
-            engines.forEach((dialect, engine) -> {
-                String sql = query.sql(dialect, "[" + table + "]");
-                checks.add(CompletableFuture.supplyAsync(
-                        () -> check(
-                                dialect,
-                                query,
-                                model,
-                                () -> version.isPresent()
-                                        ? engine.queryAt(version.getAsLong(), sql)
-                                        : engine.query(sql)),
-                        threads));
-            });
+            engines.forEach((dialect, engine) -> checks.add(ask(dialect, engine, query, model, version)));
         }
+        return checks.stream().flatMap(check -> check.join().stream()).toList();
+    }
+
+    /** Asks only this engine, which need not be among the usual ones. */
+    List<String> differencesIn(
+            Dialect dialect, Engine engine, List<Query> queries, TableModel model, OptionalLong version) {
+        List<CompletableFuture<List<String>>> checks = queries.stream()
+                .map(query -> ask(dialect, engine, query, model, version))
+                .toList();
         return checks.stream().flatMap(check -> check.join().stream()).toList();
     }
 
     @Override
     public void close() {
         threads.shutdownNow();
+    }
+
+    private CompletableFuture<List<String>> ask(
+            Dialect dialect, Engine engine, Query query, TableModel model, OptionalLong version) {
+        String sql = query.sql(dialect, "[" + table + "]");
+        return CompletableFuture.supplyAsync(
+                () -> check(
+                        dialect,
+                        query,
+                        model,
+                        () -> version.isPresent() ? engine.queryAt(version.getAsLong(), sql) : engine.query(sql)),
+                threads);
     }
 
     /** One process runs all the queries. If it fails, bisection finds the first query that fails. */

@@ -1,16 +1,21 @@
 package io.fedcat.harness.engines.differential;
 
+import static org.awaitility.Awaitility.await;
+
 import io.fedcat.client.FedcatClient;
 import io.fedcat.harness.engines.Engine;
 import io.fedcat.harness.engines.HostSettings;
 import io.fedcat.harness.engines.SparkEngine;
 import io.fedcat.harness.engines.TrinoEngine;
+import io.fedcat.harness.engines.TrinoThroughFront;
 import io.fedcat.local.Directories;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.local.stores.KafkaCluster;
 import io.fedcat.local.stores.PostgresServer;
 import io.fedcat.local.stores.S3Server;
 import io.fedcat.model.codec.Json;
+import io.fedcat.stores.StoreSettings;
+import io.fedcat.stores.Stores;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -54,6 +60,8 @@ final class Deployment implements AutoCloseable {
     private final PostgresServer postgres;
     private final S3Server s3;
     private final Map<Dialect, Engine> engines = new ConcurrentSkipListMap<>();
+
+    private volatile Optional<Engine> throughFront = Optional.empty();
 
     Deployment() throws IOException {
         dir = Files.createTempDirectory("fedcat-differential-");
@@ -89,8 +97,7 @@ final class Deployment implements AutoCloseable {
                 Executors.callable(s3::start),
                 this::startSpark));
         if (TrinoEngine.isAvailable()) {
-            starts.add(
-                    () -> engines.put(Dialect.TRINO, new TrinoEngine(catalog, storeSettings(), dir.resolve("trino"))));
+            starts.add(this::startTrino);
         }
         for (Future<Object> start : threads.invokeAll(starts)) {
             start.get();
@@ -118,6 +125,15 @@ final class Deployment implements AutoCloseable {
     /** Spark and, if this machine can run it, Trino. */
     Map<Dialect, Engine> engines() {
         return engines;
+    }
+
+    /** Trino's own Iceberg connector, if this machine can run Trino. */
+    Optional<Engine> throughFront() {
+        return throughFront;
+    }
+
+    Stores openStores() {
+        return new Stores(StoreSettings.read(storeSettings()));
     }
 
     FedcatCommand fedcat(HostSettings host) {
@@ -148,6 +164,19 @@ final class Deployment implements AutoCloseable {
         Engine spark = new SparkEngine(catalog, storeSettings(), dir.resolve("spark"));
         engines.put(Dialect.SPARK, spark);
         return spark.query("SET TIME ZONE 'America/New_York'");
+    }
+
+    private Object startTrino() throws IOException {
+        Path frontsOutput = fedcat(HostSettings.NO_LOCALE).start("iceberg-rest", "--port=0");
+        TrinoThroughFront.installConnector(dir.resolve("trino"));
+        TrinoEngine trino = new TrinoEngine(catalog, storeSettings(), dir.resolve("trino"));
+        engines.put(Dialect.TRINO, trino);
+        String announced = await("the front")
+                .atMost(Duration.ofMinutes(2))
+                .until(() -> Files.readString(frontsOutput), output -> output.endsWith("\n"));
+        String url = announced.substring(announced.indexOf("http://")).strip();
+        throughFront = Optional.of(new TrinoThroughFront(trino, url, s3.settings()));
+        return trino;
     }
 
     private Path storeSettings() {

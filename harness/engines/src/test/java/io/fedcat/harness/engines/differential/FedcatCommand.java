@@ -19,7 +19,8 @@ import java.util.stream.Stream;
 /** Runs {@code bin/fedcat} as a user would, in a new process each time. */
 record FedcatCommand(Path home, LocalCluster catalog, Path storeSettings, HostSettings host) {
     /** A release does not have the libraries with which the test plays an Iceberg table's owner. */
-    private static final Pattern NOT_RELEASED = Pattern.compile("(hadoop|parquet|iceberg-parquet)-.*|.*(?<!\\.jar)");
+    private static final Pattern NOT_RELEASED =
+            Pattern.compile("(hadoop|parquet(?!-format-structures)|iceberg-parquet)-.*|.*(?<!\\.jar)");
 
     /** Lays out the launcher and this build's jars as a release does, so that the launcher has nothing to build. */
     static Path install(Path home) throws IOException {
@@ -47,26 +48,39 @@ record FedcatCommand(Path home, LocalCluster catalog, Path storeSettings, HostSe
     String runWithInput(List<String> lines, String... arguments) {
         try {
             Path dir = Files.createTempDirectory(home.resolve("tmp"), arguments[0]);
-            Path out = dir.resolve("out");
-            Path err = dir.resolve("err");
-            // Java would encode the arguments by the locale of this JVM. A script passes them on as UTF-8.
-            Path script = Files.writeString(dir.resolve("script"), script(arguments));
-            ProcessBuilder builder = new ProcessBuilder("sh", script.toString())
-                    .redirectInput(Files.write(dir.resolve("in"), lines).toFile())
-                    .redirectOutput(out.toFile())
-                    .redirectError(err.toFile());
-            builder.environment().putAll(environment(dir));
-            Process process = host.applyTo(builder).start();
-            catalog.own(process.toHandle());
+            Process process = launch(dir, lines, arguments);
             int code = process.onExit().join().exitValue();
             if (code != 0) {
                 throw new IllegalStateException("fedcat %.200s exited with %d:%n%s"
-                        .formatted(String.join(" ", arguments), code, new String(Files.readAllBytes(err), UTF_8)));
+                        .formatted(
+                                String.join(" ", arguments),
+                                code,
+                                new String(Files.readAllBytes(dir.resolve("err")), UTF_8)));
             }
-            return Files.readString(out);
+            return Files.readString(dir.resolve("out"));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Starts a command that runs until the catalog is closed, and returns the file that its output goes to. */
+    Path start(String... arguments) throws IOException {
+        Path dir = Files.createTempDirectory(home.resolve("tmp"), arguments[0]);
+        launch(dir, List.of(), arguments);
+        return dir.resolve("out");
+    }
+
+    private Process launch(Path dir, List<String> lines, String... arguments) throws IOException {
+        // Java would encode the arguments by the locale of this JVM. A script passes them on as UTF-8.
+        Path script = Files.writeString(dir.resolve("script"), script(arguments));
+        ProcessBuilder builder = new ProcessBuilder("sh", script.toString())
+                .redirectInput(Files.write(dir.resolve("in"), lines).toFile())
+                .redirectOutput(dir.resolve("out").toFile())
+                .redirectError(dir.resolve("err").toFile());
+        builder.environment().putAll(environment(dir));
+        Process process = host.applyTo(builder).start();
+        catalog.own(process.toHandle());
+        return process;
     }
 
     private Map<String, String> environment(Path tmp) {

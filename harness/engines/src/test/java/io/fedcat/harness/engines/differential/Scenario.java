@@ -5,12 +5,14 @@ import static io.fedcat.model.table.SourceKind.LOG;
 import static io.fedcat.model.table.SourceKind.ROWS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fedcat.harness.engines.Engine;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.SourceKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -44,6 +46,7 @@ final class Scenario implements AutoCloseable {
     record Options(long seed, int rounds, int queries) {}
 
     private final Setup setup;
+    private final Optional<Engine> throughFront;
     private final Options options;
     private final Runnable onStep;
     private final Consumer<String> onDifference;
@@ -57,6 +60,7 @@ final class Scenario implements AutoCloseable {
 
     Scenario(Deployment deployment, Setup setup, Options options, Runnable onStep, Consumer<String> onDifference) {
         this.setup = setup;
+        this.throughFront = deployment.throughFront().filter(engine -> setup.isCached());
         this.options = options;
         this.onStep = onStep;
         this.onDifference = onDifference;
@@ -92,7 +96,10 @@ final class Scenario implements AutoCloseable {
         handOff(LOG, FILES);
 
         step("a collection under a pin", () -> table.collect(pinned));
-        check("a collection, at the pinned version", newQueries(pinnedModel), pinnedModel, OptionalLong.of(pinned));
+        List<Query> ofPinned = newQueries(pinnedModel);
+        check("a collection, at the pinned version", ofPinned, pinnedModel, OptionalLong.of(pinned));
+        checkThroughFront("a collection, at the pinned version", ofPinned, pinnedModel, OptionalLong.of(pinned));
+        throughFront.ifPresent(engine -> table.releaseFrontsPins());
         table.releasePin();
         long released = table.cut().version();
         step("writing to the log", table::writeToLog);
@@ -140,9 +147,17 @@ final class Scenario implements AutoCloseable {
         action.run();
 
         List<Query> queries = new ArrayList<>(table.model().columns().equals(columnsBefore) ? lastQueries : List.of());
+        if (setup.isCached()) {
+            // The cache is still the one from before the step, so each reader must find out which of its rows still
+            // hold.
+            check(name + ", with a stale cache", queries, table.model(), OptionalLong.empty());
+            queries.clear();
+            table.render();
+        }
         lastQueries = newQueries(table.model());
         queries.addAll(lastQueries);
         check(name, queries, table.model(), OptionalLong.empty());
+        checkThroughFront(name, queries, table.model(), OptionalLong.empty());
         maintenance.join();
     }
 
@@ -153,13 +168,9 @@ final class Scenario implements AutoCloseable {
     }
 
     private void check(String after, List<Query> generated, TableModel model, OptionalLong version) {
-        List<Query> queries = new ArrayList<>(generated);
-        queries.add(0, new Query.Select(model.names(), Condition.ALWAYS));
+        List<Query> queries = afterAFullScan(generated, model);
         List<String> differences = checker.differences(queries, model, version);
-        for (String difference : differences) {
-            onDifference.accept(
-                    "Seed %d, %s, after step %d (%s), %s".formatted(options.seed(), setup, steps, after, difference));
-        }
+        report(after, differences);
         assertThat(differences.size())
                 .as("differences in one step, which must be few for later steps to say more")
                 .isLessThan(queries.size());
@@ -170,6 +181,25 @@ final class Scenario implements AutoCloseable {
                 model.rows().size(),
                 steps,
                 after);
+    }
+
+    private void checkThroughFront(String after, List<Query> generated, TableModel model, OptionalLong version) {
+        throughFront.ifPresent(engine -> report(
+                after + ", through the front",
+                checker.differencesIn(Dialect.TRINO, engine, afterAFullScan(generated, model), model, version)));
+    }
+
+    private void report(String after, List<String> differences) {
+        for (String difference : differences) {
+            onDifference.accept(
+                    "Seed %d, %s, after step %d (%s), %s".formatted(options.seed(), setup, steps, after, difference));
+        }
+    }
+
+    private static List<Query> afterAFullScan(List<Query> generated, TableModel model) {
+        List<Query> queries = new ArrayList<>(generated);
+        queries.add(0, new Query.Select(model.names(), Condition.ALWAYS));
+        return queries;
     }
 
     private static TableModel emptyTable() {

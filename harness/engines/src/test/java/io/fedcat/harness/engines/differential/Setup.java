@@ -13,7 +13,9 @@ enum Setup {
             HostSettings.TURKISH_ON_LORD_HOWE,
             Map.of("compression.type", "zstd", "segment.ms", "1", "segment.index.bytes", "1024")),
     /** Avro in Kafka, PostgreSQL, and fedcat's own files on the disk. */
-    AVRO_ON_DISK(HostSettings.NO_LOCALE, Map.of("compression.type", "lz4", "message.timestamp.type", "LogAppendTime"));
+    AVRO_ON_DISK(HostSettings.NO_LOCALE, Map.of("compression.type", "lz4", "message.timestamp.type", "LogAppendTime")),
+    /** The local log, SQLite, and fedcat's own files on S3. It alone has a renderer, and is also read through the Iceberg REST front. */
+    CACHED_ON_S3(HostSettings.TURKISH_ON_LORD_HOWE, Map.of());
 
     static final String NAMESPACE = "differential";
 
@@ -37,11 +39,19 @@ enum Setup {
     }
 
     boolean usesServers() {
-        return this != LOCAL;
+        return this == JSON_ON_S3 || this == AVRO_ON_DISK;
     }
 
     boolean attachesHistory() {
-        return this != AVRO_ON_DISK;
+        return this == LOCAL || this == JSON_ON_S3;
+    }
+
+    boolean usesS3() {
+        return this == JSON_ON_S3 || this == CACHED_ON_S3;
+    }
+
+    boolean isCached() {
+        return this == CACHED_ON_S3;
     }
 
     /** The name of the table, and of its topic. */

@@ -25,6 +25,7 @@ import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
+import io.fedcat.stores.Stores;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -66,7 +67,7 @@ final class TableUnderTest implements AutoCloseable {
         this.model = empty;
 
         Path home = deployment.homeOf(name);
-        String files = setup == Setup.JSON_ON_S3 ? deployment.s3().location() + "/" + name : home.toString();
+        String files = setup.usesS3() ? deployment.s3().location() + "/" + name : home.toString();
         create(setup, home, files + "/fedcat");
         RecordFormat format =
                 setup == Setup.AVRO_ON_DISK ? new AvroFormat(deployment.avroSchemas()) : RecordFormat.JSON;
@@ -156,6 +157,17 @@ final class TableUnderTest implements AutoCloseable {
         assertThat(files().snapshot()).as("the snapshot after a compaction").isNotEqualTo(before.snapshot());
     }
 
+    /** Brings the cache up to date, and checks that it then holds every row of the log and the row store. */
+    void render() {
+        fedcat.run("renderer", name, "--once");
+        Table table = table();
+        try (Stores stores = deployment.openStores()) {
+            assertThat(stores.cache(table).available(table).gaps())
+                    .as("positions that the renderer left out")
+                    .isEmpty();
+        }
+    }
+
     /** Makes the edits in one commit. */
     void alter(List<SchemaEdit> edits) {
         Table before = table();
@@ -185,6 +197,13 @@ final class TableUnderTest implements AutoCloseable {
     void releasePin() {
         pinned = false;
         fedcat.run("pin", "release", name);
+    }
+
+    /** A read at a version through the front pins it for longer than the test runs. */
+    void releaseFrontsPins() {
+        deployment.client().pins().join().pins().stream()
+                .filter(pin -> pin.holder().equals("iceberg-rest"))
+                .forEach(pin -> fedcat.run("pin", "release", pin.name()));
     }
 
     /** Runs the collector as soon as the horizon has reached a version. Returns whether it freed anything. */
