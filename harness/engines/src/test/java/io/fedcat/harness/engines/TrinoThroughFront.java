@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Trino's own Iceberg connector, which reads tables on S3 through the Iceberg REST front. */
 public final class TrinoThroughFront implements Engine {
+    /** With that filter, Trino 483 sometimes loses the rows of a join on -0.0, also in Iceberg tables that it wrote itself. */
+    private static final String SESSION = "WITH SESSION enable_dynamic_row_filtering = false ";
+
     private final TrinoEngine trino;
 
     /** @param s3 the bucket's settings, under Iceberg's names */
@@ -41,13 +44,15 @@ public final class TrinoThroughFront implements Engine {
 
     @Override
     public List<List<@Nullable String>> query(String sql) {
-        return trino.query(TABLE.matcher(sql).replaceAll("front.$1"));
+        return trino.query(SESSION + TABLE.matcher(sql).replaceAll("front.$1"));
     }
 
     @Override
     public List<List<@Nullable String>> queryAt(long version, String sql) {
-        return trino.query(TABLE.matcher(sql)
-                .replaceAll(table -> "front.%s-at-%s\"".formatted(table.group(1).replace(".", ".\""), version)));
+        return trino.query(SESSION
+                + TABLE.matcher(sql)
+                        .replaceAll(table ->
+                                "front.%s-at-%s\"".formatted(table.group(1).replace(".", ".\""), version)));
     }
 
     @Override
