@@ -61,6 +61,7 @@ final class Deployment implements AutoCloseable {
     private final S3Server s3;
     private final Map<Dialect, Engine> engines = new ConcurrentSkipListMap<>();
 
+    private volatile Optional<Process> front = Optional.empty();
     private volatile Optional<Engine> throughFront = Optional.empty();
 
     Deployment() throws IOException {
@@ -152,6 +153,7 @@ final class Deployment implements AutoCloseable {
     @Override
     public void close() {
         engines.values().forEach(Engine::close);
+        front.ifPresent(process -> process.destroyForcibly().onExit().join());
         client.close();
         catalog.close();
         kafka.close();
@@ -167,13 +169,14 @@ final class Deployment implements AutoCloseable {
     }
 
     private Object startTrino() throws IOException {
-        Path frontsOutput = fedcat(HostSettings.NO_LOCALE).start("iceberg-rest", "--port=0");
+        FedcatCommand.Running started = fedcat(HostSettings.NO_LOCALE).start("iceberg-rest", "--port=0");
+        front = Optional.of(started.process());
         TrinoThroughFront.installConnector(dir.resolve("trino"));
         TrinoEngine trino = new TrinoEngine(catalog, storeSettings(), dir.resolve("trino"));
         engines.put(Dialect.TRINO, trino);
         String announced = await("the front")
                 .atMost(Duration.ofMinutes(2))
-                .until(() -> Files.readString(frontsOutput), output -> output.endsWith("\n"));
+                .until(() -> Files.readString(started.output()), output -> output.endsWith("\n"));
         String url = announced.substring(announced.indexOf("http://")).strip();
         throughFront = Optional.of(new TrinoThroughFront(trino, url, s3.settings()));
         return trino;

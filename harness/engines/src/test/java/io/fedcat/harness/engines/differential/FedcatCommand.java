@@ -22,6 +22,8 @@ record FedcatCommand(Path home, LocalCluster catalog, Path storeSettings, HostSe
     private static final Pattern NOT_RELEASED =
             Pattern.compile("(hadoop|parquet(?!-format-structures)|iceberg-parquet)-.*|.*(?<!\\.jar)");
 
+    record Running(Process process, Path output) {}
+
     /** Lays out the launcher and this build's jars as a release does, so that the launcher has nothing to build. */
     static Path install(Path home) throws IOException {
         Path lib = Files.createDirectories(home.resolve("lib"));
@@ -63,11 +65,10 @@ record FedcatCommand(Path home, LocalCluster catalog, Path storeSettings, HostSe
         }
     }
 
-    /** Starts a command that runs until the catalog is closed, and returns the file that its output goes to. */
-    Path start(String... arguments) throws IOException {
+    /** Starts a command that runs until the caller ends it. */
+    Running start(String... arguments) throws IOException {
         Path dir = Files.createTempDirectory(home.resolve("tmp"), arguments[0]);
-        launch(dir, List.of(), arguments);
-        return dir.resolve("out");
+        return new Running(launch(dir, List.of(), arguments), dir.resolve("out"));
     }
 
     private Process launch(Path dir, List<String> lines, String... arguments) throws IOException {
