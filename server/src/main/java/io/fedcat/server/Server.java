@@ -124,7 +124,9 @@ final class Server {
         DiskProbe.start(Path.of(config.dataDir()), disk.health());
         health.start();
         barrier.keepUpWhileIdle();
-        ClassPreloader.start();
+        if (!Boolean.getBoolean("fedcat.without.preloading")) {
+            ClassPreloader.start();
+        }
         nodeDirectory.start(node::status);
         proposer.startTicking();
         HttpApi api = HttpApi.start(

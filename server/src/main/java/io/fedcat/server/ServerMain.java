@@ -51,7 +51,9 @@ public final class ServerMain {
             throw Halt.because(String.valueOf(damaged.getMessage()), null);
         }
         OldGarbage.keepSmall();
-        OldPages.supplyAhead();
+        if (!Boolean.getBoolean("fedcat.without.pages")) {
+            OldPages.supplyAhead();
+        }
         ThreadAffinity.start();
         Runtime.getRuntime().addShutdownHook(new Thread(leave, "fedcat-shutdown"));
         new CountDownLatch(1).await();
