@@ -124,9 +124,7 @@ final class Server {
         DiskProbe.start(Path.of(config.dataDir()), disk.health());
         health.start();
         barrier.keepUpWhileIdle();
-        if (!Boolean.getBoolean("fedcat.without.preloading")) {
-            ClassPreloader.start();
-        }
+        ClassPreloader.start();
         nodeDirectory.start(node::status);
         proposer.startTicking();
         HttpApi api = HttpApi.start(

@@ -7,7 +7,6 @@ import io.fedcat.server.runtime.BackgroundLog;
 import io.fedcat.server.runtime.ConfigFile;
 import io.fedcat.server.runtime.Halt;
 import io.fedcat.server.runtime.OldGarbage;
-import io.fedcat.server.runtime.OldPages;
 import io.fedcat.server.runtime.ThreadAffinity;
 import io.fedcat.server.security.ExposureCheck;
 import io.fedcat.server.storage.DamagedDataException;
@@ -51,9 +50,6 @@ public final class ServerMain {
             throw Halt.because(String.valueOf(damaged.getMessage()), null);
         }
         OldGarbage.keepSmall();
-        if (!Boolean.getBoolean("fedcat.without.pages")) {
-            OldPages.supplyAhead();
-        }
         ThreadAffinity.start();
         Runtime.getRuntime().addShutdownHook(new Thread(leave, "fedcat-shutdown"));
         new CountDownLatch(1).await();

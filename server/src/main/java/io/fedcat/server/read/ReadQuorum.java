@@ -10,8 +10,6 @@ import java.util.function.Predicate;
 
 /** Counts the answers of one round. There are two ways for it to succeed, and it takes whichever comes first. */
 final class ReadQuorum {
-    private static final boolean OFF = Boolean.getBoolean("fedcat.without.leaderless");
-
     private final Map<String, ReadIndexReply> answers = new HashMap<>(8);
     private final Position settled;
     private final long settledHash;
@@ -61,8 +59,7 @@ final class ReadQuorum {
      * it would put this node ahead of what the leader reports, and the next read {@link #byLeader} would go back.
      */
     private Optional<Confirmation> byLogs() {
-        boolean agreed = !OFF
-                && settled.index() > 0
+        boolean agreed = settled.index() > 0
                 && isMajority(ownVoters, voter -> voter.logEnd().equals(settled));
         return agreed
                 ? Optional.of(

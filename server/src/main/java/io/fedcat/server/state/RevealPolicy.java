@@ -28,8 +28,6 @@ public final class RevealPolicy {
     /** A follower that needed longer is not waited for during this time, so that it cannot slow many commits. */
     private static final long IGNORED_NANOS = MILLISECONDS.toNanos(1000);
 
-    private static final boolean OFF = Boolean.getBoolean("fedcat.without.holding");
-
     private record Held(Applied entry, long sinceNanos) {}
 
     private static final class Follower {
@@ -84,9 +82,6 @@ public final class RevealPolicy {
 
     /** A follower has begun a round for so many reads, having applied this much. */
     public synchronized void asked(String name, long appliedIndex, long reads) {
-        if (OFF) {
-            return;
-        }
         long now = nanos.getAsLong();
         followers.computeIfAbsent(name, unused -> new Follower(now)).asked(appliedIndex, reads, now);
     }
