@@ -35,7 +35,7 @@ final class ReadReplica {
     static ReadReplica start(NodeConfig config) throws IOException {
         Peers peers = new Peers(config);
         NodeDirectory nodeDirectory = NodeDirectory.ofReplica(config, peers);
-        ReplicatedCatalog machine = new ReplicatedCatalog(config.member(), System::nanoTime);
+        ReplicatedCatalog machine = new ReplicatedCatalog(config.member());
         Subscription subscription = new Subscription(config, peers, nodeDirectory, machine);
         ReadBarrier barrier = new ReadBarrier(peers.loop(), subscription, machine);
         ThisNode node = new ThisReplica(config, machine, subscription, nodeDirectory);

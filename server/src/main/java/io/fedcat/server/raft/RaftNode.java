@@ -69,7 +69,7 @@ public final class RaftNode {
         PeerId self = PeerIds.of(config.member());
         Node node = RaftServiceFactory.createRaftNode(GROUP, self);
         HistoryFiles history = new HistoryFiles(directory.subdirectory("history"));
-        ReplicatedCatalog machine = new ReplicatedCatalog(config.member(), System::nanoTime, history::offload);
+        ReplicatedCatalog machine = new ReplicatedCatalog(config.member(), history::offload);
         RaftOutbox outbox = new RaftOutbox(config.member(), peers, gate, disk);
         NodeOptions options = new RaftClient.Options(outbox, disk.health());
         SkipList skipList = new SkipList(Path.of(config.dataDir()));

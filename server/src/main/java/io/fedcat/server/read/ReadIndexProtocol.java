@@ -47,7 +47,7 @@ public final class ReadIndexProtocol {
         this.machine = machine;
     }
 
-    /** @param question the last entry that the asker has applied, and how many reads its round is for */
+    /** @param question how many reads the asker's round is for */
     public CompletableFuture<byte[]> answer(Member asker, byte[] question) {
         if (!gate.isOpen()) {
             return CompletableFuture.failedFuture(
@@ -55,11 +55,7 @@ public final class ReadIndexProtocol {
         }
         Leadership leadership = machine.leadership();
         if (leadership != null && leadership.voters().contains(asker)) {
-            ByteReader asked = new ByteReader(question);
-            long appliedIndex = asked.number();
-            long reads = asked.number();
-            leadership.revealPolicy().asked(asker.name(), appliedIndex, reads);
-            leadership.readRate().add(reads, System.nanoTime());
+            leadership.readRate().add(new ByteReader(question).number(), System.nanoTime());
         }
         boolean cleared = gate.isCleared();
         return CompletableFuture.completedFuture(standing(cleared, disk.view()).encode());
@@ -77,7 +73,7 @@ public final class ReadIndexProtocol {
         }
         ReadIndexReply reply = standing(gate.isCleared(), disk.view());
         return reply.leads() && reply.term() == leadership.term()
-                ? new LeaderReply(reply.encode(), leadership.revealPolicy().revealed())
+                ? new LeaderReply(reply.encode(), leadership.revealed())
                 : null;
     }
 
@@ -105,8 +101,7 @@ public final class ReadIndexProtocol {
         }
         CompletableFuture<Confirmation> result = new CompletableFuture<>();
         ReadQuorum tally = begin(result);
-        byte[] question =
-                new ByteWriter().number(machine.appliedIndex()).number(reads).toArray();
+        byte[] question = new ByteWriter().number(reads).toArray();
         List<CompletableFuture<?>> questions = new ArrayList<>(nodes.size());
         for (Member node : nodes) {
             if (!node.equals(self) && owed.getOrDefault(node, 0) < MAX_OWED) {
@@ -165,7 +160,7 @@ public final class ReadIndexProtocol {
                 || !machine.isCorroborated()) {
             return new ReadIndexReply(term, logEnd, 0, 0, 0, List.of());
         }
-        Applied revealed = leadership.revealPolicy().revealed();
+        Applied revealed = leadership.revealed();
         return new ReadIndexReply(
                 term,
                 logEnd,

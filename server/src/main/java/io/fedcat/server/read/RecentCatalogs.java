@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * serve it meanwhile: the next read, on another node, would go back. They share nearly all their memory.
  */
 final class RecentCatalogs {
-    /** Well over the time that the leader holds an entry back. */
+    /** Well over the time by which a follower is usually ahead of the leader. */
     private static final long KEPT_NANOS = MILLISECONDS.toNanos(100);
 
     /** A slow round, or a leader that is slow to apply, reports an old entry. */

@@ -24,9 +24,9 @@ public final class ReplicaRound {
         this.unanswered = asked;
     }
 
-    /** What a replica asks a voter that does not lead. It has applied no entry that a leader should wait for. */
+    /** What a replica asks a voter that does not lead. The question counts no reads. */
     public static byte[] question() {
-        return new byte[2];
+        return new byte[1];
     }
 
     /** Completes once the entry that came with the leader's reply may be served, or fails once that cannot happen. */

@@ -7,23 +7,22 @@ import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.server.admission.RecentRate;
 import java.util.List;
-import java.util.function.LongSupplier;
 
 /** What a node knows as the leader of one term. */
 public final class Leadership {
     private final long term;
     private final long clockAtStartMs;
     private final long startNanos = System.nanoTime();
-    private final RevealPolicy revealPolicy;
     private final RecentRate readRate = new RecentRate(System.nanoTime());
+    private volatile Applied revealed;
     private volatile long committedIndex;
     private volatile boolean established;
     private volatile List<Member> voters;
 
-    Leadership(long term, Applied atStart, List<Member> voters, LongSupplier nanos) {
+    Leadership(long term, Applied atStart, List<Member> voters) {
         this.term = term;
         this.clockAtStartMs = atStart.catalog().clock().clockMs();
-        this.revealPolicy = new RevealPolicy(atStart, nanos);
+        this.revealed = atStart;
         this.voters = voters;
     }
 
@@ -55,8 +54,12 @@ public final class Leadership {
         return readRate;
     }
 
-    public RevealPolicy revealPolicy() {
-        return revealPolicy;
+    /**
+     * The last entry that this leader has applied, which is the newest that any node may serve. A follower can apply an entry
+     * sooner, but must not serve it before then, or the next read through the leader would go back.
+     */
+    public Applied revealed() {
+        return revealed;
     }
 
     /** The entry that it began to apply last, which followers should be applying too. */
@@ -78,11 +81,7 @@ public final class Leadership {
     }
 
     void applied(Applied entry) {
-        revealPolicy.add(entry);
-        if (!established) {
-            // All readers are waiting for this one.
-            revealPolicy.revealAll();
-            established = true;
-        }
+        revealed = entry;
+        established = true;
     }
 }

@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,7 +34,6 @@ public final class ReplicatedCatalog {
     }
 
     private final Member self;
-    private final LongSupplier nanos;
     private final UnaryOperator<Catalog> offloadHistory;
     private final Watchers watchers = new Watchers();
     private final Checkpoints checkpoints = new Checkpoints();
@@ -52,15 +50,14 @@ public final class ReplicatedCatalog {
     private volatile CompletableFuture<Void> nextLeader = new CompletableFuture<>();
 
     /** A machine that keeps all its history in the heap. */
-    public ReplicatedCatalog(Member self, LongSupplier nanos) {
-        this(self, nanos, UnaryOperator.identity());
+    public ReplicatedCatalog(Member self) {
+        this(self, UnaryOperator.identity());
     }
 
     /** @param offloadHistory gives the same catalog with less of its history in the heap, without blocking */
-    public ReplicatedCatalog(Member self, LongSupplier nanos, UnaryOperator<Catalog> offloadHistory) {
+    public ReplicatedCatalog(Member self, UnaryOperator<Catalog> offloadHistory) {
         this.offloadHistory = offloadHistory;
         this.self = self;
-        this.nanos = nanos;
     }
 
     /** It may be stale, or not revealed yet. Clients get theirs from the read barrier. */
@@ -130,14 +127,6 @@ public final class ReplicatedCatalog {
         changeListener = listener;
     }
 
-    /** Returns once no round that begins can confirm less than this entry, which has been applied. */
-    public void awaitRevealed(long index) throws InterruptedException {
-        Leadership own = leadership;
-        if (own != null) {
-            own.revealPolicy().await(index);
-        }
-    }
-
     /**
      * Applies the commands of one entry. Readers see none of them, then all.
      *
@@ -195,13 +184,13 @@ public final class ReplicatedCatalog {
 
     /** Every entry of earlier terms has been applied by now, so the catalog's clock is the last stamp in the log. */
     public void lead(long term, List<Member> voters) {
-        changeLeadership(new Leadership(term, applied, voters, nanos));
+        leadership = new Leadership(term, applied, voters);
         LOG.info("Leading in term {}", term);
         changeLeader(self);
     }
 
     public void follow(@Nullable Member newLeader) {
-        changeLeadership(null);
+        leadership = null;
         LOG.info("Following {}", newLeader == null ? "nobody" : newLeader.name());
         changeLeader(newLeader);
     }
@@ -210,15 +199,6 @@ public final class ReplicatedCatalog {
         checkpoints.add(entry.index(), entry.hash());
         applied = entry;
         applyListener.run();
-    }
-
-    /** Whoever leads next begins by revealing a later entry, so what is held may be acknowledged once no round asks for it. */
-    private void changeLeadership(@Nullable Leadership next) {
-        Leadership ended = leadership;
-        leadership = next;
-        if (ended != null) {
-            ended.revealPolicy().revealAll();
-        }
     }
 
     private void changeLeader(@Nullable Member newLeader) {

@@ -95,20 +95,14 @@ final class Batcher {
                     if (failure != null) {
                         fail(batch, failure);
                     } else {
-                        long index = raft.machine().appliedIndex();
-                        outcomes.execute(() -> completeOnceRevealed(index, batch, results));
+                        outcomes.execute(() -> complete(batch, results));
                     }
                 });
     }
 
-    private void completeOnceRevealed(long index, List<Awaited> batch, List<Result> results) {
-        try {
-            raft.machine().awaitRevealed(index);
-            for (int i = 0; i < batch.size(); i++) {
-                batch.get(i).result.complete(results.get(i));
-            }
-        } catch (InterruptedException e) {
-            fail(batch, e);
+    private static void complete(List<Awaited> batch, List<Result> results) {
+        for (int i = 0; i < batch.size(); i++) {
+            batch.get(i).result.complete(results.get(i));
         }
     }
 

@@ -67,7 +67,7 @@ public final class Proposer {
         timers.scheduleWithFixedDelay(this::endCostlyPins, 0, TICK_MS, MILLISECONDS);
     }
 
-    /** Completes once the request is applied and revealed. */
+    /** Completes once the request is applied. */
     CompletableFuture<Result> submit(Identity sender, Submission submission) {
         if (!machine.isCorroborated()) {
             return CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.exception(
@@ -115,9 +115,8 @@ public final class Proposer {
         }
         // The version first: the tick says that the versions before it were superseded by the time of its stamp.
         // A version from a catalog that has diverged would halt the healthy followers, which lack it.
-        long version = machine.isCorroborated()
-                ? leadership.revealPolicy().revealed().catalog().version()
-                : 0;
+        long version =
+                machine.isCorroborated() ? leadership.revealed().catalog().version() : 0;
         Command.Tick tick = new Command.Tick(leadership.stampMs(), version, retentionMs, segmentBytes);
         return raft.propose(leadership, Entries.tick(tick)).thenApply(results -> results.get(0));
     }

@@ -33,10 +33,8 @@ class FailedHandOverTest {
             CompletableFuture<Void> applyAgain = new CompletableFuture<>();
             CompletableFuture<Long> firstConfirmed = new CompletableFuture<>();
             machine.onLeaderChange((old, next) -> applyAgain.join());
-            machine.onApply(() -> firstConfirmed.complete(requireNonNull(machine.leadership())
-                    .revealPolicy()
-                    .revealed()
-                    .index()));
+            machine.onApply(() -> firstConfirmed.complete(
+                    requireNonNull(machine.leadership()).revealed().index()));
 
             try {
                 var unused = leader.raft.handOverLeadership();

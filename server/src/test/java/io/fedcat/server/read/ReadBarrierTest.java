@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 /** The test plays the voters, by answering each round with the entry that they would confirm. */
 class ReadBarrierTest {
     private final EventLoop loop = new DefaultEventLoop();
-    private final ReplicatedCatalog machine = new ReplicatedCatalog(Member.parse("a@localhost:1:2"), System::nanoTime);
+    private final ReplicatedCatalog machine = new ReplicatedCatalog(Member.parse("a@localhost:1:2"));
     private final BlockingQueue<CompletableFuture<Checkpoint>> rounds = new LinkedBlockingQueue<>();
     private final ReadBarrier barrier = new ReadBarrier(
             loop,
@@ -43,7 +43,7 @@ class ReadBarrierTest {
         apply(1);
         long ticket = barrier.ticket();
 
-        ReplicatedCatalog leader = new ReplicatedCatalog(Member.parse("b@localhost:3:4"), System::nanoTime);
+        ReplicatedCatalog leader = new ReplicatedCatalog(Member.parse("b@localhost:3:4"));
         leader.restore(machine.applied());
         leader.apply(1, 2, ByteBuffer.allocate(0), List.of());
         confirm(leader.applied().checkpoint());

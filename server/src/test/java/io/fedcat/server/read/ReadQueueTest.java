@@ -41,7 +41,7 @@ class ReadQueueTest {
         }
     };
     private final EventLoop peerLoop = new DefaultEventLoop();
-    private final ReplicatedCatalog machine = new ReplicatedCatalog(Member.parse("a@localhost:1:2"), System::nanoTime);
+    private final ReplicatedCatalog machine = new ReplicatedCatalog(Member.parse("a@localhost:1:2"));
     private final ReadQueue readQueue = new ReadQueue(
             loop,
             new ReadBarrier(

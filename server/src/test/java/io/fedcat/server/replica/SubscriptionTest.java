@@ -64,7 +64,7 @@ class SubscriptionTest implements Network {
     @BeforeEach
     void subscribe() {
         loop.freezeTime();
-        ReplicatedCatalog machine = new ReplicatedCatalog(Member.parse("replica@127.0.0.1:3:4"), this::nowNanos);
+        ReplicatedCatalog machine = new ReplicatedCatalog(Member.parse("replica@127.0.0.1:3:4"));
         subscription = new Subscription(
                 this,
                 new UpstreamSelector("", () -> voters, this::nowNanos),

@@ -25,7 +25,7 @@ class TableCacheTest {
     private static final List<TableName> NAMES =
             IntStream.range(0, 4).mapToObj(i -> TableName.parse("a.t" + i)).toList();
 
-    private final ReplicatedCatalog machine = new ReplicatedCatalog(Member.parse("r@127.0.0.1:1:2"), () -> 0);
+    private final ReplicatedCatalog machine = new ReplicatedCatalog(Member.parse("r@127.0.0.1:1:2"));
     private TableCache cache;
 
     @BeforeEach

@@ -139,7 +139,6 @@ final class Cluster {
         long before = ledger.shown();
         leader.raft().write();
         replicate(leader, followers);
-        leader.process().outwaitReaders();
         assertThat(ledger.shown()).as("the last entry saved").isGreaterThan(before);
     }
 

@@ -59,7 +59,6 @@ final class Incarnation implements Network {
     private final Ledger ledger;
     private final List<Read> reads = new ArrayList<>();
     private final List<Runnable> confirmedReplicaReads = new ArrayList<>();
-    private long nanos;
 
     /** Only for its event loop, whose clock stands still until it is moved. */
     private final EmbeddedChannel loop = new EmbeddedChannel();
@@ -72,7 +71,7 @@ final class Incarnation implements Network {
         witness = Witness.at(config.witnessFile());
         gate = new RejoinGate(witness, Storage.generationsOn(disks));
         disk = new DiskState(disks.get(disks.size() - 1).founders(), gate);
-        machine = new ReplicatedCatalog(config.member(), () -> nanos);
+        machine = new ReplicatedCatalog(config.member());
         recount = new Recount(self, this, disk);
         raft = new Raft(this, new Storage(disks, disk), wire, ledger);
         readIndex = new ReadIndexProtocol(self, this, gate, disk, machine);
@@ -85,13 +84,6 @@ final class Incarnation implements Network {
     void waitAWhile() {
         loop.advanceTimeBy(1, SECONDS);
         loop.runPendingTasks();
-        outwaitReaders();
-    }
-
-    /** Lets the time pass for which a leader holds an entry back. */
-    void outwaitReaders() {
-        nanos += SECONDS.toNanos(1);
-        raft.acknowledge();
     }
 
     Read read() {
@@ -155,7 +147,6 @@ final class Incarnation implements Network {
     private Optional<byte[]> answer(Member asker, MessageType verb, byte[] request) {
         CompletableFuture<byte[]> answer =
                 verb == MessageType.REPORT ? recovery.answer(asker, request) : readIndex.answer(asker, request);
-        raft.acknowledge();
         return answer.isCompletedExceptionally() ? Optional.empty() : Optional.of(answer.join());
     }
 

@@ -47,7 +47,6 @@ final class Raft {
 
     private int committed;
     private int applied;
-    private int ownApplied;
     private @Nullable Runnable killAfterTruncating;
 
     Raft(Incarnation node, Storage storage, Wire wire, Ledger ledger) {
@@ -146,22 +145,13 @@ final class Raft {
             boolean own = leads() && entry.term() == term();
             if (!entry.configures()) {
                 node.machine.apply(entry.term(), applied, ByteBuffer.allocate(0), List.of(new Command.Tick(0, 0, 1)));
-                ownApplied = own ? applied : ownApplied;
-                acknowledge();
+                if (own) {
+                    ledger.show(applied);
+                }
             } else if (own) {
                 configured(entry.voters());
             }
         }
-    }
-
-    /** Tells the writers as soon as the batcher would. */
-    void acknowledge() {
-        Leadership leadership = node.machine.leadership();
-        ledger.show(
-                leadership == null
-                        ? ownApplied
-                        : Math.min(
-                                ownApplied, leadership.revealPolicy().revealed().index()));
     }
 
     private void configured(VoterSet voters) {
@@ -277,7 +267,6 @@ final class Raft {
     private void follow(long term) {
         role = Role.FOLLOWER;
         node.machine.follow(null);
-        acknowledge();
         if (term > term()) {
             storage.store(term, null);
         }

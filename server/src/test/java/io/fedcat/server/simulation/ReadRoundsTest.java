@@ -67,13 +67,16 @@ class ReadRoundsTest extends Scene {
     }
 
     @Test
-    void equalLogsDoNotRevealWhatTheLeaderHoldsBack() {
+    void equalLogsDoNotRevealWhatTheLeaderHasNotApplied() {
         cluster.establish(west, all);
         cluster.read(pivot, all);
         cluster.read(east, all);
         west.raft().write();
-        cluster.replicate(west, all);
-        cluster.replicate(west, all);
+        west.raft().sync();
+        for (int trip = 0; trip < 2; trip++) {
+            west.raft().replicate();
+            cluster.exchange(APPEND, west, all);
+        }
         east.raft().apply();
 
         assertThat(cluster.read(east, eastMajority).isServed()).isFalse();
