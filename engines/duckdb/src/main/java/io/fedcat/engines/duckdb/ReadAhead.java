@@ -2,7 +2,9 @@ package io.fedcat.engines.duckdb;
 
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
+import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.cache.Cover;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
 import java.nio.ByteBuffer;
@@ -16,6 +18,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +51,13 @@ final class ReadAhead {
                 : scan;
     }
 
+    /** Starts to find what a table's cache has, for which a row store must be asked about corrections. */
+    static Supplier<Cover> cover(Stores stores, Table table) {
+        CompletableFuture<Cover> cover =
+                CompletableFuture.supplyAsync(() -> stores.cache(table).available(table), READERS);
+        return () -> await(cover);
+    }
+
     /** Starts on the short ranges among these splits. Closing the database closes the readers that were not taken. */
     void start(List<Split> splits, Database database) {
         splits.stream()
@@ -64,10 +74,14 @@ final class ReadAhead {
         if (reading == null) {
             return wanted.read(stores, split);
         }
+        return project(
+                await(reading),
+                wanted.columns().stream().mapToInt(scan.columns()::indexOf).toArray());
+    }
+
+    private static <T> T await(CompletableFuture<T> work) {
         try {
-            return project(
-                    reading.join(),
-                    wanted.columns().stream().mapToInt(scan.columns()::indexOf).toArray());
+            return work.join();
         } catch (CompletionException e) {
             throw e.getCause() instanceof RuntimeException cause ? cause : e;
         }

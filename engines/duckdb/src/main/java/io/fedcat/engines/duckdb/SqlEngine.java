@@ -5,9 +5,12 @@ import io.fedcat.engines.splits.HeldCut;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.cache.Cover;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,11 +132,19 @@ public final class SqlEngine {
     }
 
     private List<TableView> define(Database database, ParsedQuery query, List<Table> tables) {
+        List<Supplier<Cover>> covers =
+                tables.stream().map(table -> ReadAhead.cover(stores, table)).toList();
         tables.forEach(table -> database.execute(
                 "CREATE SCHEMA IF NOT EXISTS " + Sql.name(table.name().namespace())));
         TrialPlan trial = TrialPlan.of(database, query, tables);
-        List<TableView> views = tables.stream()
-                .map(table -> TableView.of(stores, trial.needOf(table), query.readsRows(), options, database))
+        List<TableView> views = IntStream.range(0, tables.size())
+                .mapToObj(index -> TableView.of(
+                        stores,
+                        trial.needOf(tables.get(index)),
+                        covers.get(index).get(),
+                        query.readsRows(),
+                        options,
+                        database))
                 .toList();
         views.forEach(view -> view.createIn(database));
         return views;

@@ -8,6 +8,7 @@ import io.fedcat.model.schema.Column;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.cache.Cover;
 import io.fedcat.stores.cache.TableCache;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,10 +25,11 @@ record TableView(
         List<Split> lanes,
         ReadAhead readers) {
     /** A query that may stop early is given no list, since all of a list is checked before the first row. */
-    static TableView of(Stores stores, Need need, boolean readsRows, SqlOptions options, Database database) {
+    static TableView of(
+            Stores stores, Need need, Cover cover, boolean readsRows, SqlOptions options, Database database) {
         TableScan scan = need.scan();
         long most = need.mayStopEarly() ? 0 : options.mostListedFiles();
-        List<Split> lanes = scan.laneSplitsThroughCache(stores);
+        List<Split> lanes = scan.laneSplitsThroughCache(stores, cover);
         ReadAhead readers = new ReadAhead(stores, scan);
         if (readsRows && !need.mayStopEarly()) {
             readers.start(lanes, database);

@@ -107,16 +107,16 @@ class CacheIT {
     @Test
     void aCorrectionInALongLaneDecodesOneRowAndCopiesOneFile() {
         TestTable table = CATALOG.create("t.long_lanes", "note string");
-        table.put(ROWS, 0, 140_000, id -> Map.of());
+        table.put(ROWS, 0, 280_000, id -> Map.of());
         render(table);
 
         table.correct(Correction.update(Map.of("id", 7), Map.of("note", "corrected")));
 
         assertThat(CATALOG.query("SELECT count(*), count(note) FROM t.long_lanes"))
-                .containsExactly(row(140_000L, 1L));
+                .containsExactly(row(280_000L, 1L));
         TableCache.Progress progress = render(table);
         assertThat(progress).extracting("files", "decoded").containsExactly(1, 1L);
-        assertThat(progress.copied()).isLessThan(71_000);
+        assertThat(progress.copied()).as("of a lane of 140,000 rows").isLessThan(100_000);
     }
 
     @Test

@@ -109,7 +109,11 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
 
     /** The splits of all logs and row stores: the cached files that may match the filter, and the positions that are not cached. */
     public List<Split> laneSplitsThroughCache(Stores stores) {
-        Cover cover = stores.cache(table).available(table);
+        return laneSplitsThroughCache(stores, stores.cache(table).available(table));
+    }
+
+    /** @param cover what the cache has {@linkplain TableCache#available available} for this very table, which no filter changes */
+    public List<Split> laneSplitsThroughCache(Stores stores, Cover cover) {
         List<Split> splits = new ArrayList<>();
         table.sources().forEach(source -> splits.addAll(gapSplits(source, cover)));
         if (!cover.pieces().isEmpty()) {
