@@ -66,7 +66,10 @@ public final class NodeSelector {
         return known.size();
     }
 
-    /** The node to ask after {@code last}, or null if all are {@code busy} with this call already. */
+    /**
+     * The node to ask after {@code last}, or null if all are {@code busy} with this call already. A silent node in another
+     * zone may mean that its whole zone is lost, so the other nodes of that zone are asked last.
+     */
     @Nullable
     NodeConnections next(Call call, @Nullable NodeConnections last, List<NodeConnections> busy) {
         if (call.node() != null) {
@@ -79,17 +82,36 @@ public final class NodeSelector {
             }
             return at(call.isWrite() ? writer : reader);
         }
-        // Two silent nodes may mean a lost zone. Going on in order, more slowly each time, no call would get past it.
+        // Two silent nodes may mean a lost zone, even if the nodes name no zones. Going on in order, more slowly each
+        // time, no call would get past that zone.
         int from = busy.size() < 2
                 ? known.indexOf(last.url())
                 : ThreadLocalRandom.current().nextInt(known.size());
+        List<URI> silent = busy.stream().map(NodeConnections::url).toList();
+        List<String> suspectZones = silent.stream()
+                .map(this::zoneOf)
+                .filter(zone -> !zone.isEmpty() && !zone.equals(ranking.zone()))
+                .toList();
+        URI lastResort = null;
         for (int step = 1; step <= known.size(); step++) {
-            NodeConnections node = at(known.get((from + step) % known.size()));
-            if (!busy.contains(node)) {
-                return node;
+            URI url = known.get((from + step) % known.size());
+            if (silent.contains(url)) {
+                continue;
             }
+            if (suspectZones.isEmpty() || !suspectZones.contains(zoneOf(url))) {
+                return at(url);
+            }
+            lastResort = lastResort == null ? url : lastResort;
         }
-        return null;
+        return lastResort == null ? null : at(lastResort);
+    }
+
+    private String zoneOf(URI url) {
+        return listed.stream()
+                .filter(node -> node.url().equals(url))
+                .map(Listing::zone)
+                .findAny()
+                .orElse("");
     }
 
     /** The nodes that the client was given or has discovered. */
