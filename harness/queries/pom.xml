@@ -14,6 +14,12 @@
   <description>Times queries of a table whose writers keep running, and checks every answer.</description>
 
   <dependencies>
+    <!-- It comes first, or the stores would leave out the parts of Iceberg that only the front needs. -->
+    <dependency>
+      <groupId>io.fedcat</groupId>
+      <artifactId>fedcat-engines-iceberg-rest</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <dependency>
       <groupId>io.fedcat</groupId>
       <artifactId>fedcat-local</artifactId>
@@ -56,7 +62,10 @@
       <groupId>io.fedcat</groupId>
       <artifactId>fedcat-stores-iceberg</artifactId>
       <version>${project.version}</version>
-      <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka-clients</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

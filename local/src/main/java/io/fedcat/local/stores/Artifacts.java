@@ -11,15 +11,20 @@ import java.util.Objects;
 import java.util.stream.Stream;
 
 /** Has Maven fetch a server's jars. They are no module's dependency, so only those who start a server download it. */
-final class Artifacts {
+public final class Artifacts {
     private static final String GOAL = "org.apache.maven.plugins:maven-dependency-plugin:3.11.0:build-classpath";
 
     private Artifacts() {}
 
     /** The class path of the dependencies in the resource {@code NAME.pom}. */
     static String classPath(String name, Path dir) throws IOException {
+        return classPath(Artifacts.class, name, dir);
+    }
+
+    /** The same for a resource of another package. Maven's files are left in {@code dir}. */
+    public static String classPath(Class<?> owner, String name, Path dir) throws IOException {
         Path pom = dir.resolve(name + ".pom");
-        try (InputStream resource = requireNonNull(Artifacts.class.getResourceAsStream(name + ".pom"))) {
+        try (InputStream resource = requireNonNull(owner.getResourceAsStream(name + ".pom"))) {
             Files.write(pom, resource.readAllBytes());
         }
         Path classPath = dir.resolve("classpath");

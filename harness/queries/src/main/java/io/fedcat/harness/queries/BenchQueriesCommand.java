@@ -1,5 +1,8 @@
 package io.fedcat.harness.queries;
 
+import io.fedcat.harness.queries.live.FreshnessBenchmark;
+import io.fedcat.harness.queries.live.LoadTableBenchmark;
+import io.fedcat.harness.queries.live.PlanningBenchmark;
 import io.fedcat.harness.queries.scans.S3Benchmark;
 import io.fedcat.harness.queries.scans.ScansBenchmark;
 import picocli.CommandLine.Command;
@@ -9,5 +12,11 @@ import picocli.CommandLine.Command;
         name = "bench-queries",
         description = "Time queries of a table whose writers keep running, and check every answer.",
         synopsisSubcommandLabel = "BENCHMARK",
-        subcommands = {ScansBenchmark.class, S3Benchmark.class})
+        subcommands = {
+            ScansBenchmark.class,
+            S3Benchmark.class,
+            PlanningBenchmark.class,
+            LoadTableBenchmark.class,
+            FreshnessBenchmark.class
+        })
 public final class BenchQueriesCommand {}

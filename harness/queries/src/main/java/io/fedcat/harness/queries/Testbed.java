@@ -1,6 +1,7 @@
 package io.fedcat.harness.queries;
 
 import io.fedcat.client.FedcatClient;
+import io.fedcat.local.ClusterBuilder;
 import io.fedcat.local.Directories;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.local.stores.StoreServer;
@@ -17,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The directory, catalog, servers and threads of one run. Closing it stops them in reverse order, and deletes the directory. */
@@ -48,8 +50,14 @@ public final class Testbed implements AutoCloseable {
 
     /** A catalog of three voters, which is started on the first call. */
     public LocalCluster catalog() {
+        return catalog(UnaryOperator.identity());
+    }
+
+    /** The same catalog. The settings count only on the call that starts it. */
+    public LocalCluster catalog(UnaryOperator<ClusterBuilder> settings) {
         if (cluster == null) {
-            cluster = LocalCluster.in(dir.resolve("catalog")).nodes(3).start();
+            cluster = settings.apply(LocalCluster.in(dir.resolve("catalog")).nodes(3))
+                    .start();
             onClose(cluster::close);
             cluster.awaitServing();
         }

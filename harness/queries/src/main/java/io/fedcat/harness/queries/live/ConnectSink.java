@@ -1,0 +1,121 @@
+package io.fedcat.harness.queries.live;
+
+import static java.util.stream.Collectors.joining;
+
+import io.fedcat.local.Jvm;
+import io.fedcat.local.stores.Artifacts;
+import io.fedcat.local.stores.KafkaBroker;
+import io.fedcat.local.stores.S3Server;
+import io.fedcat.model.change.ColumnSpec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.jdbc.JdbcCatalog;
+import org.apache.iceberg.types.Types;
+
+/**
+ * Iceberg's Kafka Connect sink, which copies the live table's topic into an Iceberg table of the same name. Its catalog is a
+ * SQLite file, so that loading the table costs Trino no call to another process.
+ */
+record ConnectSink(Path home, KafkaBroker kafka, S3Server s3) {
+    static final String READY = "Sink task finished initialization and start";
+
+    private static final int TASKS = 2;
+
+    /** For Trino's catalog. */
+    String trinoProperties() {
+        return """
+                iceberg.catalog.type=jdbc
+                iceberg.jdbc-catalog.catalog-name=iceberg
+                iceberg.jdbc-catalog.driver-class=org.sqlite.JDBC
+                iceberg.jdbc-catalog.connection-url=%s
+                iceberg.jdbc-catalog.default-warehouse-dir=%s/sink
+                """.formatted(catalogUrl(), s3.location());
+    }
+
+    /** Fetches Kafka Connect and the sink, and returns the command that starts them. */
+    List<String> install(Duration commitEvery) throws IOException {
+        Files.createDirectories(home);
+        createTable();
+        kafka.createTopic("control-iceberg", 1, Map.of());
+        Path worker = Files.writeString(
+                home.resolve("worker.properties"), """
+                bootstrap.servers=%s
+                listeners=http://127.0.0.1:0
+                key.converter=org.apache.kafka.connect.converters.ByteArrayConverter
+                value.converter=org.apache.kafka.connect.json.JsonConverter
+                value.converter.schemas.enable=false
+                offset.storage.file.filename=%s
+                plugin.discovery=service_load
+                """.formatted(kafka.address(), home.resolve("offsets")));
+        String bucket = s3.settings().entrySet().stream()
+                .map(setting -> "iceberg.catalog.%s=%s\n".formatted(setting.getKey(), setting.getValue()))
+                .collect(joining());
+        Path connector = Files.writeString(
+                home.resolve("sink.properties"),
+                bucket
+                        + """
+                name=sink
+                connector.class=org.apache.iceberg.connect.IcebergSinkConnector
+                tasks.max=%s
+                topics=%s
+                iceberg.tables=%s
+                iceberg.control.commit.interval-ms=%s
+                iceberg.kafka.bootstrap.servers=%s
+                iceberg.catalog.catalog-impl=org.apache.iceberg.jdbc.JdbcCatalog
+                iceberg.catalog.uri=%s
+                iceberg.catalog.jdbc.schema-version=V1
+                iceberg.catalog.warehouse=%s/sink
+                iceberg.catalog.io-impl=org.apache.iceberg.aws.s3.S3FileIO
+                """.formatted(
+                                        TASKS,
+                                        LiveTable.NAME.name(),
+                                        LiveTable.NAME,
+                                        commitEvery.toMillis(),
+                                        kafka.address(),
+                                        catalogUrl(),
+                                        s3.location()));
+        return List.of(
+                Jvm.JAVA.toString(),
+                "-Xmx2g",
+                "-cp",
+                Artifacts.classPath(ConnectSink.class, "sink", home),
+                "org.apache.kafka.connect.cli.ConnectStandalone",
+                worker.toString(),
+                connector.toString());
+    }
+
+    private void createTable() {
+        Map<String, String> properties = new HashMap<>(s3.settings());
+        properties.putAll(Map.of(
+                "uri", catalogUrl(),
+                "jdbc.schema-version", "V1",
+                "warehouse", s3.location() + "/sink",
+                "io-impl", "org.apache.iceberg.aws.s3.S3FileIO",
+                "http-client.type", "urlconnection"));
+        List<Types.NestedField> fields = new ArrayList<>();
+        for (ColumnSpec column : LiveTable.COLUMNS) {
+            fields.add(Types.NestedField.optional(
+                    fields.size() + 1,
+                    column.name(),
+                    Types.fromPrimitiveString(column.type().toString())));
+        }
+        try (JdbcCatalog catalog = new JdbcCatalog()) {
+            catalog.initialize("iceberg", properties);
+            catalog.createNamespace(Namespace.of(LiveTable.NAME.namespace()));
+            catalog.createTable(TableIdentifier.parse(LiveTable.NAME.toString()), new Schema(fields));
+        }
+    }
+
+    private String catalogUrl() {
+        return "jdbc:sqlite:" + home.resolve("catalog.db") + "?busy_timeout=30000";
+    }
+}
