@@ -36,6 +36,31 @@ public record DataFile(String path, long rows, long bytes, Map<Integer, Range> r
                 default -> true;
             };
         }
+
+        /** Compares two values of one column. */
+        @SuppressWarnings("unchecked") // Both are of the column's class.
+        public static int compare(Object left, Object right) {
+            return left instanceof String text
+                    ? byCodePoint(text, (String) right)
+                    : ((Comparable<Object>) left).compareTo(right);
+        }
+
+        /** The narrowest range that includes this one and another of the same column. */
+        public Range span(Range other) {
+            return new Range(
+                    compare(least, other.least) <= 0 ? least : other.least,
+                    compare(most, other.most) >= 0 ? most : other.most);
+        }
+
+        /** String.compareTo goes by UTF-16 units, which puts some characters in another order. */
+        private static int byCodePoint(String left, String right) {
+            for (int i = 0; i < Math.min(left.length(), right.length()); i++) {
+                if (left.codePointAt(i) != right.codePointAt(i)) {
+                    return Integer.compare(left.codePointAt(i), right.codePointAt(i));
+                }
+            }
+            return Integer.compare(left.length(), right.length());
+        }
     }
 
     public DataFile {

@@ -46,6 +46,8 @@ public interface FileStore extends Store {
     /**
      * Lists the files that may match a filter, in the order of {@link #list}. It remembers the manifests that it has decoded, so it is
      * far quicker, but does not notice that one of them has been lost or damaged since.
+     *
+     * @param mayMatch is also asked about groups of files, so it must pass any ranges that include ranges which it passes
      */
     Stream<DataFile> plan(FileBounds bounds, Projection columns, Projection read, Predicate<ColumnRanges> mayMatch);
 

@@ -130,21 +130,8 @@ public sealed interface Filter {
             return new Compare(replace.apply(column), operator, value);
         }
 
-        @SuppressWarnings("unchecked") // Both are of the column's class.
         private int compare(Object bound) {
-            return bound instanceof String text
-                    ? byCodePoint(text, (String) value)
-                    : ((Comparable<Object>) bound).compareTo(value);
-        }
-
-        /** String.compareTo goes by UTF-16 units, which puts some characters in another order. */
-        private static int byCodePoint(String left, String right) {
-            for (int i = 0; i < Math.min(left.length(), right.length()); i++) {
-                if (left.codePointAt(i) != right.codePointAt(i)) {
-                    return Integer.compare(left.codePointAt(i), right.codePointAt(i));
-                }
-            }
-            return Integer.compare(left.length(), right.length());
+            return DataFile.Range.compare(bound, value);
         }
     }
 }

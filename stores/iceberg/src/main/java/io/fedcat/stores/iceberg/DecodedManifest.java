@@ -10,13 +10,15 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
 import org.jspecify.annotations.Nullable;
 
-/** The files of one manifest, with the ranges of the fields that queries have filtered on. It is immutable. */
+/**
+ * The files of one manifest, with the ranges of the fields that queries have filtered on. It is immutable. Neighbouring files have
+ * rows of about the same age, so it also keeps the ranges of blocks of files, which rule out most of a history at once.
+ */
 final class DecodedManifest implements ManifestCache.Sized {
+    private static final int FILES_PER_BLOCK = 128;
     private static final int BYTES_PER_MANIFEST = 4096;
     private static final int BYTES_PER_FILE = 80;
     private static final int BYTES_PER_RANGE = 100;
@@ -29,6 +31,9 @@ final class DecodedManifest implements ManifestCache.Sized {
     /** For each field, its range in each file, or null where the manifest has none. */
     private final Map<Ranges.Field, List<DataFile.@Nullable Range>> ranges = new HashMap<>();
 
+    /** The same for each block of files. */
+    private final Map<Ranges.Field, List<DataFile.@Nullable Range>> blockRanges = new HashMap<>();
+
     /** Reads the manifest. */
     DecodedManifest(Listing listing, Schema written, Set<Ranges.Field> fields, Layout layout) {
         this.written = written;
@@ -38,6 +43,7 @@ final class DecodedManifest implements ManifestCache.Sized {
             return new Entry(layout.resolve(file.location()), file.recordCount(), file.fileSizeInBytes());
         };
         this.entries = fields.isEmpty() ? listing.bareFiles(decode) : listing.files(decode);
+        ranges.forEach((field, column) -> blockRanges.put(field, byBlock(column)));
     }
 
     /** The schema in the manifest's header. */
@@ -54,11 +60,21 @@ final class DecodedManifest implements ManifestCache.Sized {
     }
 
     /** The files that may match, in the manifest's order. Each wanted field must be among {@link #fields}. */
-    Stream<DataFile> select(Ranges wanted, Predicate<ColumnRanges> mayMatch) {
-        Cursor cursor = new Cursor(wanted);
-        return IntStream.range(0, entries.size())
-                .filter(file -> mayMatch.test(cursor.at(file)))
-                .mapToObj(file -> cursor.at(file).toDataFile());
+    List<DataFile> select(Ranges wanted, Predicate<ColumnRanges> mayMatch) {
+        Cursor blocks = new Cursor(wanted, blockRanges);
+        Cursor files = new Cursor(wanted, ranges);
+        List<DataFile> selected = new ArrayList<>();
+        for (int first = 0; first < entries.size(); first += FILES_PER_BLOCK) {
+            if (mayMatch.test(blocks.at(first / FILES_PER_BLOCK))) {
+                for (int file = first; file < Math.min(first + FILES_PER_BLOCK, entries.size()); file++) {
+                    if (mayMatch.test(files.at(file))) {
+                        Entry entry = entries.get(file);
+                        selected.add(new DataFile(entry.path(), entry.rows(), entry.bytes(), files.byColumn()));
+                    }
+                }
+            }
+        }
+        return selected;
     }
 
     @Override
@@ -68,22 +84,35 @@ final class DecodedManifest implements ManifestCache.Sized {
                 + entries.size() * (BYTES_PER_FILE + (long) BYTES_PER_RANGE * ranges.size());
     }
 
-    /** Shows the ranges of one file after another, so that ruling a file out allocates nothing. */
-    private final class Cursor implements ColumnRanges {
+    /** A block has no range if any of its files has none. */
+    private static List<DataFile.@Nullable Range> byBlock(List<DataFile.@Nullable Range> byFile) {
+        List<DataFile.@Nullable Range> blocks = new ArrayList<>();
+        for (int first = 0; first < byFile.size(); first += FILES_PER_BLOCK) {
+            DataFile.Range block = byFile.get(first);
+            for (DataFile.Range range : byFile.subList(first, Math.min(first + FILES_PER_BLOCK, byFile.size()))) {
+                block = block == null || range == null ? null : block.span(range);
+            }
+            blocks.add(block);
+        }
+        return blocks;
+    }
+
+    /** Shows the ranges of one file or block after another, so that ruling one out allocates nothing. */
+    private static final class Cursor implements ColumnRanges {
         private final int[] columnIds;
         private final List<List<DataFile.@Nullable Range>> columns = new ArrayList<>();
-        private int file;
+        private int index;
 
-        Cursor(Ranges wanted) {
+        Cursor(Ranges wanted, Map<Ranges.Field, List<DataFile.@Nullable Range>> byField) {
             columnIds = new int[wanted.byColumn().size()];
             wanted.byColumn().forEach((columnId, field) -> {
                 columnIds[columns.size()] = columnId;
-                columns.add(Objects.requireNonNull(ranges.get(field)));
+                columns.add(Objects.requireNonNull(byField.get(field)));
             });
         }
 
-        Cursor at(int index) {
-            file = index;
+        Cursor at(int newIndex) {
+            index = newIndex;
             return this;
         }
 
@@ -91,22 +120,21 @@ final class DecodedManifest implements ManifestCache.Sized {
         public DataFile.@Nullable Range rangeOf(int columnId) {
             for (int i = 0; i < columnIds.length; i++) {
                 if (columnIds[i] == columnId) {
-                    return columns.get(i).get(file);
+                    return columns.get(i).get(index);
                 }
             }
             return null;
         }
 
-        DataFile toDataFile() {
+        Map<Integer, DataFile.Range> byColumn() {
             Map<Integer, DataFile.Range> byColumn = new HashMap<>();
-            for (int i = 0; i < columnIds.length; i++) {
-                DataFile.Range range = columns.get(i).get(file);
+            for (int columnId : columnIds) {
+                DataFile.Range range = rangeOf(columnId);
                 if (range != null) {
-                    byColumn.put(columnIds[i], range);
+                    byColumn.put(columnId, range);
                 }
             }
-            Entry entry = entries.get(file);
-            return new DataFile(entry.path(), entry.rows(), entry.bytes(), byColumn);
+            return byColumn;
         }
     }
 }

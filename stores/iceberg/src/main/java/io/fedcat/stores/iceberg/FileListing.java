@@ -116,7 +116,7 @@ final class FileListing {
             store.requireFields(decoded.written(), ranged);
             store.requireFields(decoded.written(), read);
         }
-        return decoded.select(part.ranges().apply(decoded.written()), mayMatch).toList();
+        return decoded.select(part.ranges().apply(decoded.written()), mayMatch);
     }
 
     /** The earlier fields are kept, or two queries that filter on different columns would evict each other's. */

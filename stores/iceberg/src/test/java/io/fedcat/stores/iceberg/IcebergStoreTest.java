@@ -10,6 +10,7 @@ import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.SourceKind;
+import io.fedcat.stores.ColumnRanges;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.FileBytes;
 import io.fedcat.stores.FileStore;
@@ -22,19 +23,29 @@ import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.Metrics;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -86,8 +97,7 @@ class IcebergStoreTest {
         }
 
         assertThat(filtered.stream().map(columns -> plan(bounds, columns))).containsExactlyElementsOf(listed);
-        DataFile.Range wanted = new DataFile.Range(3L, 4L);
-        assertThat(store.plan(bounds, events.all(), events.all(), file -> wanted.equals(file.rangeOf(1))))
+        assertThat(store.plan(bounds, events.all(), events.all(), mayHaveId(4)))
                 .extracting(DataFile::rows)
                 .containsExactly(2L);
         assertMissing(bounds);
@@ -101,6 +111,38 @@ class IcebergStoreTest {
         events = events.change("note", "note", "long");
 
         assertThat(plan(bounds, events.all()).get(0).ranges()).containsOnlyKeys(1);
+    }
+
+    @Test
+    void planningRulesOutBlocksOfFilesButNeverAFileWithoutBounds() {
+        List<org.apache.iceberg.DataFile> files = LongStream.range(0, 1000)
+                .mapToObj(id -> {
+                    Map<Integer, ByteBuffer> bound =
+                            id == 700 ? Map.of() : Map.of(1, Conversions.toByteBuffer(Types.LongType.get(), id));
+                    return DataFiles.builder(PartitionSpec.unpartitioned())
+                            .withPath("/" + id + ".parquet")
+                            .withFileSizeInBytes(1)
+                            .withMetrics(new Metrics(1L, null, null, null, null, bound, bound))
+                            .build();
+                })
+                .toList();
+        FileBounds bounds = bounds(null, ((IcebergStore) store).writeManifest(1, events.all(), files));
+
+        for (long id : List.of(0L, 127L, 128L, 999L)) {
+            AtomicInteger tested = new AtomicInteger();
+            Predicate<ColumnRanges> counting = ranges -> tested.incrementAndGet() > 0;
+            assertThat(store.plan(bounds, events.all(), events.all(), counting.and(mayHaveId(id))))
+                    .extracting(DataFile::path)
+                    .containsExactlyInAnyOrder("/" + id + ".parquet", "/700.parquet");
+            assertThat(tested).hasValueLessThan(300);
+        }
+    }
+
+    private static Predicate<ColumnRanges> mayHaveId(long id) {
+        return ranges -> {
+            DataFile.Range range = ranges.rangeOf(1);
+            return range == null || ((Long) range.least() <= id && id <= (Long) range.most());
+        };
     }
 
     private List<DataFile> plan(FileBounds bounds, Projection columns) {
