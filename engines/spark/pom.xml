@@ -36,6 +36,13 @@
       <artifactId>fedcat-stores-iceberg</artifactId>
       <version>${project.version}</version>
       <scope>runtime</scope>
+      <exclusions>
+        <!-- Only a writer needs it, and the engine has its own version. -->
+        <exclusion>
+          <groupId>org.apache.parquet</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
     <dependency>
       <groupId>io.fedcat</groupId>

@@ -48,7 +48,6 @@
       <groupId>org.xerial.snappy</groupId>
       <artifactId>snappy-java</artifactId>
       <version>${snappy.version}</version>
-      <scope>runtime</scope>
     </dependency>
     <!-- The classes of a Parquet footer, without Hadoop. -->
     <dependency>

@@ -158,6 +158,7 @@ public final class Stores implements AutoCloseable {
 
     @Override
     public void close() {
+        caches.values().forEach(TableCache::awaitUpkeep);
         opened.values().forEach(Store::close);
         opened.clear();
         caches.clear();

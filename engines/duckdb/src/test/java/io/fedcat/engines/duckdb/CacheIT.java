@@ -22,6 +22,7 @@ import io.fedcat.stores.Location;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.cache.CacheCollector;
 import io.fedcat.stores.cache.CacheDirectory;
+import io.fedcat.stores.cache.CachedFile;
 import io.fedcat.stores.cache.Cover;
 import io.fedcat.stores.cache.DamagedCacheException;
 import io.fedcat.stores.cache.TableCache;
@@ -244,6 +245,21 @@ class CacheIT {
                                 List.of(LaneRange.of(0, 100, 101)),
                                 damageMeanwhile))
                 .isInstanceOf(DamagedCacheException.class);
+    }
+
+    @Test
+    void theFilesOfCompleteCoversAreMergedInTheBackground() {
+        TestTable table = CATALOG.create("t.tidied");
+        for (long round = 0; round < 20; round++) {
+            table.put(LOG, 10 * round, 10 * round + 10, id -> Map.of());
+            Table cut = table.cut().table();
+
+            List<CachedFile> files = CATALOG.stores().cache(cut).complete(cut).files();
+
+            assertThat(files.stream().mapToLong(CachedFile::rows).sum()).isEqualTo(10 * round + 10);
+            assertThat(files).hasSizeLessThan(12);
+            CATALOG.stores().cache(cut).awaitUpkeep();
+        }
     }
 
     @Test

@@ -30,6 +30,14 @@ public interface CacheDirectory {
             List<LaneRange> fresh,
             Function<LaneRange, RowReader> read);
 
+    /** The same as {@link #write} for a caller who is waiting. The file is larger, and {@code read} may be asked twice for a range. */
+    CachedFile writeQuickly(
+            long version,
+            Projection columns,
+            List<Selection> copied,
+            List<LaneRange> fresh,
+            Function<LaneRange, RowReader> read);
+
     /** Checks these columns of a file, and then streams its rows within the ranges, each with its position in its lane. */
     RowReader read(DataFile file, List<LaneRange> ranges, Projection columns);
 

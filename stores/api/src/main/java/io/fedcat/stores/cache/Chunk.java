@@ -8,14 +8,15 @@ import java.util.stream.IntStream;
  * A cached file, with all that is needed to tell whether a cut may read it.
  *
  * @param ranges the positions whose rows it has, each with a revision at which the lane showed exactly those rows
+ * @param positions how many positions those ranges have
  */
-record Chunk(CachedFile file, ChunkSchema schema, List<LaneRange> ranges) {
+record Chunk(CachedFile file, ChunkSchema schema, List<LaneRange> ranges, long positions) {
     Chunk {
         ranges = List.copyOf(ranges);
     }
 
-    long positions() {
-        return LaneRanges.positions(ranges);
+    Chunk(CachedFile file, ChunkSchema schema, List<LaneRange> ranges) {
+        this(file, schema, ranges, LaneRanges.positions(ranges));
     }
 
     long positionsPerLane() {

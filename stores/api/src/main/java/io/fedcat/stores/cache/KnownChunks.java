@@ -17,9 +17,24 @@ import java.util.Set;
 final class KnownChunks {
     static final Duration LEASE = Duration.ofSeconds(30);
 
-    private static final Duration RELOAD_EVERY = Duration.ofSeconds(1);
     private static final Duration LIST_FILES_EVERY = Duration.ofSeconds(10);
     private static final Duration PUBLISH_EVERY = Duration.ofSeconds(5);
+
+    /** The names of the files that a listing found, and of the chunks' files that it did not find at their full length. */
+    record FileCheck(long startedAt, Set<String> present, List<String> missing) {
+        static FileCheck of(CacheDirectory directory, List<Chunk> chunks) {
+            long startedAt = System.nanoTime();
+            Map<String, Long> lengths = directory.listFiles();
+            return new FileCheck(
+                    startedAt,
+                    lengths.keySet(),
+                    chunks.stream()
+                            .map(Chunk::file)
+                            .filter(file -> lengths.getOrDefault(file.name(), -1L) != file.bytes())
+                            .map(CachedFile::name)
+                            .toList());
+        }
+    }
 
     private final CacheDirectory directory;
     private final Map<String, Chunk> chunks = new LinkedHashMap<>();
@@ -34,31 +49,59 @@ final class KnownChunks {
         this.directory = directory;
     }
 
-    /** Takes in the work of other writers, and drops the files that are gone. Unless forced, it does so only now and then. */
-    void refresh(boolean force) {
-        long now = System.nanoTime();
+    /** Forgets the chunks whose lease has ended. Call it before any other method, and again after each pause. */
+    void expire() {
         if (isOlder(confirmedAt, LEASE)) {
             chunks.clear();
-            confirmedAt = now;
-            loadedAt = now - LEASE.toNanos();
+            confirmedAt = System.nanoTime();
+            loadedAt = confirmedAt - LEASE.toNanos();
         }
-        if (force || isOlder(loadedAt, RELOAD_EVERY)) {
-            index = Index.newest(directory, index);
-            loadedAt = now;
-            index.chunks().stream()
+    }
+
+    /** Takes in the work of other writers. */
+    void reload() {
+        long now = System.nanoTime();
+        Index newest = Index.newest(directory, index);
+        loadedAt = now;
+        // An index that was taken in or written before has only files that are known, or have been replaced since.
+        if (chunks.isEmpty() || !newest.name().equals(index.name())) {
+            newest.chunks().stream()
                     .filter(chunk -> !damaged.contains(chunk.file().name()))
                     .forEach(chunk -> chunks.putIfAbsent(chunk.file().name(), chunk));
         }
+        index = newest;
+    }
+
+    /** Drops the files that are gone, unless that was done lately. */
+    void dropMissingFiles() {
         if (isOlder(listedAt, LIST_FILES_EVERY)) {
-            Map<String, Long> lengths = directory.listFiles();
-            listedAt = now;
-            // Another writer that has not found the damage may list the file again, for as long as the file exists.
-            Set<String> listed = index.fileNames();
-            damaged.removeIf(name -> !lengths.containsKey(name) && !listed.contains(name));
-            all().stream()
-                    .map(Chunk::file)
-                    .filter(file -> lengths.getOrDefault(file.name(), -1L) != file.bytes())
-                    .forEach(file -> discard(file.name()));
+            dropMissingFiles(FileCheck.of(directory, all()));
+        }
+    }
+
+    /** Whether a {@link FileCheck} should be begun in the background, so that no caller has to wait for one. */
+    boolean isFileCheckDueSoon() {
+        return isOlder(listedAt, LIST_FILES_EVERY.dividedBy(2));
+    }
+
+    void dropMissingFiles(FileCheck check) {
+        listedAt = check.startedAt();
+        // Another writer that has not found the damage may list the file again, for as long as the file exists.
+        Set<String> listed = index.fileNames();
+        damaged.removeIf(name -> !check.present().contains(name) && !listed.contains(name));
+        check.missing().forEach(this::discard);
+    }
+
+    /**
+     * Takes in what a writer in the background has done, unless that took so long that its first files may have been deleted.
+     *
+     * @param replaced the names of the files that its own replace. A cover would prefer them whenever they are larger.
+     */
+    void adopt(KnownChunks background, Set<String> replaced) {
+        background.damaged.forEach(this::discard);
+        if (!isOlder(background.confirmedAt, LEASE)) {
+            chunks.keySet().removeAll(replaced);
+            background.all().forEach(this::add);
         }
     }
 

@@ -7,14 +7,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** A mutable set of positions in the lanes of one source. */
 public final class LaneRanges {
     /** For each lane, its ranges by their first position. No two of them touch. */
-    private final Map<Integer, NavigableMap<Long, LaneRange>> lanes = new TreeMap<>();
+    private final List<NavigableMap<Long, LaneRange>> lanes = new ArrayList<>();
 
     /** @param ranges which do not overlap, and have one revision in each lane */
     public LaneRanges(List<LaneRange> ranges) {
@@ -36,12 +36,24 @@ public final class LaneRanges {
     }
 
     static long positions(List<LaneRange> ranges) {
-        return ranges.stream().mapToLong(LaneRange::length).sum();
+        long positions = 0;
+        for (LaneRange range : ranges) {
+            positions += range.length();
+        }
+        return positions;
     }
 
     public boolean contains(int lane, long position) {
         Map.Entry<Long, LaneRange> around = lane(lane).floorEntry(position);
         return around != null && position < around.getValue().to();
+    }
+
+    /** The first position after this one for which {@link #contains} gives the other answer, or else the greatest long. */
+    public long nextBoundary(int lane, long position) {
+        Map.Entry<Long, LaneRange> around = lane(lane).floorEntry(position);
+        return around != null && position < around.getValue().to()
+                ? around.getValue().to()
+                : Objects.requireNonNullElse(lane(lane).higherKey(position), Long.MAX_VALUE);
     }
 
     boolean containsAll(LaneRange range) {
@@ -58,11 +70,15 @@ public final class LaneRanges {
                     range.length() > 0 && next != null && next.getValue().to() > range.from();
                     next = lane.lowerEntry(range.to())) {
                 LaneRange found = next.getValue();
-                lane.remove(found.from());
                 taken.add(found.onFrom(range.from()).upTo(range.to()));
-                Stream.of(found.upTo(range.from()), found.onFrom(range.to()))
-                        .filter(rest -> rest.length() > 0)
-                        .forEach(rest -> lane.put(rest.from(), rest));
+                if (found.to() > range.to()) {
+                    lane.put(range.to(), found.onFrom(range.to()));
+                }
+                if (found.from() < range.from()) {
+                    lane.put(found.from(), found.upTo(range.from()));
+                } else {
+                    lane.remove(found.from());
+                }
             }
         }
         return taken;
@@ -70,7 +86,7 @@ public final class LaneRanges {
 
     /** In the order of lanes, and then of positions. */
     List<LaneRange> toList() {
-        return lanes.values().stream().flatMap(lane -> lane.values().stream()).toList();
+        return lanes.stream().flatMap(lane -> lane.values().stream()).toList();
     }
 
     /** Divides the set into batches of at most this many positions, each of as few lanes as possible. */
@@ -92,6 +108,9 @@ public final class LaneRanges {
     }
 
     private NavigableMap<Long, LaneRange> lane(int lane) {
-        return lanes.computeIfAbsent(lane, none -> new TreeMap<>());
+        while (lanes.size() <= lane) {
+            lanes.add(new TreeMap<>());
+        }
+        return lanes.get(lane);
     }
 }

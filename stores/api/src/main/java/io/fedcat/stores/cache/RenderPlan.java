@@ -4,6 +4,8 @@ import io.fedcat.model.change.LaneRange;
 import io.fedcat.stores.error.StoreException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -14,9 +16,6 @@ import java.util.stream.Stream;
 final class RenderPlan {
     /** The size of a file. A correction or a hand-off costs a copy of the files that it touches. */
     static final long MAX_POSITIONS = 131_072;
-
-    /** A caller that is waiting for a cover leaves merging to the renderer, up to this many files of a source. */
-    private static final int MAX_UNMERGED = 128;
 
     /** Small files of a similar size are merged once a lane is in this many of them. */
     private static final int FAN_IN = 8;
@@ -104,13 +103,10 @@ final class RenderPlan {
                 .filter(use -> use.isWhole() && !isSettled(use.chunk()))
                 .collect(Collectors.groupingBy(use -> tierOf(use.chunk())));
         return tiers.values().stream()
+                .flatMap(RenderPlan::inGroups)
                 .filter(RenderPlan::isCrowded)
                 .flatMap(RenderPlan::merge)
                 .toList();
-    }
-
-    static boolean isFarBehind(SourceCover cover) {
-        return cover.uses().stream().filter(use -> !isSettled(use.chunk())).count() > MAX_UNMERGED;
     }
 
     private static boolean isSettled(Chunk chunk) {
@@ -119,6 +115,26 @@ final class RenderPlan {
 
     private static int tierOf(Chunk chunk) {
         return (int) (Math.log((double) chunk.positionsPerLane()) / Math.log(FAN_IN));
+    }
+
+    /**
+     * Divides a tier, oldest files first, so that no lane is in more than {@link #FAN_IN} files of a group. In one merge of a whole
+     * backlog each new file would read every old one, so a writer that had fallen behind would only fall further.
+     */
+    private static Stream<List<SourceCover.Use>> inGroups(List<SourceCover.Use> tier) {
+        List<List<SourceCover.Use>> groups = new ArrayList<>();
+        Map<Integer, Integer> filesByLane = new HashMap<>();
+        for (SourceCover.Use use : tier.stream()
+                .sorted(Comparator.comparing(each -> each.chunk().file().name()))
+                .toList()) {
+            if (groups.isEmpty() || use.chunk().lanes().anyMatch(lane -> filesByLane.getOrDefault(lane, 0) == FAN_IN)) {
+                groups.add(new ArrayList<>());
+                filesByLane.clear();
+            }
+            groups.get(groups.size() - 1).add(use);
+            use.chunk().lanes().forEach(lane -> filesByLane.merge(lane, 1, Integer::sum));
+        }
+        return groups.stream();
     }
 
     private static boolean isCrowded(List<SourceCover.Use> tier) {

@@ -28,6 +28,9 @@ final class Rendering {
     private static final ForkJoinPool WRITERS =
             new ForkJoinPool(Math.min(8, Runtime.getRuntime().availableProcessors()));
 
+    /** It has few threads, so that most cores stay free for the files that callers are waiting for. */
+    private static final ForkJoinPool MERGERS = new ForkJoinPool(2);
+
     /** Reading the newest rows of many lanes is mostly waiting. */
     private static final ForkJoinPool READERS = new ForkJoinPool(16);
 
@@ -36,23 +39,33 @@ final class Rendering {
     /** Each misfit makes a job start again. After this many, the rest of a lane's range is left for the next round. */
     private static final int MAX_SKIPPED_MISFITS = 4;
 
+    /** Whom the files are written for. */
+    enum Purpose {
+        /** A renderer writes compact files, and leaves out the rows that do not fit the schema. */
+        RENDERER,
+        /** A caller is waiting for every row. */
+        CALLER,
+        /** The files of earlier callers are being merged in the background. */
+        UPKEEP
+    }
+
     private final Stores stores;
     private final Table table;
     private final Source home;
     private final KnownChunks known;
-    private final boolean skipMisfits;
+    private final Purpose purpose;
     private final Queue<MisfitException> misfits = new ConcurrentLinkedQueue<>();
     private int files;
     private long decoded;
     private long copied;
     private boolean more;
 
-    Rendering(Stores stores, Table table, KnownChunks known, boolean skipMisfits) {
+    Rendering(Stores stores, Table table, KnownChunks known, Purpose purpose) {
         this.stores = stores;
         this.table = table;
         this.home = TableCache.requireHome(table);
         this.known = known;
-        this.skipMisfits = skipMisfits;
+        this.purpose = purpose;
     }
 
     /** Does the jobs of a plan for each source, and returns the covers with the new files in place of those that they replace. */
@@ -74,7 +87,9 @@ final class Rendering {
         Set<String> damaged = ConcurrentHashMap.newKeySet();
         List<CompletableFuture<Optional<Written>>> started = jobs.stream()
                 .limit(maxJobs)
-                .map(job -> CompletableFuture.supplyAsync(() -> write(source, job, damaged), stores.executor(WRITERS)))
+                .map(job -> CompletableFuture.supplyAsync(
+                        () -> write(source, job, damaged),
+                        stores.executor(purpose == Purpose.UPKEEP ? MERGERS : WRITERS)))
                 .toList();
         // Every job ends first, so that a failure of one neither leaves others running nor loses their files.
         CompletableFuture.allOf(started.toArray(CompletableFuture<?>[]::new))
@@ -113,23 +128,21 @@ final class Rendering {
     /** Takes the rows of a damaged file from the store instead. Empty if the job had nothing but misfits. */
     private Optional<Written> write(Source source, RenderPlan.Job planned, Set<String> damaged) {
         CacheDirectory directory = stores.files(table, home).cache();
+        Projection columns = Projection.all(table, home);
         RenderPlan.Job job = planned;
         int skipped = 0;
         while (!job.copied().isEmpty() || !job.fresh().isEmpty()) {
             try {
-                return Optional.of(new Written(
-                        job,
-                        directory.write(
-                                table.changedAt(),
-                                Projection.all(table, home),
-                                job.copied(),
-                                job.fresh(),
-                                reader(source, job.fresh()))));
+                Function<LaneRange, RowReader> read = reader(source, job.fresh());
+                CachedFile file = purpose == Purpose.RENDERER
+                        ? directory.write(table.changedAt(), columns, job.copied(), job.fresh(), read)
+                        : directory.writeQuickly(table.changedAt(), columns, job.copied(), job.fresh(), read);
+                return Optional.of(new Written(job, file));
             } catch (DamagedCacheException e) {
                 damaged.add(e.fileName());
                 job = job.withoutFile(e.fileName());
             } catch (MisfitException e) {
-                if (!skipMisfits) {
+                if (purpose != Purpose.RENDERER) {
                     throw e;
                 }
                 misfits.add(e);
@@ -147,6 +160,10 @@ final class Rendering {
                 .filter(range -> range.length() <= MAX_READ_AHEAD_POSITIONS)
                 .toList();
         Function<LaneRange, RowReader> read = stores.lanes(table, source).prefetch(brief, columns);
+        if (purpose != Purpose.RENDERER) {
+            // The quick writer decodes ranges in parallel by itself.
+            return read;
+        }
         Map<LaneRange, CompletableFuture<List<Row>>> ahead = new HashMap<>();
         brief.forEach(range -> ahead.put(
                 range, CompletableFuture.supplyAsync(() -> read.apply(range).toList(), stores.executor(READERS))));

@@ -11,9 +11,15 @@ import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Projection;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +39,12 @@ public final class TableCache {
     private static final Duration SCRUB_EVERY = Duration.ofSeconds(10);
     private static final Duration SHARE_COVER_FOR = Duration.ofSeconds(1);
 
+    private static final Executor UPKEEP = Executors.newCachedThreadPool(task -> {
+        Thread thread = new Thread(task, "cache-upkeep");
+        thread.setDaemon(true);
+        return thread;
+    });
+
     /**
      * What one round of rendering did.
      *
@@ -48,6 +60,8 @@ public final class TableCache {
     private final Stores stores;
     private final Map<Long, Completed> completed = new HashMap<>();
     private @Nullable KnownChunks known;
+    private CompletableFuture<Void> merging = CompletableFuture.completedFuture(null);
+    private CompletableFuture<Void> checking = CompletableFuture.completedFuture(null);
     private int nextToScrub;
     private long scrubbedAt = System.nanoTime() - SCRUB_EVERY.toNanos();
     private volatile Index lastRead = Index.NONE;
@@ -94,18 +108,11 @@ public final class TableCache {
             return shared.cover();
         }
         KnownChunks chunks = known(table);
-        chunks.refresh(false);
-        scrub(table, chunks);
-        Rendering rendering = new Rendering(stores, table, chunks, false);
-        List<SourceCover> covers =
-                rendering.run(choose(table, chunks.all()), RenderPlan::toComplete, Integer.MAX_VALUE);
-        // Without a renderer, nobody else would keep the number of files down.
-        covers = rendering.run(
-                covers,
-                cover -> RenderPlan.isFarBehind(cover) ? RenderPlan.toMerge(cover) : List.of(),
-                Integer.MAX_VALUE);
+        List<SourceCover> covers = new Rendering(stores, table, chunks, Rendering.Purpose.CALLER)
+                .run(chooseToComplete(table, chunks), RenderPlan::toComplete, Integer.MAX_VALUE);
         chunks.settle(
                 table.changedAt(), covers.stream().flatMap(SourceCover::chunks).toList(), false);
+        startUpkeep(table, chunks, covers);
         Cover cover = SourceCover.join(covers);
         completed.put(table.changedAt(), new Completed(cover, System.nanoTime()));
         return cover;
@@ -114,15 +121,86 @@ public final class TableCache {
     /** Brings the cache closer to a cut, merges small files, and publishes the result for all readers. */
     public synchronized Progress render(Table table) {
         KnownChunks chunks = known(table);
-        chunks.refresh(true);
+        chunks.expire();
+        chunks.reload();
+        chunks.dropMissingFiles();
         scrub(table, chunks);
-        Rendering rendering = new Rendering(stores, table, chunks, true);
+        Rendering rendering = new Rendering(stores, table, chunks, Rendering.Purpose.RENDERER);
         List<SourceCover> covers =
                 rendering.run(choose(table, chunks.all()), RenderPlan::toComplete, MAX_JOBS_PER_ROUND);
         covers = rendering.run(covers, RenderPlan::toMerge, Integer.MAX_VALUE);
         chunks.settle(
                 table.changedAt(), covers.stream().flatMap(SourceCover::chunks).toList(), true);
         return rendering.progress();
+    }
+
+    /** Waits for the work in the background, so that nothing is written once the stores are closed. */
+    public void awaitUpkeep() {
+        CompletableFuture<?> running;
+        synchronized (this) {
+            running = CompletableFuture.allOf(merging, checking);
+        }
+        running.join();
+    }
+
+    /** Another writer's files end at other positions than ours, so taking them in costs copies. That pays only if much is missing. */
+    private List<SourceCover> chooseToComplete(Table table, KnownChunks chunks) {
+        chunks.expire();
+        if (!chunks.all().isEmpty()) {
+            chunks.dropMissingFiles();
+            scrub(table, chunks);
+            List<SourceCover> own = choose(table, chunks.all());
+            if (own.stream()
+                            .mapToLong(cover -> LaneRanges.positions(cover.gaps()))
+                            .sum()
+                    <= RenderPlan.MAX_POSITIONS) {
+                return own;
+            }
+        }
+        chunks.reload();
+        chunks.dropMissingFiles();
+        scrub(table, chunks);
+        return choose(table, chunks.all());
+    }
+
+    /** Merges small files, and looks for missing ones, on other threads. Later covers use the results. */
+    private void startUpkeep(Table table, KnownChunks chunks, List<SourceCover> covers) {
+        CacheDirectory directory = directory(table);
+        if (merging.isDone()) {
+            KnownChunks merged = new KnownChunks(directory);
+            merging = inBackground(table, () -> {
+                List<SourceCover> after = new Rendering(stores, table, merged, Rendering.Purpose.UPKEEP)
+                        .run(covers, RenderPlan::toMerge, Integer.MAX_VALUE);
+                Set<String> replaced = fileNames(covers);
+                replaced.removeAll(fileNames(after));
+                synchronized (this) {
+                    chunks.adopt(merged, replaced);
+                }
+            });
+        }
+        if (checking.isDone() && chunks.isFileCheckDueSoon()) {
+            List<Chunk> all = chunks.all();
+            checking = inBackground(table, () -> {
+                KnownChunks.FileCheck check = KnownChunks.FileCheck.of(directory, all);
+                synchronized (this) {
+                    chunks.dropMissingFiles(check);
+                }
+            });
+        }
+    }
+
+    private static Set<String> fileNames(List<SourceCover> covers) {
+        return covers.stream()
+                .flatMap(cover -> cover.uses().stream())
+                .map(use -> use.chunk().file().name())
+                .collect(Collectors.toCollection(HashSet::new));
+    }
+
+    private static CompletableFuture<Void> inBackground(Table table, Runnable work) {
+        return CompletableFuture.runAsync(work, UPKEEP).exceptionally(failure -> {
+            LOG.log(System.Logger.Level.WARNING, "Could not tidy the cache of " + table.name(), failure);
+            return null;
+        });
     }
 
     /**

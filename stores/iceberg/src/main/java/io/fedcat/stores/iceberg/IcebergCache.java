@@ -12,9 +12,11 @@ import io.fedcat.stores.iceberg.parquet.FileField;
 import io.fedcat.stores.iceberg.parquet.IcebergTypes;
 import io.fedcat.stores.iceberg.parquet.ParquetReader;
 import io.fedcat.stores.iceberg.parquet.ParquetWriter;
+import io.fedcat.stores.iceberg.parquet.QuickWriter;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -31,6 +33,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.io.SupportsPrefixOperations;
 import org.apache.iceberg.types.Conversions;
@@ -69,6 +72,23 @@ final class IcebergCache implements CacheDirectory {
         try (RowReader rows = RowReader.concat(fresh, range -> withPlace(range.lane(), read.apply(range)))) {
             file = writer.assemble(copied, rows);
         }
+        return cached(file, columns);
+    }
+
+    @Override
+    public CachedFile writeQuickly(
+            long version,
+            Projection columns,
+            List<Selection> copied,
+            List<LaneRange> fresh,
+            Function<LaneRange, RowReader> read) {
+        return new QuickWriter(io, FileField.ofCached(columns))
+                .tryWrite(newPath(files, version, ".parquet"), copied, fresh, read)
+                .map(file -> cached(file, columns))
+                .orElseGet(() -> write(version, columns, copied, fresh, read));
+    }
+
+    private static CachedFile cached(org.apache.iceberg.DataFile file, Projection columns) {
         Map<Integer, CachedFile.FieldMetrics> metrics = new HashMap<>();
         for (FileField field : FileField.of(columns).subList(0, columns.size())) {
             Long nulls = file.nullValueCounts().get(field.id());
@@ -142,7 +162,12 @@ final class IcebergCache implements CacheDirectory {
 
     @Override
     public List<String> listIndexes() {
-        return list(indexes).keySet().stream().sorted(Comparator.reverseOrder()).toList();
+        // Every query lists hundreds of indexes, and on a disk their lengths would cost a system call each.
+        String[] local = isLocal ? new File(indexes).list() : null;
+        Stream<String> names = local == null
+                ? list(indexes).keySet().stream()
+                : Stream.of(local).filter(VERSION.asMatchPredicate());
+        return names.sorted(Comparator.reverseOrder()).toList();
     }
 
     @Override

@@ -15,6 +15,7 @@ import io.fedcat.stores.iceberg.parquet.FileField;
 import io.fedcat.stores.row.Projection;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -39,6 +40,7 @@ import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.inmemory.InMemoryOutputFile;
 import org.apache.iceberg.io.OutputFile;
 
 /**
@@ -84,16 +86,19 @@ public final class SnapshotExporter {
         List<ExportedManifest> manifests = storedManifests(table, FileField.of(columns));
         List<CachedFile> cached = stores.cache(table).complete(table).files();
         try {
+            List<InMemoryOutputFile> files = new ArrayList<>();
             if (!cached.isEmpty()) {
-                manifests.add(writeManifest(newFile(store, table, ".avro"), table, schema, cached));
+                manifests.add(writeManifest(newFile(store, table, ".avro", files), table, schema, cached));
             }
-            OutputFile list = newFile(store, table, ".list.avro");
+            OutputFile list = newFile(store, table, ".list.avro", files);
             ExportedManifest.writeList(list, table.changedAt(), manifests);
-            OutputFile file = newFile(store, table, ".metadata.json");
+            OutputFile file = newFile(store, table, ".metadata.json", files);
             TableMetadata metadata = metadata(store, table, schema, snapshot(table, list, manifests), file);
-            try (OutputStream out = file.createOrOverwrite()) {
-                out.write(TableMetadataParser.toJson(metadata).getBytes(UTF_8));
-            }
+            write(file, TableMetadataParser.toJson(metadata).getBytes(UTF_8));
+            // Nobody knows their names yet, so they may become durable in any order, and a caller waits for only one
+            // round trip.
+            files.parallelStream()
+                    .forEach(each -> write(store.io().newOutputFile(each.location()), each.toByteArray()));
             return metadata;
         } catch (IOException | RuntimeException e) {
             // Each FileIO has exceptions of its own.
@@ -127,8 +132,19 @@ public final class SnapshotExporter {
                 "expected '%s' to be an Iceberg store; found another kind".formatted(source.name()));
     }
 
-    private static OutputFile newFile(IcebergStore store, Table table, String suffix) {
-        return store.io().newOutputFile(store.newCachedFile(table.changedAt(), suffix));
+    /** Adds a file in memory to {@code files}, under the location that it will have in the store. */
+    private static OutputFile newFile(IcebergStore store, Table table, String suffix, List<InMemoryOutputFile> files) {
+        InMemoryOutputFile file = new InMemoryOutputFile(store.newCachedFile(table.changedAt(), suffix));
+        files.add(file);
+        return file;
+    }
+
+    private static void write(OutputFile file, byte[] content) {
+        try (OutputStream out = file.createOrOverwrite()) {
+            out.write(content);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static ExportedManifest writeManifest(OutputFile file, Table table, Schema schema, List<CachedFile> cached)

@@ -166,12 +166,15 @@ final class LocalLog implements LogStore {
     public void close() {}
 
     /** Returns the log's identity. */
-    private synchronized @Nullable String requireSameLog() {
+    private @Nullable String requireSameLog() {
+        // The file is read outside the lock, or the readers of all lanes would take turns.
         String found = identityFile.read();
         errors.requireIdentity(found);
-        if (!Objects.equals(found, seen)) {
-            lanes.clear();
-            seen = found;
+        synchronized (this) {
+            if (!Objects.equals(found, seen)) {
+                lanes.clear();
+                seen = found;
+            }
         }
         return found;
     }

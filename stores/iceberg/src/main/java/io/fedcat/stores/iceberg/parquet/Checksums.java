@@ -28,7 +28,7 @@ import java.util.zip.CRC32C;
 final class Checksums {
     private static final Pattern TAIL_IN_NAME = Pattern.compile("\\.crc32c-(\\d+)-(\\p{XDigit}{8})\\.parquet$");
     /** The owner of the bytes that are no one column's. */
-    private static final int EVERY_FIELD = -1;
+    static final int EVERY_FIELD = -1;
     /** The footer's length, and PAR1. */
     private static final int TRAILER_BYTES = 8;
 
@@ -59,9 +59,17 @@ final class Checksums {
             tail = tail(parts, footer);
             file.write(tail);
         }
-        String suffix = ".crc32c-%s-%08x.parquet".formatted(tail.length, of(tail, tail.length));
-        Path named = path.resolveSibling(path.getFileName().toString().replace(".parquet", suffix));
+        Path named = path.resolveSibling(path.getFileName().toString().replace(".parquet", suffixFor(tail)));
         return Files.move(path, named, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    /** What takes the place of {@code .parquet} in the name of a file with this tail. */
+    static String suffixFor(byte[] tail) {
+        return ".crc32c-%s-%08x.parquet".formatted(tail.length, of(tail, tail.length));
+    }
+
+    static Part partOf(int field, long start, byte[] bytes) {
+        return new Part(field, start, bytes.length, of(bytes, bytes.length));
     }
 
     /** Empty for a file without checksums. */
@@ -93,7 +101,7 @@ final class Checksums {
         return (int) checksum.getValue();
     }
 
-    private static byte[] tail(List<Part> parts, byte[] footer) {
+    static byte[] tail(List<Part> parts, byte[] footer) {
         ByteBuffer tail = ByteBuffer.allocate(Integer.BYTES + parts.size() * BYTES_PER_PART + footer.length);
         tail.putInt(parts.size());
         parts.forEach(part -> tail.putInt(part.field()).putInt(part.length()).putInt(part.checksum()));
@@ -125,7 +133,7 @@ final class Checksums {
         byte[] bytes = new byte[Math.toIntExact(end - start)];
         if (bytes.length > 0) {
             file.readFully(bytes);
-            parts.add(new Part(field, start, bytes.length, of(bytes, bytes.length)));
+            parts.add(partOf(field, start, bytes));
         }
     }
 }

@@ -8,6 +8,7 @@ import java.sql.Statement;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Type;
@@ -21,40 +22,67 @@ final class FileMetrics {
 
     private static final int MAX_CHARACTERS = 16;
 
-    private FileMetrics() {}
+    private final long rows;
+    private final Map<Integer, Long> values = new HashMap<>();
+    private final Map<Integer, Long> nulls = new HashMap<>();
+    private final Map<Integer, ByteBuffer> lower = new HashMap<>();
+    private final Map<Integer, ByteBuffer> upper = new HashMap<>();
+
+    private FileMetrics(long rows) {
+        this.rows = rows;
+    }
+
+    static Metrics of(List<ColumnVector> columns) {
+        FileMetrics metrics = new FileMetrics(columns.get(0).size());
+        List<FileField> fields =
+                measured(columns.stream().map(ColumnVector::field).toList());
+        columns.stream().filter(column -> fields.contains(column.field())).forEach(column -> {
+            Optional<ColumnVector.Bounds> bounds = column.bounds();
+            metrics.add(
+                    column.field(),
+                    column.nullCount(),
+                    bounds.map(ColumnVector.Bounds::least).orElse(null),
+                    bounds.map(ColumnVector.Bounds::most).orElse(null));
+        });
+        return metrics.build();
+    }
 
     static Metrics read(Connection database, String path, List<FileField> all) throws SQLException {
-        List<FileField> fields = all.stream()
-                .filter(field -> IcebergTypes.hasRange(field.type()))
-                .limit(MAX_FIELDS)
-                .toList();
+        List<FileField> fields = measured(all);
         String query = "SELECT count(*), %s FROM %s"
                 .formatted(Sql.each(fields, FileMetrics::aggregates), Sql.readParquet(List.of(path), fields));
         try (Statement sql = database.createStatement();
                 ResultSet result = sql.executeQuery(query)) {
             result.next();
             int next = 1;
-            long rows = result.getLong(next++);
-            Map<Integer, Long> values = new HashMap<>();
-            Map<Integer, Long> nulls = new HashMap<>();
-            Map<Integer, ByteBuffer> lower = new HashMap<>();
-            Map<Integer, ByteBuffer> upper = new HashMap<>();
+            FileMetrics metrics = new FileMetrics(result.getLong(next++));
             for (FileField field : fields) {
-                values.put(field.id(), rows);
-                nulls.put(field.id(), rows - result.getLong(next++));
-                Object least = result.getObject(next++);
-                Object most = result.getObject(next++);
-                put(
-                        lower,
+                metrics.add(
                         field,
-                        least instanceof String text ? UnicodeUtil.truncateStringMin(text, MAX_CHARACTERS) : least);
-                put(
-                        upper,
-                        field,
-                        most instanceof String text ? UnicodeUtil.truncateStringMax(text, MAX_CHARACTERS) : most);
+                        metrics.rows - result.getLong(next++),
+                        result.getObject(next++),
+                        result.getObject(next++));
             }
-            return new Metrics(rows, null, values, nulls, null, lower, upper);
+            return metrics.build();
         }
+    }
+
+    private static List<FileField> measured(List<FileField> all) {
+        return all.stream()
+                .filter(field -> IcebergTypes.hasRange(field.type()))
+                .limit(MAX_FIELDS)
+                .toList();
+    }
+
+    private void add(FileField field, long nullCount, @Nullable Object least, @Nullable Object most) {
+        values.put(field.id(), rows);
+        nulls.put(field.id(), nullCount);
+        put(lower, field, least instanceof String text ? UnicodeUtil.truncateStringMin(text, MAX_CHARACTERS) : least);
+        put(upper, field, most instanceof String text ? UnicodeUtil.truncateStringMax(text, MAX_CHARACTERS) : most);
+    }
+
+    private Metrics build() {
+        return new Metrics(rows, null, values, nulls, null, lower, upper);
     }
 
     private static String aggregates(FileField field) {

@@ -1,0 +1,125 @@
+package io.fedcat.stores.iceberg.parquet;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.stores.row.Values;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.util.UUID;
+import org.apache.iceberg.types.TypeUtil;
+import org.apache.iceberg.util.DateTimeUtil;
+import org.apache.iceberg.util.DecimalUtil;
+import org.apache.iceberg.util.UUIDUtil;
+import org.apache.parquet.format.ConvertedType;
+import org.apache.parquet.format.DateType;
+import org.apache.parquet.format.DecimalType;
+import org.apache.parquet.format.FieldRepetitionType;
+import org.apache.parquet.format.LogicalType;
+import org.apache.parquet.format.MicroSeconds;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.StringType;
+import org.apache.parquet.format.TimeType;
+import org.apache.parquet.format.TimeUnit;
+import org.apache.parquet.format.TimestampType;
+import org.apache.parquet.format.Type;
+import org.apache.parquet.format.UUIDType;
+
+/** Column types and values as Parquet stores them, by the mapping in Iceberg's specification. */
+final class ParquetTypes {
+    private static final int MAX_INT32_DIGITS = 9;
+    private static final int MAX_INT64_DIGITS = 18;
+    private static final int UUID_BYTES = 16;
+
+    private ParquetTypes() {}
+
+    static SchemaElement elementOf(FileField field) {
+        ColumnType type = field.type();
+        TimeUnit micros = TimeUnit.MICROS(new MicroSeconds());
+        SchemaElement element = new SchemaElement(field.name())
+                .setField_id(field.id())
+                .setRepetition_type(FieldRepetitionType.OPTIONAL);
+        return switch (type.kind()) {
+            case BOOLEAN -> element.setType(Type.BOOLEAN);
+            case INT -> element.setType(Type.INT32);
+            case LONG -> element.setType(Type.INT64);
+            case FLOAT -> element.setType(Type.FLOAT);
+            case DOUBLE -> element.setType(Type.DOUBLE);
+            case DECIMAL -> asDecimal(element, type);
+            case DATE ->
+                element.setType(Type.INT32)
+                        .setConverted_type(ConvertedType.DATE)
+                        .setLogicalType(LogicalType.DATE(new DateType()));
+            case TIME ->
+                element.setType(Type.INT64)
+                        .setConverted_type(ConvertedType.TIME_MICROS)
+                        .setLogicalType(LogicalType.TIME(new TimeType(false, micros)));
+            case TIMESTAMP, TIMESTAMPTZ ->
+                element.setType(Type.INT64)
+                        .setConverted_type(ConvertedType.TIMESTAMP_MICROS)
+                        .setLogicalType(LogicalType.TIMESTAMP(
+                                new TimestampType(type.kind() == ColumnType.Kind.TIMESTAMPTZ, micros)));
+            case STRING ->
+                element.setType(Type.BYTE_ARRAY)
+                        .setConverted_type(ConvertedType.UTF8)
+                        .setLogicalType(LogicalType.STRING(new StringType()));
+            case UUID ->
+                element.setType(Type.FIXED_LEN_BYTE_ARRAY)
+                        .setType_length(UUID_BYTES)
+                        .setLogicalType(LogicalType.UUID(new UUIDType()));
+            case BINARY -> element.setType(Type.BYTE_ARRAY);
+        };
+    }
+
+    /** The bits of a value that Parquet stores as a boolean or a number. */
+    static long toBits(Object value, ColumnType type) {
+        return switch (type.kind()) {
+            case BOOLEAN -> (Boolean) value ? 1 : 0;
+            case INT -> (Integer) value;
+            case LONG -> (Long) value;
+            case FLOAT -> Float.floatToRawIntBits((Float) value);
+            case DOUBLE -> Double.doubleToRawLongBits((Double) value);
+            case DECIMAL ->
+                ((BigDecimal) value).setScale(type.scale()).unscaledValue().longValueExact();
+            case DATE -> ((LocalDate) value).toEpochDay();
+            case TIME -> DateTimeUtil.microsFromTime((LocalTime) value);
+            case TIMESTAMP -> DateTimeUtil.microsFromTimestamp((LocalDateTime) value);
+            case TIMESTAMPTZ -> microsOf((Instant) value);
+            case STRING, UUID, BINARY -> throw new IllegalArgumentException("expected a number; found " + type);
+        };
+    }
+
+    /** The bytes of a value that Parquet stores as a byte array. */
+    static byte[] toBytes(Object value, ColumnType type) {
+        return switch (type.kind()) {
+            case STRING -> ((String) value).getBytes(UTF_8);
+            case UUID -> UUIDUtil.convert((UUID) value);
+            case DECIMAL ->
+                DecimalUtil.toReusedFixLengthBytes(
+                        type.precision(),
+                        type.scale(),
+                        (BigDecimal) value,
+                        new byte[TypeUtil.decimalRequiredBytes(type.precision())]);
+            default -> Values.bytes((ByteBuffer) value);
+        };
+    }
+
+    private static long microsOf(Instant time) {
+        return time.getEpochSecond() * 1_000_000 + time.getNano() / 1000;
+    }
+
+    private static SchemaElement asDecimal(SchemaElement element, ColumnType type) {
+        element.setConverted_type(ConvertedType.DECIMAL)
+                .setPrecision(type.precision())
+                .setScale(type.scale())
+                .setLogicalType(LogicalType.DECIMAL(new DecimalType(type.scale(), type.precision())));
+        return type.precision() <= MAX_INT64_DIGITS
+                ? element.setType(type.precision() <= MAX_INT32_DIGITS ? Type.INT32 : Type.INT64)
+                : element.setType(Type.FIXED_LEN_BYTE_ARRAY)
+                        .setType_length(TypeUtil.decimalRequiredBytes(type.precision()));
+    }
+}
