@@ -11,9 +11,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -65,6 +67,28 @@ class DamagedFilesIT {
         assertThatThrownBy(() -> CATALOG.query(query))
                 .isInstanceOf(MissingDataException.class)
                 .hasMessageContaining("damaged");
+    }
+
+    @Test
+    void damageIsFoundInEveryStretchOfALargeFile() throws IOException {
+        TestTable table = CATALOG.create("t.large", "a string", "b string", "c string");
+        Random random = new Random(1);
+        Supplier<String> noise = () -> {
+            byte[] bytes = new byte[20_000];
+            random.nextBytes(bytes);
+            return Base64.getEncoder().encodeToString(bytes);
+        };
+        table.put(TestTable.FILES, 0, 450, id -> Map.of("a", noise.get(), "b", noise.get(), "c", noise.get()));
+        Path file = table.files().get(0);
+        byte[] sound = Files.readAllBytes(file);
+
+        for (int sixth = 1; sixth < 6; sixth += 2) {
+            byte[] damaged = sound.clone();
+            damaged[sound.length / 6 * sixth] ^= 1;
+            Files.write(file, damaged);
+            assertThatThrownBy(() -> CATALOG.query("SELECT max(a), max(b), max(c) FROM t.large"))
+                    .hasMessageContaining("checksums");
+        }
     }
 
     @Test

@@ -60,7 +60,7 @@ final class Backfill {
                 .submit(Commit.of(context.name(), new DetachSource(context.table(), schemaId, LOG)))
                 .join()
                 .orThrow();
-        try (Folder folder = new Folder(context, FILES, Duration.ZERO, 1)) {
+        try (Folder folder = new Folder(context, FILES, Duration.ZERO, Folder.DEFAULT_TARGET_BYTES)) {
             folder.drain();
         }
     }

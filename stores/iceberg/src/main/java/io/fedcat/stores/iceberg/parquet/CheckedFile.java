@@ -12,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.io.IOUtil;
 import org.apache.iceberg.io.InputFile;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a Parquet file a whole part at a time, and hands out no byte of a part that fails its {@link Checksums checksum}. */
 public final class CheckedFile implements FileBytes {
+    /** A query that selects one large file waits for its check, so each stretch of this length is checked by a thread of its own. */
+    private static final long STRETCH_BYTES = 8 << 20;
+
     private final String path;
     private final long length;
     private final SeekableInputStream in;
@@ -38,15 +42,7 @@ public final class CheckedFile implements FileBytes {
     }
 
     public static CheckedFile open(InputFile input) {
-        CheckedFile file;
-        try {
-            file = new CheckedFile(input);
-        } catch (NotFoundException e) {
-            throw new MissingDataException("expected the file %s; found none".formatted(input.location()), e);
-        } catch (RuntimeException e) {
-            // Each FileIO has exceptions of its own.
-            throw new MissingDataException("could not open " + input.location(), e);
-        }
+        CheckedFile file = withoutParts(input);
         try {
             Checksums.tailOf(file.path, file.length).ifPresent(file::learnParts);
             return file;
@@ -56,13 +52,36 @@ public final class CheckedFile implements FileBytes {
         }
     }
 
+    private static CheckedFile withoutParts(InputFile input) {
+        try {
+            return new CheckedFile(input);
+        } catch (NotFoundException e) {
+            throw new MissingDataException("expected the file %s; found none".formatted(input.location()), e);
+        } catch (RuntimeException e) {
+            // Each FileIO has exceptions of its own.
+            throw new MissingDataException("could not open " + input.location(), e);
+        }
+    }
+
     /** Reads the footer and these fields, for a reader that will open the file by itself. */
     public static void check(InputFile input, List<FileField> fields) {
         Set<Integer> wanted = fields.stream().map(FileField::id).collect(toSet());
         try (CheckedFile file = open(input)) {
             // The tail comes last, and was checked on opening.
             file.parts.pollLastEntry();
-            file.parts.values().stream().filter(part -> part.mattersTo(wanted)).forEach(file::load);
+            List<List<Part>> stretches = List.copyOf(file.parts.values().stream()
+                    .filter(part -> part.mattersTo(wanted))
+                    .collect(Collectors.groupingBy(part -> part.start() / STRETCH_BYTES))
+                    .values());
+            if (stretches.size() == 1) {
+                stretches.get(0).forEach(file::load);
+                return;
+            }
+            stretches.parallelStream().forEach(stretch -> {
+                try (CheckedFile own = withoutParts(input)) {
+                    stretch.forEach(own::load);
+                }
+            });
         }
     }
 
