@@ -13,6 +13,7 @@ import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.MovePolicy;
 import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.model.table.TimeSpan;
@@ -36,12 +37,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * Many small tables on local stores, with producers that append events to each. An event's id gives its lane and position,
+ * Many small tables, with producers that append events to each. An event's id gives its lane and position,
  * and its values follow from its id, so every row can be checked.
  */
 public final class Fleet implements AutoCloseable {
@@ -51,7 +53,7 @@ public final class Fleet implements AutoCloseable {
     private static final List<String> PORTS = List.of("Rotterdam", "Singapore", "Shanghai", "Los Angeles", "Santos");
 
     private final FedcatClient client;
-    private final Stores stores = new Stores();
+    private final Stores stores;
     private final List<TableName> tables;
 
     /** How many events each lane of each table has been given. */
@@ -64,8 +66,25 @@ public final class Fleet implements AutoCloseable {
     private volatile boolean producing;
     private CompletableFuture<Void> producers = CompletableFuture.completedFuture(null);
 
-    /** @param throughRows whether rows pass through a row store on their way to the files */
+    /** On local stores in a directory. */
     public Fleet(FedcatClient client, Path dir, int count, TimeSpan leave, TimeSpan every, boolean throughRows) {
+        this(client, new Stores(), (table, kind) -> dir + "/" + table + "/" + kind, count, leave, every, throughRows);
+    }
+
+    /**
+     * @param stores closed with the fleet
+     * @param locations of each table's stores
+     * @param throughRows whether rows pass through a row store on their way to the files
+     */
+    public Fleet(
+            FedcatClient client,
+            Stores stores,
+            BiFunction<String, SourceKind, String> locations,
+            int count,
+            TimeSpan leave,
+            TimeSpan every,
+            boolean throughRows) {
+        this.stores = stores;
         this.client = client;
         this.tables = IntStream.range(0, count)
                 .mapToObj(i -> new TableName("fleet", "t" + i))
@@ -81,13 +100,13 @@ public final class Fleet implements AutoCloseable {
                 column("port", "string"),
                 column("weight_kg", "double"));
         for (TableName table : tables) {
-            Path home = dir.resolve(table.name());
             List<SourceSpec> sources = new ArrayList<>(List.of(
-                    SourceSpec.log("log", home + "/log", LANES)
+                    SourceSpec.log("log", locations.apply(table.name(), SourceKind.LOG), LANES)
                             .moving(new MovePolicy(throughRows ? "rows" : "files", leave, every)),
-                    SourceSpec.files("files", home + "/files")));
+                    SourceSpec.files("files", locations.apply(table.name(), SourceKind.FILES))));
             if (throughRows) {
-                sources.add(SourceSpec.rows("rows", home + "/rows", 2).moving(new MovePolicy("files", leave, every)));
+                sources.add(SourceSpec.rows("rows", locations.apply(table.name(), SourceKind.ROWS), 2)
+                        .moving(new MovePolicy("files", leave, every)));
             }
             client.submit(Commit.of("fleet", new CreateTable(table, columns, sources)))
                     .join()
