@@ -17,10 +17,10 @@ import io.fedcat.workers.turn.Patience;
 import io.fedcat.workers.turn.TableClient;
 import io.fedcat.workers.turn.Turn;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Hands rows off along a route. No mover owns lanes: in each round it claims one block that is due and that nobody is
@@ -38,6 +38,7 @@ public final class Mover extends Worker {
 
     private final TableClient catalog;
     private final Route route;
+    private final InstantSource clock;
     private final Schedule schedule;
     private Optional<String> stopped = Optional.empty();
     private long nextCheckNanos = System.nanoTime();
@@ -48,20 +49,23 @@ public final class Mover extends Worker {
 
     /** @param clock tells the rows' ages. It decides only when they move, so a wrong one can lose or double none. */
     public Mover(WorkerContext context, Route route, InstantSource clock) {
-        this(context, route, clock, route.every());
+        this(context, route, clock, false);
     }
 
-    private Mover(WorkerContext context, Route route, InstantSource clock, Duration firstInterval) {
+    private Mover(WorkerContext context, Route route, InstantSource clock, boolean paced) {
         super(context, pauseFor(route));
         this.catalog = new TableClient(context);
         this.route = route;
-        this.schedule = new Schedule(route, context.stores(), clock, firstInterval);
+        this.clock = clock;
+        this.schedule = new Schedule(route, context.stores(), clock, paced);
     }
 
-    /** A mover whose first interval has a random length. Tables that begin together then do not fall due together ever after. */
-    public static Mover staggered(WorkerContext context, Route route) {
-        long firstMs = ThreadLocalRandom.current().nextLong(route.every().toMillis() + 1);
-        return new Mover(context, route, InstantSource.system(), Duration.ofMillis(firstMs));
+    /**
+     * A mover for a process that runs thousands. Its first interval has a random length, so that tables which begin together do
+     * not fall due together ever after. Once it has cleared a block, it does not ask the store about that block for an interval.
+     */
+    public static Mover paced(WorkerContext context, Route route) {
+        return new Mover(context, route, InstantSource.system(), true);
     }
 
     @Override
@@ -136,11 +140,15 @@ public final class Mover extends Worker {
         if (!schedule.isDue(table, turn.lanes())) {
             return Optional.empty();
         }
-        schedule.noteHandOff(turn.lanes());
-        if (leavesRowStore(table)) {
-            return sealAndHandOff(turn, schedule.ranges(table, turn.lanes(), MAX_SEALED), target);
+        Instant began = clock.instant();
+        long limit = leavesRowStore(table) ? MAX_SEALED : target.mostPositions();
+        List<LaneRange> ranges = schedule.ranges(table, turn.lanes(), limit);
+        Optional<Problem> refusal =
+                leavesRowStore(table) ? sealAndHandOff(turn, ranges, target) : handOff(turn, table, ranges, target);
+        if (refusal.isEmpty() && ranges.stream().mapToLong(LaneRange::length).sum() < limit) {
+            schedule.noteCleared(turn.lanes(), began);
         }
-        return handOff(turn, table, schedule.ranges(table, turn.lanes(), target.mostPositions()), target);
+        return refusal;
     }
 
     private boolean leavesRowStore(Table table) {

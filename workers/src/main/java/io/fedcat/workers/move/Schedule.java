@@ -14,11 +14,10 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 
 /**
@@ -35,13 +34,21 @@ final class Schedule {
     private final Map<Integer, Stop> stops = new HashMap<>();
     private final Map<Integer, String> reasons = new HashMap<>();
 
-    /** Replaces the route's interval for each block that is not in {@link #handedOff}. */
+    /** See {@link Mover#paced}. */
+    private final boolean paced;
+
+    /** Takes the place of the route's interval until a block has been cleared once. */
     private final Duration firstInterval;
 
-    private final Set<LaneSet> handedOff = new HashSet<>();
+    /** When a paced mover began the last hand-off that took all of a block's old rows. */
+    private final Map<LaneSet, Instant> clearedAt = new HashMap<>();
 
-    Schedule(Route route, Stores stores, InstantSource clock, Duration firstInterval) {
-        this.firstInterval = firstInterval;
+    Schedule(Route route, Stores stores, InstantSource clock, boolean paced) {
+        this.paced = paced;
+        this.firstInterval = paced
+                ? Duration.ofMillis(
+                        ThreadLocalRandom.current().nextLong(route.every().toMillis() + 1))
+                : route.every();
         this.clock = clock;
         this.route = route;
         this.stores = stores;
@@ -61,8 +68,12 @@ final class Schedule {
     }
 
     boolean isDue(Table table, LaneSet block) {
-        Duration interval = handedOff.contains(block) ? route.every() : firstInterval;
-        return before(table, block, clock.instant().minus(route.leave()).minus(interval))
+        Instant now = clock.instant();
+        Instant cleared = clearedAt.get(block);
+        if (cleared != null && Duration.between(cleared, now).abs().compareTo(route.every()) < 0) {
+            return false;
+        }
+        return before(table, block, now.minus(route.leave()).minus(cleared == null ? firstInterval : route.every()))
                 .findAny()
                 .isPresent();
     }
@@ -82,8 +93,11 @@ final class Schedule {
                 .toList();
     }
 
-    void noteHandOff(LaneSet block) {
-        handedOff.add(block);
+    /** Notes that all of a block's rows that were old enough at this time have moved. */
+    void noteCleared(LaneSet block, Instant time) {
+        if (paced) {
+            clearedAt.put(block, time);
+        }
     }
 
     void stop(Table table, MisfitException misfit) {

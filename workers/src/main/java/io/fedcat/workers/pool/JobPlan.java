@@ -111,7 +111,7 @@ record JobPlan(String role, JobKind kind, List<?> settings, Function<WorkerConte
                         "mover of '" + source.name() + "'" + (number == 1 ? "" : " #" + number),
                         JobKind.MOVE,
                         List.of(route, locations),
-                        context -> Mover.staggered(context, route)))
+                        context -> Mover.paced(context, route)))
                 .toList();
     }
 }

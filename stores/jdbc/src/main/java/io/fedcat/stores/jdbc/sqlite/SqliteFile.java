@@ -23,6 +23,9 @@ final class SqliteFile implements AutoCloseable {
     private static final int BYTES_PER_FURTHER_MS = 20_000;
     private static final int CHECKPOINT_PATIENCE_MS = 100;
 
+    /** A process may have thousands of lanes open, and the system caches their files anyway. So a writer keeps no pages at all. */
+    private static final int READER_CACHE_KIB = 128;
+
     private final Path path;
     private final SQLiteConnection reader;
     private @Nullable SQLiteConnection writer;
@@ -31,6 +34,7 @@ final class SqliteFile implements AutoCloseable {
         this.path = path;
         SQLiteConfig config = new SQLiteConfig();
         config.setReadOnly(true);
+        config.setCacheSize(-READER_CACHE_KIB);
         this.reader = connect(path, config);
     }
 
@@ -78,6 +82,7 @@ final class SqliteFile implements AutoCloseable {
             update.apply(locked);
             return true;
         });
+        run(connection, "PRAGMA shrink_memory");
     }
 
     /** Empties the write-ahead log, unless someone is using it. Only then do the files shrink. */
