@@ -61,6 +61,20 @@ Among some 60 further hostile queries, `SELECT 1+1+...` with 900 terms ended the
 on the calling thread, to which Java gives 1 MiB of stack. The threads that call it now have 256 MiB. Eight kinds of nesting, 200,000 deep, then failed cleanly. One
 of them first exhausted a heap of 512 MB with 2.4 MB of text, so a query's length is limited. DuckDB's internal errors came with native addresses, which are now cut off.
 
+## Start-up
+
+We expected a server to remove most of the 2 s of `fedcat sql`. It removed a tenth, because the client loads gRPC and Arrow in the place of DuckDB. So the launcher now records
+those classes when it builds. These are five alternating runs of a query of three rows, at e253446, on a machine with a load of about 40. Only the proportions mean much.
+
+| `fedcat sql` | Seconds |
+|---|---|
+| In its own process | 2.5 to 2.9 |
+| Through the server | 2.2 to 2.5 |
+| Through the server, with recorded classes | 1.3 to 1.5 |
+
+A release and the image have no such record. For a JDBC client that stays connected, a profile showed most of the time in starting DuckDB: describing the query used up the one
+database that is started ahead of time. With two of them, the medians of 50 queries fell from 99 and 89 ms to 68 and 82 ms.
+
 ## What remains
 
 - DuckDB cannot be interrupted while it plans or within one call of a function, and does not count the memory of single values. A caller can hold its half of the

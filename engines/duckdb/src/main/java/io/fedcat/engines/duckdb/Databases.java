@@ -1,12 +1,12 @@
 package io.fedcat.engines.duckdb;
 
+import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicReference;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Starts the next query's DuckDB ahead of time, and shuts down the last one's afterwards, on a background thread. Together those
@@ -16,9 +16,12 @@ final class Databases {
     /** If more than this many tasks wait, callers do their own. */
     private static final int MAX_WAITING = 4;
 
+    /** A JDBC client has its query described and then runs it at once, which takes two databases. */
+    private static final int MAX_SPARES = 2;
+
     private static final ThreadPoolExecutor BACKGROUND = background();
     private static final AtomicBoolean HAS_OPENED = new AtomicBoolean();
-    private static final AtomicReference<@Nullable Spare> SPARE = new AtomicReference<>();
+    private static final Queue<Spare> SPARES = new ConcurrentLinkedQueue<>();
 
     private record Spare(SqlOptions options, Database database) {}
 
@@ -26,7 +29,7 @@ final class Databases {
 
     /** A database that no query has used. A process that runs only one query gets no spare. */
     static Database open(SqlOptions options) {
-        Spare spare = SPARE.getAndSet(null);
+        Spare spare = SPARES.poll();
         if (spare != null && !spare.options().equals(options)) {
             spare.database().close();
             spare = null;
@@ -56,8 +59,8 @@ final class Databases {
     }
 
     private static void startSpare(SqlOptions options) {
-        if (SPARE.get() == null) {
-            SPARE.set(new Spare(options, Database.start(options)));
+        if (SPARES.size() < MAX_SPARES) {
+            SPARES.add(new Spare(options, Database.start(options)));
         }
     }
 
