@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  * handled in the order of their requests. Overlapping requests may be served out of order by different nodes, so a reply
  * that is older than a delivered cut is dropped. Its cuts, and all later cuts, are then asked for again.
  *
- * <p>When the nodes say that an overload has lasted, it rests: for a second or two, cuts fail without being sent.
+ * <p>When the nodes say that an overload has lasted, it rests: for a second or two, cuts fail without being sent. After
+ * that, the {@link CutThrottle} sheds as many cuts as the nodes cannot serve.
  */
 final class CutReader {
     private static final long LATE_MS = 100;
@@ -63,6 +64,7 @@ final class CutReader {
 
     private final HeldTables held;
     private final RequestPacer pacer = new RequestPacer();
+    private final CutThrottle throttle = new CutThrottle(System.nanoTime());
     private final Deque<Ask> waiting = new ArrayDeque<>(2);
     private final Deque<Request> inFlight = new ArrayDeque<>(2);
     private boolean pacing;
@@ -88,12 +90,19 @@ final class CutReader {
         loop.execute(ask.cut, () -> {
             if (ask.askedAtNanos - restEndsAtNanos < 0) {
                 ask.cut.completeExceptionally(resting());
+            } else if (isThrottled(ask.askedAtNanos)) {
+                ask.cut.completeExceptionally(overloaded(CutThrottle.WINDOW_MS));
             } else {
                 waiting.add(ask);
                 sendNext();
             }
         });
         return ask.cut;
+    }
+
+    private boolean isThrottled(long nowNanos) {
+        return !inFlight.isEmpty()
+                && throttle.sheds(pacer.queuedPartOf(nowNanos - inFlight.getFirst().sentAtNanos), nowNanos);
     }
 
     /** Makes the next request fetch the table whole. */
@@ -157,7 +166,9 @@ final class CutReader {
             if (failure != null) {
                 pacer.failed(System.nanoTime() - nowNanos);
             } else if (answer.status() == 200) {
-                pacer.served(System.nanoTime() - nowNanos);
+                long servedAtNanos = System.nanoTime();
+                pacer.served(servedAtNanos - nowNanos);
+                throttle.served(pacer.queuedPartOf(servedAtNanos - nowNanos), servedAtNanos);
             }
             handleReplies();
         });
@@ -281,6 +292,7 @@ final class CutReader {
         servedSinceRest = false;
         restEndsAtNanos = System.nanoTime()
                 + MILLISECONDS.toNanos(ThreadLocalRandom.current().nextLong(leastMs, 2 * leastMs));
+        throttle.start(restEndsAtNanos);
         CatalogException refusal = resting();
         batch.forEach(ask -> ask.cut.completeExceptionally(refusal));
         while (!waiting.isEmpty()) {
@@ -289,9 +301,12 @@ final class CutReader {
     }
 
     private CatalogException resting() {
-        long leftMs = Math.max(0, NANOSECONDS.toMillis(restEndsAtNanos - System.nanoTime())) + 1;
+        return overloaded(Math.max(0, NANOSECONDS.toMillis(restEndsAtNanos - System.nanoTime())) + 1);
+    }
+
+    private static CatalogException overloaded(long retryAfterMs) {
         return new CatalogException(
-                new Problem(ErrorCode.OVERLOADED, "the catalog is offered more than it can serve", leftMs));
+                new Problem(ErrorCode.OVERLOADED, "the catalog is offered more than it can serve", retryAfterMs));
     }
 
     /** The request ran out of its first cut's time. Cuts with time left keep their place in the line. */

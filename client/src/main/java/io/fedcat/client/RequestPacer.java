@@ -33,6 +33,11 @@ final class RequestPacer {
                 : Math.max(0, usualNanos / MAX_IN_FLIGHT - newestAgeNanos);
     }
 
+    /** How much of a wait for a reply is not explained by distance. */
+    long queuedPartOf(long waitNanos) {
+        return waitNanos - quickestNanos;
+    }
+
     /** Records a request that timed out or was shed. Requests stop overlapping until replies have been prompt again. */
     void failed(long nanos) {
         usualNanos = Math.max(usualNanos, Math.max(nanos, 2 * SLOW_FACTOR * quickestNanos));

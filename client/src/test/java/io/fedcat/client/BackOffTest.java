@@ -1,5 +1,6 @@
 package io.fedcat.client;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -14,11 +15,15 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
 class BackOffTest {
+    private static final TableName TABLE = TableName.parse("any.table");
+
     private final List<Long> triesAtMs = new CopyOnWriteArrayList<>();
 
     @Test
@@ -73,8 +78,42 @@ class BackOffTest {
         assertThat(end.code()).isEqualTo(ErrorCode.UNAVAILABLE);
     }
 
-    /** @param answer what the only node says, given how often it has been tried */
+    @Test
+    void afterALastingOverloadACutIsShedAtOnceIfTheRequestBeforeItIsLate() throws IOException {
+        CompletableFuture<Problem> heldAnswer = new CompletableFuture<>();
+        Problem end = endOf(
+                Duration.ofSeconds(5),
+                tries -> tries == 1
+                        ? new Problem(ErrorCode.OVERLOADED, "no room", Problem.LASTING_MS)
+                        : heldAnswer.join(),
+                client -> {
+                    try {
+                        while (triesAtMs.size() < 2) {
+                            askAndPause(client, 20);
+                        }
+                        askAndPause(client, 2 * CutThrottle.WINDOW_MS);
+                        return catchThrowable(client.cut(TABLE)::join);
+                    } finally {
+                        heldAnswer.complete(new Problem(ErrorCode.UNAVAILABLE, "too late"));
+                    }
+                });
+
+        assertThat(end.code()).isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(end.retryAfterMs()).isEqualTo(CutThrottle.WINDOW_MS);
+    }
+
+    private static void askAndPause(FedcatClient client, long ms) {
+        var unused = client.cut(TABLE);
+        new CompletableFuture<>().completeOnTimeout(null, ms, MILLISECONDS).join();
+    }
+
     private Problem endOfCut(Duration timeout, IntFunction<Problem> answer) throws IOException {
+        return endOf(timeout, answer, client -> catchThrowable(client.cut(TABLE)::join));
+    }
+
+    /** @param answer what the only node says, given how often it has been tried */
+    private Problem endOf(Duration timeout, IntFunction<Problem> answer, Function<FedcatClient, Throwable> use)
+            throws IOException {
         HttpServer door = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         door.createContext("/", exchange -> {
             triesAtMs.add(NANOSECONDS.toMillis(System.nanoTime()));
@@ -90,7 +129,7 @@ class BackOffTest {
                         "http://127.0.0.1:" + door.getAddress().getPort())
                 .withTimeout(timeout);
         try (FedcatClient client = FedcatClient.connect(options)) {
-            return Problem.of(catchThrowable(client.cut(TableName.parse("any.table"))::join));
+            return Problem.of(use.apply(client));
         } finally {
             door.stop(0);
         }

@@ -32,8 +32,8 @@ public final class ReadQueue {
     private static final long FORGET_LINES_MS = 60_000;
     private static final long SWEEP_MS = 50;
     private static final long SLICE_NANOS = MILLISECONDS.toNanos(5);
-    private static final long MAX_WAIT_IN_BURST_NANOS = MILLISECONDS.toNanos(500);
-    private static final long MAX_WAIT_WHEN_LASTING_NANOS = MILLISECONDS.toNanos(150);
+    /** It stays this long in a lasting overload too, because clients throttle themselves by their waits in the queue. */
+    private static final long MAX_WAIT_NANOS = MILLISECONDS.toNanos(500);
 
     /** A slice counts for no longer, so that a pause of this process is not taken for overload. */
     private static final long LONGEST_SLICE_NANOS = MILLISECONDS.toNanos(50);
@@ -46,8 +46,7 @@ public final class ReadQueue {
 
     private final FairReadQueue waiting;
     private final AtomicBoolean needsWaking = new AtomicBoolean();
-    private final QueueLimit limit =
-            new QueueLimit(MAX_WAIT_IN_BURST_NANOS, MAX_WAIT_WHEN_LASTING_NANOS, System.nanoTime());
+    private final QueueLimit limit = new QueueLimit(MAX_WAIT_NANOS, MAX_WAIT_NANOS, System.nanoTime());
 
     /** Whether the last turn ran out of time. Another is then scheduled. */
     private boolean behind;
