@@ -1,6 +1,7 @@
 package io.fedcat.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.fedcat.cli.support.ExitCode;
 import io.fedcat.model.change.AttachSource;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
@@ -56,6 +58,15 @@ class AttachedTableIT extends OnOneNode {
     void dropTheTable() {
         owner.close();
         run("table drop", CALLS).text();
+    }
+
+    @Test
+    void aPoolCountsTheAttachedRows() throws IOException {
+        try (FedcatProcess unused = new FedcatProcess(cluster, "workers " + CALLS)) {
+            await().atMost(Duration.ofMinutes(2))
+                    .untilAsserted(
+                            () -> assertThat(run("table health port").text()).contains("healthy history 2 "));
+        }
     }
 
     @Test

@@ -234,9 +234,7 @@ public final class TableCommand extends CatalogCommand {
         edit(
                 name,
                 table -> new SetMovePolicy(name, table.schema().id(), source, move),
-                move == null
-                        ? "The rows of " + source + " stay, as set"
-                        : "The rows of " + source + " move " + move + ", as set");
+                (move == null ? "Removed" : "Set") + " the move policy of '" + source + "'");
     }
 
     @Command(name = "add-lanes", description = "Add empty lanes to a log or a row store.")
