@@ -2,8 +2,8 @@
 
 > **Question.** How can a query pay only for what it selects, when a cut says nothing about what the log and the row store hold?
 > **Choice.** A renderer keeps their rows as Parquet beside the file store, with an index beside the files. Each reader decides, against its own cut, which cached positions it may use.
-> **Deciding fact.** Kafka cannot filter or project, so with statistics alone every `count(*)` and group-by still decodes the whole log: 48 million records a query at the target rate. With the cache a record is decoded once.
-> **Status.** In use by `fedcat sql`, Spark and Trino. The work was counted. Nothing was timed, and the simpler design was not built.
+> **Deciding number.** A group-by over 36 million rows took 0.3 to 0.4 s through the cache, and 8.4 s with statistics and pushed filters. Kafka cannot filter or project, and PostgreSQL's index won too little to keep.
+> **Status.** In use by `fedcat sql`, Spark and Trino, for both stores. Both designs were built and timed. The simpler one is commit 81f04e4. [query-overheads.md](query-overheads.md) says what else a query paid for.
 
 ## The problem
 
@@ -12,17 +12,33 @@ both stores in full. At 400,000 events a second, two minutes of log are 48 milli
 
 ## The two designs
 
-The simpler design keeps bounds for ranges of the log, and pushes filters into the row store's SQL. **It was only reasoned about.** The table gives the rows that a store decodes or
-scans for one query, on the review's table. The cache's column is what `CacheIT` shows on small tables: with every row cached, a query is answered after the log's directory was deleted.
+The simpler design keeps bounds for ranges of the log and the row store, reads from the stores what those do not rule out, and finds a key through the row store's index. It also needs a worker that decodes each record
+once, to make the bounds, so the trial borrowed them from the cache's index and left the files unread. It pushes only keys into SQL. Bounds already rule out the old day, and times are stored as text. It does not
+answer `count(*)` from statistics, as a fuller version could.
 
-| Query | Before | Statistics and pushed filters | The cache |
-|---|---|---|---|
-| One old day | 6 million | None in the log. 3 million scanned in PostgreSQL, unless it has bounds or an index too | The rows since the last round |
-| `count(*)`, a group-by | 6 million | 6 million. A count alone could come from statistics | The same |
-| One key | 6 million | Up to 3 million in the log, and **one index lookup** in the row store | The same, and the key column of the files that bounds do not rule out |
+These are medians in milliseconds from `fedcat bench-queries scans`, one run each, on VMs of 8 cores. The same rows all in files are in brackets. The VMs' speed varied, so the runs shown are those whose brackets are closest.
+They were taken just before 81f04e4, with the same code for reading.
 
-The simpler design also needs a worker that decodes each record once, to make the bounds. It would win in one cell: a key in a large row store. `RowStore.find` exists, but it takes a
-row that another program removed for one that never existed, and a scan does not. That lookup remains to be built and timed.
+| Query | Statistics and pushed keys | The cache | The cache, with keys pushed into PostgreSQL |
+|---|--:|--:|--:|
+| One old day | 91 (35) | 89 (42) | 99 (44) |
+| `count(*)` | 5,691 (32) | 110 (39) | 107 (41) |
+| The last five minutes | 3,317 (57) | 117 (57) | 130 (58) |
+| A group-by | 8,370 (279) | 364 (269) | 430 (345) |
+| A key in history | 98 (48) | 119 (36) | 87 (37) |
+| A key in the row store | 59 (41) | 77 (39) | 63 (39) |
+| A key in the log | 2,358 (36) | 98 (39) | 75 (42) |
+
+```sh
+git checkout 81f04e4
+FEDCAT_JAVA_OPTS=-Dfedcat.pushdown=all bin/fedcat bench-queries scans --repeats-without-cache 0 --repeats 8    # or =keys
+```
+
+**For the log, the cache wins** by 23 to 52 times wherever a query selects any of it. The designs tie where bounds rule it out.
+
+**For the row store, the cache wins scans, and the index wins keys** by 14 to 32 ms here, and by less in another pair of runs. We still did not keep the index. A lookup takes a row that another program removed for a row that never existed,
+where a scan notices the missing position and fails. A key would then have one answer with the cache and another without it, and the cache alone meets the 100 ms. Keys in random order would favour the index more, but
+then the history's key column must be read in full anyway. They were not timed.
 
 ## Choices within the cache
 
@@ -30,7 +46,7 @@ row that another program removed for one that never existed, and a scan does not
 Since readers check every entry against their cut, writers need no claim, and the newest index may come from anyone.
 
 **Corrections.** A row-store lane's revision rises with every publish, so an earlier trial rendered whole lanes again and again. The store already indexes superseded versions, so
-one query gives the positions that differ between two revisions, in either direction. After one correction among 1,000 rows, one row is decoded (`CacheIT`). A salvage can give up a row that has no version
+one query gives the positions that differ between two revisions, in either direction. After one correction in a lane of 140,000 rows, one row is decoded and one file is copied, however long the lane is (`CacheIT`). A salvage can give up a row that has no version
 left to supersede, so it marks its revision, and the store then declines to answer.
 
 **Whole files, not position deletes.** A hand-off or a correction leaves a file partly valid. Engines read the valid part by lane and position, and the renderer copies it to a new file inside DuckDB. Position
