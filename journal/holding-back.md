@@ -1,5 +1,7 @@
 # Holding entries back
 
+**Status.** Removed, because [it no longer gained anything](earning-their-place.md). A node still serves exactly the entry that its round confirmed.
+
 All figures are measured. Most come from runs that switched between the variants twice a second, for the reason given in
 [thread-placement.md](thread-placement.md). "Quiet" is a machine of 32 cores that ran nothing else.
 

@@ -17,7 +17,7 @@ yet, so each huge page is found and zeroed while the node stands still.
 |---|---|
 | Touch the whole heap at the start | A node would begin with 2 GiB resident on this machine, where the target is 1 GiB |
 | Allocate a huge array now and then, so that its regions are touched and freed | Not built. It needs a collection to free them, and counts as use meanwhile |
-| **Ask the kernel for the pages just above the old generation** (`OldPages`) | Kept. It costs 16 MiB and a thirty-second of the old generation. It relies on G1 filling the lowest regions first, but only for speed |
+| **Ask the kernel for the pages just above the old generation** (`OldPages`) | Kept then, and [removed later](earning-their-place.md). It costs 16 MiB and a thirty-second of the old generation. It relies on G1 filling the lowest regions first, but only for speed |
 
 The other cliff was the fixed floor of 48 MiB under the young generation. A floor in proportion to the heap would not follow the load. But G1 has
 one that does: it keeps room for what the program allocates between two pauses, and that interval defaults to a millisecond more than the
