@@ -19,6 +19,7 @@ import io.fedcat.model.access.Privilege;
 import io.fedcat.model.change.ColumnSpec;
 import io.fedcat.model.change.CreateTable;
 import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.request.Commit;
@@ -30,16 +31,21 @@ import io.fedcat.model.table.TableName;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A principal that may only read attacks a node with a small heap. An honest client that never retries must still be served. */
 class HostileReaderIT {
@@ -192,6 +198,37 @@ class HostileReaderIT {
         // The time for a handshake, which is ten seconds, must not be what closes it.
         oldest.setSoTimeout(5000);
         assertThatCode(oldest.getInputStream()::readAllBytes).doesNotThrowAnyException();
+        assertAnaIsServed();
+    }
+
+    /** A query that has waited in the queue is in the old generation. It must not drag its large reply there too. */
+    @Test
+    void repliesToQueuedQueriesDieYoung(@TempDir Path directory) throws Exception {
+        Path gcLog = directory.resolve("gc.log");
+        start(builder -> builder.heap("128m").jvmFlags("-XX:+UseSerialGC", "-Xlog:gc:file=" + gcLog));
+        Events events = new Events(secured.operator(), Events.NAME, 0);
+        long token = events.claim(Events.LOG, ClaimKind.WRITE, 0);
+        for (int i = 0; i < 1000; i++) {
+            events.save(events.publish(token, 0, i, i + 1));
+        }
+        Http http = new Http(node);
+        Call history = Call.get("/v1/tables/%s/history?limit=1000".formatted(Events.NAME))
+                .showing(mallory);
+        Semaphore connections = new Semaphore(200);
+        AtomicInteger served = new AtomicInteger();
+        int logBefore = Files.readString(gcLog).length();
+
+        for (int i = 0; i < 2500; i++) {
+            connections.acquire();
+            var unused = http.send(history).whenComplete((answer, failure) -> {
+                served.addAndGet(failure == null && answer.status() == 200 ? 1 : 0);
+                connections.release();
+            });
+        }
+        connections.acquire(200);
+
+        assertThat(served).hasValueGreaterThan(2000);
+        assertThat(Files.readString(gcLog).substring(logBefore)).doesNotContain("Pause Full (Allocation Failure)");
         assertAnaIsServed();
     }
 

@@ -79,7 +79,7 @@ final class JsonCuts {
         }
         long tableBytes = memoryOf(cut);
         if (tableBytes > MAX_TABLE_BYTES_CACHED) {
-            reads.encodeOffLoop(exchange, () -> shape.of(cut)).onSuccess(body -> reply(exchange, 200, tag, body));
+            reads.encodeOffLoop(exchange, () -> shape.of(cut), body -> reply(exchange, 200, tag, body));
         } else {
             sendFromCache(exchange, cut, shape, tag, tableBytes);
         }
@@ -106,13 +106,14 @@ final class JsonCuts {
             return;
         }
         ReplyMemory.Reservation memory = exchange.replyMemory();
-        reads.offLoop(exchange, () -> {
+        reads.offLoop(
+                exchange,
+                () -> {
                     Buffer body = assemble(cut, tables, shape, gzip);
                     memory.growTo(body.length());
                     return body;
-                })
-                .onSuccess(send::accept)
-                .onFailure(exchange::fail);
+                },
+                send);
     }
 
     private static boolean claimCompressed(List<TableJson> tables) {

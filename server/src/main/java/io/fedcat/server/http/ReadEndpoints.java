@@ -26,6 +26,7 @@ import io.vertx.core.buffer.Buffer;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -146,31 +147,41 @@ final class ReadEndpoints {
     /** Likewise, for a request that has passed the barrier already. */
     void answerFromLatest(HttpExchange exchange, Query query) {
         ReplyMemory.Reservation memory = exchange.replyMemory();
-        offLoop(exchange, () -> JsonReply.collect(runner.run(query, exchange.rights()), memory))
-                .onFailure(exchange::fail)
-                .onSuccess(body -> exchange.send(200, HttpExchange.JSON, body));
+        offLoop(
+                exchange,
+                () -> JsonReply.collect(runner.run(query, exchange.rights()), memory),
+                body -> exchange.send(200, HttpExchange.JSON, body));
     }
 
     /** Runs the query and encodes its result on another thread, so that a long walk or a large reply delays no cut. */
     private void answerOffLoop(HttpExchange exchange, Supplier<Object> query) {
-        encodeOffLoop(exchange, query).onSuccess(body -> exchange.send(200, HttpExchange.JSON, body));
+        encodeOffLoop(exchange, query, body -> exchange.send(200, HttpExchange.JSON, body));
     }
 
     /** Likewise, but only a failure is answered here. The caller sends the body. */
-    Future<Buffer> encodeOffLoop(HttpExchange exchange, Supplier<Object> query) {
+    void encodeOffLoop(HttpExchange exchange, Supplier<Object> query, Consumer<Buffer> send) {
         ReplyMemory.Reservation memory = exchange.replyMemory();
-        return offLoop(exchange, () -> JsonReply.encode(query.get(), memory)).onFailure(exchange::fail);
+        offLoop(exchange, () -> JsonReply.encode(query.get(), memory), send);
     }
 
-    /** Does the work on another thread, and completes on the event loop. */
-    <T> Future<T> offLoop(HttpExchange exchange, Supplier<T> work) {
+    /**
+     * Does the work on another thread, and passes its result on, on the event loop. A failure is answered here.
+     *
+     * <p>No future holds the result. A future that has waited in the queue is in the old generation, so it would keep a large
+     * reply alive until the next full marking, and a flood of queries would fill the heap.
+     */
+    <T> void offLoop(HttpExchange exchange, Supplier<T> work, Consumer<T> then) {
         // Otherwise a client could fill the node's memory with queued work, by hanging up after each request.
         ChannelFuture closed = exchange.channel().closeFuture();
         String principal = exchange.principal();
-        CompletableFuture<T> result = queries.submit(principal, work);
-        ChannelFutureListener withdraw = unused -> queries.withdraw(principal, result);
+        AtomicReference<T> result = new AtomicReference<>();
+        CompletableFuture<Boolean> done = queries.submit(principal, () -> result.compareAndSet(null, work.get()));
+        ChannelFutureListener withdraw = unused -> queries.withdraw(principal, done);
         closed.addListener(withdraw);
-        return Future.fromCompletionStage(result, loop).andThen(unused -> closed.removeListener(withdraw));
+        Future.fromCompletionStage(done, loop)
+                .andThen(unused -> closed.removeListener(withdraw))
+                .onSuccess(unused -> then.accept(result.getAndSet(null)))
+                .onFailure(exchange::fail);
     }
 
     void troubledTables(HttpExchange exchange) {
@@ -267,36 +278,33 @@ final class ReadEndpoints {
                 return;
             }
             confirmed.requireNotLost(after);
+            Consumer<History> answerOrWait = changes -> {
+                long leftMs = NANOSECONDS.toMillis(deadlineNanos - System.nanoTime());
+                if (changes.entries().size() > 1) {
+                    answerOffLoop(exchange, () -> changes);
+                } else if (!changes.entries().isEmpty() || leftMs <= 0 || exchange.isAbandoned()) {
+                    exchange.json(changes);
+                } else {
+                    nextChange(table, seen, Math.min(leftMs, RECHECK_MS))
+                            .onComplete(unused -> exchange.handleWith(same -> {
+                                drain.refuse();
+                                awaitChanges(same, table, changes.through(), limit, deadlineNanos);
+                            }));
+                }
+            };
             // Only history can say whether a name without a table has had one since.
-            (seen == null
-                            ? changesOffLoop(exchange, query)
-                            : Future.succeededFuture(new History(confirmed.version(), List.of())))
-                    .onFailure(exchange::fail)
-                    .onSuccess(changes -> {
-                        long leftMs = NANOSECONDS.toMillis(deadlineNanos - System.nanoTime());
-                        if (changes.entries().size() > 1) {
-                            answerOffLoop(exchange, () -> changes);
-                        } else if (!changes.entries().isEmpty() || leftMs <= 0 || exchange.isAbandoned()) {
-                            exchange.json(changes);
-                        } else {
-                            nextChange(table, seen, Math.min(leftMs, RECHECK_MS))
-                                    .onComplete(unused -> exchange.handleWith(same -> {
-                                        drain.refuse();
-                                        awaitChanges(same, table, changes.through(), limit, deadlineNanos);
-                                    }));
-                        }
-                    });
+            if (seen == null) {
+                ReplyMemory.Reservation memory = exchange.replyMemory();
+                offLoop(exchange, () -> readChanges(exchange, query, memory), answerOrWait);
+            } else {
+                answerOrWait.accept(new History(confirmed.version(), List.of()));
+            }
         });
     }
 
-    private Future<History> changesOffLoop(HttpExchange exchange, Query query) {
-        ReplyMemory.Reservation memory = exchange.replyMemory();
-        return offLoop(
-                exchange,
-                () -> Json.readReply(
-                        JsonReply.collect(runner.run(query, exchange.rights()), memory)
-                                .getBytes(),
-                        History.class));
+    private History readChanges(HttpExchange exchange, Query query, ReplyMemory.Reservation memory) {
+        Buffer json = JsonReply.collect(runner.run(query, exchange.rights()), memory);
+        return Json.readReply(json.getBytes(), History.class);
     }
 
     /** Completes when the table is no longer {@code seen} on this node, or the time is up. */
