@@ -37,3 +37,35 @@ etcd had exactly two elections at 50 ms.
 
 One bad moment during a short try now caps the whole search, since no rate gets a second chance. So the search needs a quiet machine. To keep
 an overloading try from spoiling the next, a new rate now runs untimed for 3 s, where it was 1 s.
+
+## The comparison, repeated
+
+The systems took turns, three times each, with the settings of [docs/benchmark.md](../docs/benchmark.md) and no pinned threads. The peers were etcd 3.4.23 and ZooKeeper 3.9.6. † marks a void run.
+
+### Hand-offs
+
+`commits.json` ran for 60 s after a warm-up of 30. Each node had 2 cores of its own VM and four more VMs made the load. fedcat was `560bf94`.
+
+| | Hand-offs/s | Commit p99, ms |
+|---|---|---|
+| fedcat | 45,912† / 38,078† / 32,834 | 48 / 55 / 71 |
+| ZooKeeper | 21,948† / 22,676† / 22,285† | 118 / 100 / 107 |
+| etcd | 9,956† / 9,324 / 9,174 | 412 / 459 / 471 |
+
+That is 2.09, 1.68 and 1.47 times ZooKeeper, against a target of 1.5. ZooKeeper's runs had 1, 0 and 3 wrong answers; the one that we read was a stale cut.
+The ceiling gives no figure here, because its cuts may be stale and the benchmark's folders then fail.
+
+### Failover
+
+`tidewater-failover.json` ran at 3,000 cuts/s, which every system can serve, on one VM of 8 cores, with 2 for each node. It had 138 clients, so that each reads as often as in Tidewater.
+Each round had its own VM, and the third is void for all systems. fedcat was the change of `1d74979` on `5f8c9f3`. No cut failed. Times are in ms.
+
+| | Cut p99 | The longest wait for a cut | The longest time with no commit |
+|---|---|---|---|
+| fedcat | 9.2 / 9.0 / 14† | 164 / 81 / 165† | 245 / 195 / 326† |
+| etcd | 16 / 21 / 33† | 136 / 150 / 212† | 284 / 286 / 220† |
+| ZooKeeper | 664 / 618 / 643† | 1,532 / 1,638 / 1,548† | 1,245 / 1,321 / 1,083† |
+| The ceiling | 2.9† / 0.8 / 3.2† | 55† / 39 / 28† | 113† / 104 / 107† |
+
+ZooKeeper's first run had one wrong answer. **With 2,300 clients at the same total rate, etcd did better than fedcat:** a p99 of 42 / 59 / 58 against 62 / 101† / 91, with the change of `560bf94` on `821119d`.
+A fedcat client that reads less than three times a second keeps no standby connection and hedges after 100 ms, while the benchmark gives every etcd client a standby. ZooKeeper's 4,600 sessions overwhelmed that machine's generator.

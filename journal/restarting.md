@@ -73,3 +73,35 @@ But clients gained little, and nothing on a whole core. And `/healthz`, `/metric
 so a supervisor with a short probe could have killed the node at every start. **We removed it.**
 
 We had taken the long recoveries for the nodes' own. Here they came only when other work shared the cores.
+
+## A voter of the Fleet
+
+A voter with 100,000 tables took 9.1 s to serve again, against a target of 5. Its snapshot has 213 MB. In a profile of the loading, checking the invariants took two fifths, and adding
+tables and claims to immutable maps one by one took most of another fifth. All of it ran on one thread, after the rest of the start.
+
+Since `560bf94` the snapshot is read while the library and the log are set up, the maps are built at once, and the checks run on all cores. Nothing waits for the check of the history's files, because each entry is checked when it is read.
+We first ran the invariants' checks in the background. That was quicker, but a node could have answered from an impossible state, which promise 9.5 forbids.
+
+One follower, on a VM of 8 cores, was killed and restarted a second later, beside the Fleet's 10,000 commits a second. The two builds took turns. The host's speed varied by a factor of two.
+
+| Seconds from the launch | `c3292ce` | With the change |
+|---|---|---|
+| until the snapshot is loaded | 5.7 / 5.4 / 5.4 / 3.2 | 3.5 / 3.8 / 2.5 / not noted |
+| until it serves | 9.8 / 11.2 / 10.7 / 7.3 | 7.1 / 10.7 / 6.1 / 5.7 |
+
+On another VM the new code took 9.6 to 11.0 s. **The target is missed.** What remains is the replay of up to 250,000 commits and of those that arrive meanwhile, at 15 to 20 µs each on these machines.
+Stopping at the first compiler made it slower, and so did compiling sooner. Twice as many snapshots would save about a second, and would cost the cuts all day.
+
+### After an outage
+
+The Fleet ran on 3 voters and 9 replicas, and the leader and a follower were killed for 30 s, twice in each run. Both runs are void, with generators 14 ms late, and no answer was wrong.
+
+| | The same change, with replicas that copied the whole catalog: minute 3 | Minute 12 | `560bf94`: minute 3 | Minute 11 |
+|---|---|---|---|---|
+| From the restart until 99% of each second's cuts are served | 8 s | not within the 37 s that were left | 8 s | 10 s |
+| Leaders elected | 1 | 4 or more | 2 | 3 |
+| Until hand-offs are on time | 26 s | over 32 s | 23 s | 27 s |
+| Until the two voters serve | 12 and 25 s | 13 and 15 s | 11 and 12 s | 10 s |
+
+`560bf94` reaches the targets of 10 s, 3 elections and 30 s, with nothing to spare. In the outage that did not end, the surviving voter's host was taking much of its time, and the voters were busy while the replicas were nearly idle.
+We take it that the clients had moved to the voters, which served first. We have not shown that this cannot happen again. A voter could vote before its snapshot is loaded, which would bring the election forward by 3 or 4 s. We did not build that.
