@@ -3,7 +3,7 @@
 > **Question.** What must nodes and clients do, so that an overload or a long outage does not turn into a collapse?
 > **Choice.** Bounded queues in an order of priority, one rule that tells a burst from a lasting overload, and a retry budget in the client. [docs/admission.md](../docs/admission.md) states the design.
 > **Deciding number.** An independent review killed two voters for 30 s under the Fleet's load. Leadership then changed about 50 times in a minute, and two thirds of the cuts failed until the load ended.
-> **Status.** In force. It overrules the timing of [overload.md](overload.md), and narrows the spreading of movers in [bursts-of-commits.md](bursts-of-commits.md).
+> **Status.** In force, but [throttling.md](throttling.md) replaces the shorter queue of a lasting overload. It overrules the timing of [overload.md](overload.md), and narrows the spreading of movers in [bursts-of-commits.md](bursts-of-commits.md).
 
 ## The problem
 
@@ -81,4 +81,4 @@ The storm of 50 elections, which the review saw with 21 replicas, did not appear
 | The end | a write starved until its id was forgotten, at 480 s | every write got its outcome |
 
 The longest write of the new run waited 333 s, against a target of 5. The p99 was under 0.8 s for every kind but corrections, which had 9 s. They are now timed from when they fall due, and the benchmark
-sends one table's corrections one at a time, so we take that wait for its own queue. The report does not show it.
+sends one table's corrections one at a time, so we take that wait for its own queue. [A later run](retention-updates.md#the-fleets-peak-writers) confirmed that.

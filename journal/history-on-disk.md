@@ -71,7 +71,7 @@ Each row is a single run, and each run is void by the benchmark's own rules. The
 | `bc61431e` | 41, 46, 46, 50, 41, 42, 48, 33, 36, 35, 36, 40, 50, 46, 39 | The run lasted 15 minutes and saved 41,746 commits/s. The longest write waited 287 ms, and no answer was wrong. No voter's heap held more than 569 MB after a mixed collection. |
 
 A heap histogram of the third run showed 725 versions of the catalog, each held by a query that waited for a thread. `bc61431e` lets a waiting query hold
-no catalog: the query takes the newest confirmed catalog when it starts to run. That fix has no regression test. The threads that answer queries used 0.5 to 0.7 of each voter's two cores.
+no catalog: the query takes the newest confirmed catalog when it starts to run. The threads that answer queries used 0.5 to 0.7 of each voter's two cores, which led to [retention updates](retention-updates.md).
 
 ## The price
 

@@ -45,7 +45,7 @@ We then measured the capacity of the first VMs: 21,591 cuts/s, held for 60 s wit
 | Elections | 0 | 0 | 0 | 0 |
 
 **The target holds from the fourth second, and is missed in the third.** It is also an easy test, since these nodes serve far more than that capacity once their clients gather.
-In the three runs between those, **`4b3ba48` served all 43,000 cuts a second and shed none,** with a p99 under 1 s, whereas our first seconds had waits of 2 to 4.5 s. On faster VMs, `4b3ba48` again shed nothing in one run, builds from just before and after
+In the three runs between those, **`4b3ba48` served all 43,000 cuts a second and shed none,** with a p99 under 1 s in its first seconds, where ours had waits of 2 to 4.5 s. On faster VMs, `4b3ba48` again shed nothing in one run, builds from just before and after
 `85a4b42` shed in one run of four, and the newest shed in both of its runs. So the nodes may now call an overload lasting too soon. We have not found out why.
 
 ## The price
