@@ -6,7 +6,7 @@
 >
 > **Deciding fact.** A snapshot costs three small files, however many files the table has, and four stock engines read it without a wrong answer.
 >
-> **Status.** Built, and tested for correctness. Its latency under load has not been measured.
+> **Status.** Built, and tested for correctness. [Its latency under load](a-front-that-keeps-up.md) led to another way of writing its files.
 
 ## The problem
 

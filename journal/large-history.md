@@ -52,5 +52,5 @@ and slowest folds of 592 and 245 ms.
 
 Listing, choosing files to compact and collecting all read every manifest. For the folder and the collector that is a few seconds
 a pass. For a query it is 2 s before the first file can be ruled out, because our files are not partitioned, and so no manifest
-can be skipped. Manifests never change, so a long-lived engine could cache them. None does yet. Reading eight at once has since
+can be skipped. Manifests never change, so a long-lived engine could cache them. [Ours now do](planning-from-memory.md). Reading eight at once has since
 brought the 2,072 ms down to 1,198 ms, in one run on a busy machine.
