@@ -69,3 +69,33 @@ its voter, as that voter's own clients do, until the voters' audit stops the one
 | The consensus simulation | `ReplicaRoundsTest` has the counter-examples, and random walks add replicas that ask any leader and any voters |
 | A planted bug | `replica-trusts-leader` |
 | Real processes | `ThinReplicaIT`, `ReadReplicasIT`, and torture with replicas |
+
+## What a hostile reader did to it
+
+An independent review of `01c58de`, with only a key for reading, found two faults.
+
+**Waiting cuts kept evicted tables alive.** A large JSON cut waits for a thread, and held its tables meanwhile, in no budget. On a voter those are mostly the
+catalog's own objects. On a replica, the reader had the tables evicted and loaded again between its cuts, so each cut held copies of its own. A heap of 512 MiB was full after 40 s.
+Commits to large tables could do the same to a voter.
+
+| Option | Verdict |
+|---|---|
+| Take the cut only when a thread is free, as queries do | Not built. A replica may have evicted the tables by then, so the cut could go round for ever |
+| Charge each cut its tables' full size | Not built. It would refuse many honest cuts of one table, which cost nothing extra |
+| **Charge a principal once for each table object that its cuts wait with** | Kept, as `RetainedTables`. It has an eighth of the heap, and also counts binary cuts of several steps |
+
+A principal's only waiting cut is always admitted, so the bound is the budget plus one cut for each principal. Small cuts never touch the budget.
+
+**Invented and forbidden names slowed everybody's cuts.** We had taken a miss to be nearly free, which holds only while misses are few. Names were loaded before the grants were
+checked, all principals' misses waited in one line, and a name without a table evicted real tables. Now nothing is loaded for a read that the grants forbid. Each principal has a line of
+misses, of which a pull takes at most 256. Names without a table evict only each other.
+
+| The attacker asks for | An honest reader's median cut, as a multiple of its usual: before | After |
+|---|---|---|
+| forbidden names | 54 | 0.9 |
+| absent names, 8,000 cuts at a time | 33 | 2.6 and 3.8 |
+| absent names, 64 cuts at a time | 15 | 2.6 |
+| absent names, and large JSON cuts that it never reads | 6, until the replica died | 2.0, for all 70 s |
+
+These runs shared a busy machine, and the slowest honest cut took 0.6 s. What remains: a principal that may read more tables than the cache holds can still evict other principals' tables, and
+its misses lengthen the rounds that all cuts wait for.

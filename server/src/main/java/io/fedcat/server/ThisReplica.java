@@ -10,6 +10,7 @@ import io.fedcat.server.http.ThisNode;
 import io.fedcat.server.replica.Subscription;
 import io.fedcat.server.state.ReplicatedCatalog;
 import io.fedcat.server.storage.DiskHealth;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -46,10 +47,8 @@ record ThisReplica(NodeConfig config, ReplicatedCatalog machine, Subscription su
     }
 
     @Override
-    public void prefetch(TableName table) {
-        if (!machine.view().covers(table)) {
-            subscription.load(table);
-        }
+    public void prefetch(String principal, List<TableName> tables) {
+        subscription.load(principal, tables);
     }
 
     @Override

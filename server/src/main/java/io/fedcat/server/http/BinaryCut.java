@@ -15,7 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 
 /**
  * A request for a cut in the binary form, on a call stream or over HTTP. A usual cut is written straight into its reply. A
@@ -29,8 +29,10 @@ abstract class BinaryCut implements Read {
     private final EncodedTables encoded;
     private final IntConsumer served;
 
-    /** The tables of a cut that takes several steps, all as they were at its first step. An absent table is null. */
-    private List<@Nullable Table> tables = List.of();
+    /** What gives each part of a cut that takes several steps, from the tables as they were at its first step. */
+    private List<Supplier<byte[]>> encoders = List.of();
+
+    private Runnable releaseTables = () -> {};
 
     /** The cut's head, and then a part for each table that has been encoded. */
     private List<byte[]> parts = List.of();
@@ -62,15 +64,41 @@ abstract class BinaryCut implements Read {
                 send(out -> writeAll(fresh, out));
                 return true;
             }
-            tables = new ArrayList<>(wanted.size());
-            for (Wanted each : wanted) {
-                tables.add(fresh.find(each.table()));
-            }
-            parts = new ArrayList<>(List.of(writeHead(fresh, new ByteWriter()).toArray()));
-            bytes = parts.get(0).length;
+            begin(fresh);
         }
-        int next = parts.size() - 1;
-        byte[] part = encoded.binary(tables.get(next), wanted.get(next).held());
+        boolean done = true;
+        try {
+            done = encodeNextTable();
+            return done;
+        } finally {
+            if (done) {
+                releaseTables.run();
+            }
+        }
+    }
+
+    /** Only the tables that must be encoded are kept. */
+    private void begin(CatalogView fresh) {
+        parts = new ArrayList<>(List.of(writeHead(fresh, new ByteWriter()).toArray()));
+        bytes = parts.get(0).length;
+        encoders = new ArrayList<>(wanted.size());
+        List<Table> kept = new ArrayList<>();
+        for (Wanted each : wanted) {
+            Table table = fresh.find(each.table());
+            if (table == null || table.changedAt() == each.held()) {
+                byte[] part = encoded.binary(table, each.held());
+                encoders.add(() -> part);
+            } else {
+                kept.add(table);
+                encoders.add(() -> encoded.binary(table, each.held()));
+            }
+        }
+        releaseTables = memory().retain(kept);
+    }
+
+    /** Returns whether that was the last table, so that the cut has been sent. */
+    private boolean encodeNextTable() {
+        byte[] part = encoders.get(parts.size() - 1).get();
         parts.add(part);
         bytes += part.length;
         memory().growTo(bytes);

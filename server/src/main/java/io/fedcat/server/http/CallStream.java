@@ -186,6 +186,7 @@ final class CallStream extends ChannelInboundHandlerAdapter {
         CutEndpoints.requireDistinct(tables);
         endpoints.reads.whenFresh(
                 principal,
+                requester,
                 2L * request.body().length + (long) BYTES_PER_WANTED * tables.size(),
                 CutEndpoints.namesOf(tables),
                 new StreamCut(request, tables));

@@ -58,7 +58,7 @@ final class CutEndpoints {
         List<TableName> names = namesOf(wanted);
         String pin = exchange.parameters().get("pin");
         if (pin == null && CutPart.MEDIA_TYPE.equals(exchange.request().getHeader(HttpHeaders.ACCEPT))) {
-            reads.whenFresh(exchange.principal(), 0, names, new HttpCut(exchange, wanted));
+            reads.whenFresh(exchange.principal(), exchange.requester(), 0, names, new HttpCut(exchange, wanted));
             return;
         }
         reads.whenFresh(exchange, pin == null ? names : List.of(), catalog -> {

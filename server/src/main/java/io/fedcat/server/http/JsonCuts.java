@@ -13,6 +13,7 @@ import io.vertx.core.http.HttpServerRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
 /**
@@ -79,7 +80,12 @@ final class JsonCuts {
         }
         long tableBytes = memoryOf(cut);
         if (tableBytes > MAX_TABLE_BYTES_CACHED) {
-            reads.encodeOffLoop(exchange, () -> shape.of(cut), body -> reply(exchange, 200, tag, body));
+            ReplyMemory.Reservation memory = exchange.replyMemory();
+            encodeOffLoop(
+                    exchange,
+                    cut,
+                    () -> JsonReply.encode(shape.of(cut), memory),
+                    body -> reply(exchange, 200, tag, body));
         } else {
             sendFromCache(exchange, cut, shape, tag, tableBytes);
         }
@@ -106,14 +112,20 @@ final class JsonCuts {
             return;
         }
         ReplyMemory.Reservation memory = exchange.replyMemory();
-        reads.offLoop(
-                exchange,
-                () -> {
-                    Buffer body = assemble(cut, tables, shape, gzip);
-                    memory.growTo(body.length());
-                    return body;
-                },
-                send);
+        List<Supplier<TableJson>> later = new ArrayList<>(tables.size());
+        for (int i = 0; i < tables.size(); i++) {
+            later.add(tables.get(i).weakly(cut.tables().get(i)));
+        }
+        Supplier<Buffer> encode = () -> {
+            Buffer body = assemble(cut, later.stream().map(Supplier::get).toList(), shape, gzip);
+            memory.growTo(body.length());
+            return body;
+        };
+        encodeOffLoop(exchange, cut, encode, send);
+    }
+
+    private void encodeOffLoop(HttpExchange exchange, Cut cut, Supplier<Buffer> encode, Consumer<Buffer> send) {
+        reads.offLoop(exchange, encode, exchange.replyMemory().retain(cut.tables()), send);
     }
 
     private static boolean claimCompressed(List<TableJson> tables) {

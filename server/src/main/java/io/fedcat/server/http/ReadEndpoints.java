@@ -5,7 +5,9 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.fedcat.catalog.CatalogView;
 import io.fedcat.catalog.access.Access;
+import io.fedcat.catalog.access.Rights;
 import io.fedcat.model.Limits;
+import io.fedcat.model.access.Privilege;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
@@ -17,6 +19,7 @@ import io.fedcat.server.query.QueryPool;
 import io.fedcat.server.query.QueryRunner;
 import io.fedcat.server.read.Read;
 import io.fedcat.server.read.ReadQueue;
+import io.fedcat.server.security.Requester;
 import io.fedcat.server.state.ReplicatedCatalog;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
@@ -69,6 +72,7 @@ final class ReadEndpoints {
     void whenFresh(HttpExchange exchange, List<TableName> tables, Consumer<CatalogView> reader) {
         whenFresh(
                 exchange.principal(),
+                exchange.requester(),
                 0,
                 tables,
                 Read.of(
@@ -90,31 +94,39 @@ final class ReadEndpoints {
         readQueue.enter(principal, bytes, reader, fail);
     }
 
-    /** Likewise, with a catalog that covers these tables. On a read replica, the read's round brings those that are missing. */
-    void whenFresh(String principal, long bytes, List<TableName> tables, Read read) {
-        whenCovered(principal, bytes, tables, System.nanoTime() + LOAD_TIMEOUT_NANOS, read);
+    /**
+     * Likewise, with a catalog that covers these tables. On a read replica, the read's round brings those that are missing.
+     *
+     * @param read it must check the grants before it looks at a table, since nothing is loaded for a forbidden read
+     */
+    void whenFresh(String principal, Requester requester, long bytes, List<TableName> tables, Read read) {
+        whenCovered(principal, requester, bytes, tables, System.nanoTime() + LOAD_TIMEOUT_NANOS, read);
     }
 
-    private void whenCovered(String principal, long bytes, List<TableName> tables, long deadlineNanos, Read read) {
+    private void whenCovered(
+            String principal, Requester requester, long bytes, List<TableName> tables, long deadlineNanos, Read read) {
         // Before the ticket, so that the ticket's round asks for them.
-        for (int i = 0; i < tables.size(); i++) {
-            node.prefetch(tables.get(i));
+        CatalogView applied = machine.view();
+        if (!coversAll(applied, tables) && mayReadAll(requester, applied, tables)) {
+            node.prefetch(
+                    principal,
+                    tables.stream().filter(name -> !applied.covers(name)).toList());
         }
         node.requireServing();
         readQueue.enter(principal, bytes, new Read() {
             /** Only the first step needs the tables. */
-            private boolean covered;
+            private boolean begun;
 
             @Override
             public boolean step(CatalogView fresh) {
-                covered = covered || coversAll(fresh, tables);
-                if (covered) {
+                begun = begun || coversAll(fresh, tables) || !mayReadAll(requester, fresh, tables);
+                if (begun) {
                     return read.step(fresh);
                 }
                 if (System.nanoTime() - deadlineNanos >= 0) {
                     throw ErrorCode.UNAVAILABLE.exception("this read replica could not load the tables in time");
                 }
-                whenCovered(principal, bytes, tables, deadlineNanos, read);
+                whenCovered(principal, requester, bytes, tables, deadlineNanos, read);
                 return true;
             }
 
@@ -123,6 +135,15 @@ final class ReadEndpoints {
                 read.fail(failure);
             }
         });
+    }
+
+    private static boolean mayReadAll(Requester requester, CatalogView catalog, List<TableName> tables) {
+        try {
+            Rights rights = requester.rightsIn(catalog);
+            return tables.stream().allMatch(table -> rights.has(Privilege.READ, table));
+        } catch (CatalogException unauthenticated) {
+            return false;
+        }
     }
 
     private static boolean coversAll(CatalogView catalog, List<TableName> tables) {
@@ -155,13 +176,15 @@ final class ReadEndpoints {
 
     /** Runs the query and encodes its result on another thread, so that a long walk or a large reply delays no cut. */
     private void answerOffLoop(HttpExchange exchange, Supplier<Object> query) {
-        encodeOffLoop(exchange, query, body -> exchange.send(200, HttpExchange.JSON, body));
+        ReplyMemory.Reservation memory = exchange.replyMemory();
+        offLoop(
+                exchange,
+                () -> JsonReply.encode(query.get(), memory),
+                body -> exchange.send(200, HttpExchange.JSON, body));
     }
 
-    /** Likewise, but only a failure is answered here. The caller sends the body. */
-    void encodeOffLoop(HttpExchange exchange, Supplier<Object> query, Consumer<Buffer> send) {
-        ReplyMemory.Reservation memory = exchange.replyMemory();
-        offLoop(exchange, () -> JsonReply.encode(query.get(), memory), send);
+    private <T> void offLoop(HttpExchange exchange, Supplier<T> work, Consumer<T> then) {
+        offLoop(exchange, work, () -> {}, then);
     }
 
     /**
@@ -169,8 +192,10 @@ final class ReadEndpoints {
      *
      * <p>No future holds the result. A future that has waited in the queue is in the old generation, so it would keep a large
      * reply alive until the next full marking, and a flood of queries would fill the heap.
+     *
+     * @param release frees the budget for what the work keeps alive. It runs once the work has ended or been withdrawn
      */
-    <T> void offLoop(HttpExchange exchange, Supplier<T> work, Consumer<T> then) {
+    <T> void offLoop(HttpExchange exchange, Supplier<T> work, Runnable release, Consumer<T> then) {
         // Otherwise a client could fill the node's memory with queued work, by hanging up after each request.
         ChannelFuture closed = exchange.channel().closeFuture();
         String principal = exchange.principal();
@@ -180,6 +205,7 @@ final class ReadEndpoints {
         closed.addListener(withdraw);
         Future.fromCompletionStage(done, loop)
                 .andThen(unused -> closed.removeListener(withdraw))
+                .andThen(unused -> release.run())
                 .onSuccess(unused -> then.accept(result.getAndSet(null)))
                 .onFailure(exchange::fail);
     }
@@ -281,7 +307,8 @@ final class ReadEndpoints {
             Consumer<History> answerOrWait = changes -> {
                 long leftMs = NANOSECONDS.toMillis(deadlineNanos - System.nanoTime());
                 if (changes.entries().size() > 1) {
-                    answerOffLoop(exchange, () -> changes);
+                    // Asking again keeps no entries in memory while the query waits for a thread.
+                    answerFromLatest(exchange, query);
                 } else if (!changes.entries().isEmpty() || leftMs <= 0 || exchange.isAbandoned()) {
                     exchange.json(changes);
                 } else {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.table.Table;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -38,12 +39,14 @@ final class ReplyMemory {
     /** The reservations that wait for their clients to read, with the longest wait first. */
     private final Set<Reservation> unsent = new LinkedHashSet<>();
 
+    private final RetainedTables retained;
     private long free;
 
     ReplyMemory(long capacity, LongSupplier nanoClock) {
         this.capacity = capacity;
         this.nanoClock = nanoClock;
         this.free = capacity;
+        this.retained = new RetainedTables(capacity);
     }
 
     /** An eighth of the heap. A reply is copied two or three times on its way, and the catalog may take 70% of the heap. */
@@ -94,6 +97,11 @@ final class ReplyMemory {
                 release();
                 disconnect.run();
             }
+        }
+
+        /** Counts the tables that this reply waits with, in {@linkplain RetainedTables#retain a budget of their own}. */
+        Runnable retain(List<Table> tables) {
+            return retained.retain(principal, tables);
         }
 
         /** A new, empty reservation for the same client. */

@@ -6,6 +6,7 @@ import io.fedcat.model.codec.Json;
 import io.fedcat.model.table.Table;
 import java.lang.ref.WeakReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,16 @@ final class TableJson {
             compressed = form;
         }
         return form.bytes;
+    }
+
+    /** For a cut that waits with this version of the table. It keeps no encoding alive that the caches have let go. */
+    Supplier<TableJson> weakly(Table sameVersion) {
+        WeakReference<TableJson> weak = new WeakReference<>(this);
+        long bytes = tableBytes;
+        return () -> {
+            TableJson alive = weak.get();
+            return alive == null ? new TableJson(sameVersion, bytes) : alive;
+        };
     }
 
     /** Whether an earlier request has asked for this version. Only then is compressing it likely to pay. */

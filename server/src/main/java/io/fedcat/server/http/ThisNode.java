@@ -3,6 +3,7 @@ package io.fedcat.server.http;
 import io.fedcat.model.cluster.NodeStatus;
 import io.fedcat.model.table.TableName;
 import io.fedcat.server.storage.DiskHealth;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -16,8 +17,8 @@ public interface ThisNode {
     /** Turns a client's request away, unless this node has caught up and belongs to the cluster. */
     void requireServing();
 
-    /** Has the next round bring this table, if this node keeps only some tables and lacks it. */
-    default void prefetch(TableName table) {}
+    /** Has the next round bring these tables, which this node lacks because it keeps only some. */
+    default void prefetch(String principal, List<TableName> tables) {}
 
     /** Empty on a read replica, which has no disk. */
     Optional<DiskHealth> diskHealth();

@@ -147,9 +147,9 @@ public final class Subscription implements Rounds {
         return caughtUp ? null : "its copy of the keys and grants to load";
     }
 
-    /** Has the next round load this table. Any thread may call it. */
-    public void load(TableName table) {
-        misses.add(table);
+    /** Has the next round load these tables, in this principal's turn. Any thread may call it. */
+    public void load(String principal, List<TableName> tables) {
+        misses.add(principal, tables);
     }
 
     @Override

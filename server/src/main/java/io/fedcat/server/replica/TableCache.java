@@ -20,23 +20,44 @@ import java.util.Map;
  *
  * <p>The table that was loaded first is evicted first. A miss travels with the round that its cut waits for anyway, so
  * evicting a busy table now and then costs less than it would to record every read.
+ *
+ * <p>Any reader can invent names without end. So names without a table have an allowance of their own, and evict only each other.
  */
 final class TableCache {
+    /** About 8,000 names, which is several pulls' worth. */
+    private static final long MAX_ABSENT_BYTES = 8 << 20;
+
     private final ReplicatedCatalog machine;
-    private final long maxBytes;
-
-    /** The memory that each cached table takes, in the order of loading. */
-    private final Map<TableName, Long> sizes = new LinkedHashMap<>();
-
+    private final Allowance present;
+    private final Allowance absent;
     private final List<TableName> changed = new ArrayList<>();
-    private long bytes;
     private CachedCatalog catalog;
     private Checkpoint checkpoint;
+
+    private static final class Allowance {
+        final long maxBytes;
+
+        /** The memory that each cached name takes, in the order of loading. */
+        final Map<TableName, Long> sizes = new LinkedHashMap<>();
+
+        long bytes;
+
+        Allowance(long maxBytes) {
+            this.maxBytes = maxBytes;
+        }
+
+        /** A size of zero removes the name. */
+        void resize(TableName name, long size) {
+            Long was = size == 0 ? sizes.remove(name) : sizes.put(name, size);
+            bytes += size - (was == null ? 0 : was);
+        }
+    }
 
     /** @param start a catalog with no tables, as of that checkpoint */
     TableCache(ReplicatedCatalog machine, long maxBytes, Checkpoint checkpoint, CachedCatalog start) {
         this.machine = machine;
-        this.maxBytes = maxBytes;
+        this.present = new Allowance(maxBytes);
+        this.absent = new Allowance(Math.min(maxBytes, MAX_ABSENT_BYTES));
         this.checkpoint = checkpoint;
         this.catalog = start;
         publish();
@@ -66,11 +87,8 @@ final class TableCache {
             catalog = catalog.with(name, CachedTable.read(tables, name));
             measure(name);
         }
-        while (bytes > maxBytes && sizes.size() > 1) {
-            TableName oldest = sizes.keySet().iterator().next();
-            catalog = catalog.without(oldest);
-            measure(oldest);
-        }
+        evictBeyond(present);
+        evictBeyond(absent);
         if (loads || !checkpoint.equals(before)) {
             publish();
         }
@@ -85,11 +103,20 @@ final class TableCache {
         changed.subList(known, changed.size()).forEach(this::measure);
     }
 
+    private void evictBeyond(Allowance allowance) {
+        while (allowance.bytes > allowance.maxBytes && allowance.sizes.size() > 1) {
+            TableName oldest = allowance.sizes.keySet().iterator().next();
+            catalog = catalog.without(oldest);
+            measure(oldest);
+        }
+    }
+
     private void measure(TableName name) {
         CachedTable table = catalog.cached(name);
         long size = table == null ? 0 : table.estimatedBytes();
-        Long was = table == null ? sizes.remove(name) : sizes.put(name, size);
-        bytes += size - (was == null ? 0 : was);
+        boolean isAbsent = table != null && table.table() == null && !table.oversized();
+        present.resize(name, isAbsent ? 0 : size);
+        absent.resize(name, isAbsent ? size : 0);
     }
 
     private void publish() {

@@ -2,6 +2,7 @@ package io.fedcat.server.http;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fedcat.catalog.Catalog;
 import io.fedcat.catalog.CatalogView;
@@ -35,6 +36,7 @@ class BinaryCutTest {
             IntStream.range(0, 3).mapToObj(i -> new TableName("wide", "t" + i)).toList();
 
     private final EncodedTables cache = new EncodedTables(1, new TableJson.Index());
+    private ReplyMemory replies = new ReplyMemory(1 << 30, System::nanoTime);
     private Catalog catalog = Catalog.EMPTY;
 
     @BeforeEach
@@ -77,6 +79,24 @@ class BinaryCutTest {
         assertThat(new Recorded(0).finish()).isEqualTo(wholeCutOf(catalog));
     }
 
+    @Test
+    void waitingCutsShareABudgetForTheVersionsThatTheyKeepAlive() {
+        long cutBytes = 3 * Lineage.bytesOf(tableIn(catalog, WIDE.get(0)));
+        replies = new ReplyMemory(2 * cutBytes + 1000, System::nanoTime);
+        List<Recorded> waiting = List.of(new Recorded(0), new Recorded(0), new Recorded(0));
+        waiting.forEach(sameTables -> sameTables.step(catalog));
+        TableName last = WIDE.get(2);
+        save(new Alter(last, tableIn(catalog, last).schema().id(), List.of(new SchemaEdit.Drop("c1"))));
+
+        assertThatThrownBy(() -> new Recorded(0).step(catalog)).hasMessageContaining("too many large cuts");
+        replies.reservationFor("another", () -> {})
+                .retain(catalog.cut(WIDE).tables())
+                .run();
+
+        waiting.forEach(Recorded::finish);
+        assertThat(new Recorded(0).finish()).isEqualTo(wholeCutOf(catalog));
+    }
+
     private static byte[] wholeCutOf(Catalog catalog) {
         ByteWriter out = new ByteWriter()
                 .number(catalog.version())
@@ -98,8 +118,7 @@ class BinaryCutTest {
     }
 
     private final class Recorded extends BinaryCut {
-        private final ReplyMemory.Reservation memory =
-                new ReplyMemory(1 << 30, System::nanoTime).reservationFor("", () -> {});
+        private final ReplyMemory.Reservation memory = replies.reservationFor("", () -> {});
         private byte[] body = {};
 
         Recorded(long held) {
@@ -137,6 +156,7 @@ class BinaryCutTest {
         @Override
         void send(ByteBuf parts) {
             body = ByteBufUtil.getBytes(parts);
+            memory.release();
         }
 
         @Override

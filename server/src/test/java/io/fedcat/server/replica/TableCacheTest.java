@@ -5,9 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fedcat.catalog.CachedCatalog;
 import io.fedcat.catalog.CachedTable;
 import io.fedcat.catalog.Catalog;
+import io.fedcat.catalog.Command;
+import io.fedcat.model.access.Identity;
+import io.fedcat.model.change.ColumnSpec;
+import io.fedcat.model.change.CreateTable;
+import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.request.Commit;
+import io.fedcat.model.request.RequestId;
+import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.TableName;
 import io.fedcat.server.state.Checkpoint;
 import io.fedcat.server.state.ReplicatedCatalog;
@@ -26,6 +34,7 @@ class TableCacheTest {
             IntStream.range(0, 4).mapToObj(i -> TableName.parse("a.t" + i)).toList();
 
     private final ReplicatedCatalog machine = new ReplicatedCatalog(Member.parse("r@127.0.0.1:1:2"));
+    private Catalog source = Catalog.EMPTY;
     private TableCache cache;
 
     @BeforeEach
@@ -46,6 +55,24 @@ class TableCacheTest {
         assertThat(NAMES.stream().filter(machine.view()::covers)).isEqualTo(NAMES.subList(1, 4));
     }
 
+    @Test
+    void namesWithoutATableEvictNoTable() {
+        TableName real = TableName.parse("a.real");
+        CreateTable create = new CreateTable(
+                real,
+                List.of(new ColumnSpec("id", ColumnType.parse("int"), true)),
+                List.of(SourceSpec.rows("rows", "/rows", 1)));
+        source = source.apply(
+                        new Command.Submit(0, new RequestId(0, "n"), 0, Commit.of("ana", create), Identity.ANYONE))
+                .catalog();
+        load(real, INDEX);
+
+        NAMES.forEach(name -> load(name, INDEX));
+
+        assertThat(machine.view().covers(real)).isTrue();
+        assertThat(machine.view().find(real)).isNotNull();
+    }
+
     /** Such a table would lack the changes in between, or show later ones than the cut's version. */
     @Test
     void aTableAsOfAnotherEntryIsNotCached() {
@@ -57,7 +84,7 @@ class TableCacheTest {
 
     private void load(TableName name, long asOfIndex) {
         ByteWriter table = new ByteWriter();
-        CachedTable.write(table, Catalog.EMPTY, name);
+        CachedTable.write(table, source, name);
         cache.update(
                 new RecentChanges.Run(INDEX, ByteBuffer.allocate(0)),
                 asOfIndex,
