@@ -92,10 +92,10 @@ misses, of which a pull takes at most 256. Names without a table evict only each
 
 | The attacker asks for | An honest reader's median cut, as a multiple of its usual: before | After |
 |---|---|---|
-| forbidden names | 54 | 0.9 |
-| absent names, 8,000 cuts at a time | 33 | 2.6 and 3.8 |
+| forbidden names | 54 | 0.9 and 1.0 |
+| absent names, 8,000 cuts at a time | 33 | 2.6, 3.8 and 4.2 |
 | absent names, 64 cuts at a time | 15 | 2.6 |
-| absent names, and large JSON cuts that it never reads | 6, until the replica died | 2.0, for all 70 s |
+| absent names, and large JSON cuts that it never reads | 6, until the replica died | 2.0 and 2.7, for all 70 s |
 
-These runs shared a busy machine, and the slowest honest cut took 0.6 s. What remains: a principal that may read more tables than the cache holds can still evict other principals' tables, and
+The last of several figures is of `55d537d`, and the others are of the same change just before it landed. These runs shared a busy machine, and the slowest honest cut took 0.6 s. What remains: a principal that may read more tables than the cache holds can still evict other principals' tables, and
 its misses lengthen the rounds that all cuts wait for.
