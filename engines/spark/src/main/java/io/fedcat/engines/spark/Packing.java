@@ -47,6 +47,9 @@ record Packing(long mostBytes, long openBytes, int cores) {
     }
 
     private Stream<Piece> cut(Split split, long target) {
+        if (split instanceof Split.OfLanes lanes && workOf(lanes) > target) {
+            return lanes.ranges().stream().flatMap(range -> cut(new Split.OfLane(lanes.source(), range), target));
+        }
         if (!(split instanceof Split.OfFile ofFile)) {
             return Stream.of(new Piece(split, 0, Long.MAX_VALUE, workOf(split)));
         }
