@@ -24,7 +24,7 @@ We found all three by reading the code with the round trip in mind. None of them
 | One request in flight | It is also the client's back-pressure, since waiting cuts merge into one request. But it doubles the tail at a distance |
 | Always four in flight | [Tried earlier](a-replicas-wait.md), and dropped. An overloaded node would get four times the requests. A busy client would also send all four at once, and then wait as long as before |
 | **Up to four, spread over a round trip, while the usual reply takes less than three times the quickest reply** | Kept, as `RequestPacer`. The quickest reply measures distance, and the rest is queueing, as in TCP Vegas |
-| A client that asks a majority directly | Not built. It would save the hop to a node in the client's own zone, which is 2 ms of 33. Every cut would reach the leader, and a deposed leader would send tables before a revoked grant is noticed. Tidewater met its target without it |
+| A client that asks a majority directly | Not built. It would save the hop to a node in the client's own zone, which is 2 ms of 33. Every cut would reach the leader, and a deposed leader would send tables before a revoked grant is noticed. Tidewater nearly meets its target without it |
 
 Overlap changes nothing in how a read is confirmed: each request passes a node's read barrier as before, and no cut joins a request that is already in flight. But two nodes may
 serve overlapping requests out of order. So the client handles replies in the order of their requests, and asks again if a reply is older than a cut that it has delivered.
@@ -52,7 +52,24 @@ So the client and the scheduler account for most of the gain in the median. We c
 No clients were in the lost zone. In the runs that lost the leader, the longest write waited 1.4 to 1.5 s. A first attempt on the starved machines, also before the third cause was removed, had 45 cuts fail and left no report.
 Two more runs, in which the zone was cut off only in the last seconds, had longest waits of 573 ms (old) and 537 ms (new).
 
-TIDEWATER
+## Tidewater on separate machines
+
+Three voters of 4 cores and one generator of 8, about 3 ms apart, for 25 s. The systems took turns on each set of machines. The ceiling answers without consensus, to the same client. Cells are p50 / p99 in milliseconds.
+
+| Machines | `4b3ba48` | Overlapping requests (`85a4b42`) | The ceiling | Times the ceiling |
+|---|---|---|---|---|
+| A, which were starved | 21.6 / 100† | 28.5 / 135† | 15.4 / 344† | 1.9 / 0.4 |
+| B | 8.5 / 30† | 8.6 / 28† | 4.9 / 17† | 1.8 / 1.6 |
+| C | 15.2 / 60† | 7.6 / 23† | 5.5 / 22† | 1.4 / 1.0 |
+
+| Machines | `4b3ba48` | [Without holding entries back](earning-their-place.md) too (`1fa2eab`) | The ceiling | Times the ceiling |
+|---|---|---|---|---|
+| B | 7.9 / 26 | 6.4 / 22 | 3.8 / 16 | 1.7 / 1.4 |
+| B | 13.2 / 52† | 7.3 / 22 | 2.9 / 12 | **2.5** / 1.9 |
+| C | 10.5 / 146 | 8.5 / 29† | 4.7 / 21 | 1.8 / 1.4 |
+| C | 9.2 / 28† | 9.2 / 30† | 5.3 / 55† | 1.7 / 0.5 |
+
+The target is twice the ceiling. The p99 met it in every run, and the median in six of seven. A cut makes two trips where the ceiling makes one, so the median will stay close to that line.
 
 ## Wrong guesses, and what is left
 
