@@ -41,7 +41,7 @@ import org.junit.jupiter.api.Test;
 class TableDeltaTest {
     private static final TableName NAME = TableName.parse("a.b");
 
-    @Property
+    @Property(tries = 2000)
     void anyTableIsRebuiltFromAnyBase(@ForAll long seed) {
         Random random = new Random(seed);
         Table held = table(random);
@@ -56,7 +56,7 @@ class TableDeltaTest {
         assertThat(Json.read(Json.write(target), Table.class)).isEqualTo(target);
     }
 
-    @Property
+    @Property(tries = 2000)
     void damagedInputIsMalformedAndNothingWorse(@ForAll long seed) {
         Random random = new Random(seed);
         Table held = table(random);

@@ -90,7 +90,10 @@ class BenchIT {
         JsonNode report = report();
         assertThat(report.at("/commits/by_kind/0/kind").asText()).isEqualTo("correct");
         assertThat(report.at("/commits/by_kind/0/p99_ms").asDouble()).isGreaterThan(2000);
-        assertThat(report.at("/background/by_kind").toString()).contains("correct_in_batch");
+        assertThat(report.at("/background/by_kind").valueStream())
+                .filteredOn(kind -> kind.get("kind").asText().equals("correct_in_batch"))
+                .singleElement()
+                .satisfies(kind -> assertThat(kind.get("max_ms").asDouble()).isGreaterThan(2000));
         assertThat(report.at("/sustained/longest_wait_ms").asDouble()).isInfinite();
         assertThat(report.at("/troubles").toString()).contains("never got an outcome");
         assertThat(out.toString().strip()).endsWith("commits stalled, 0 wrong answers");

@@ -64,6 +64,7 @@ public final class SimulatedStores {
     private List<Snapshot> lastNamedSnapshots = List.of();
     private Reach deleted;
     private long oldestRevision;
+    private long lastToken;
 
     public SimulatedStores(Table created) {
         empty = new Reach(created.source(TablePlan.LOG).lanes().start(), 0);
@@ -102,8 +103,14 @@ public final class SimulatedStores {
                 "part of the row store is gone");
     }
 
-    /** Deletes all that the catalog allows. */
+    /**
+     * Deletes all that the catalog allows.
+     *
+     * @throws CatalogException if a token that an earlier retention showed as ended has not ended in this retention
+     */
     public synchronized void collect(Retention retention) {
+        requireNoRevivedToken(retention);
+        lastToken = retention.lastToken();
         for (Retention.Store store : retention.stores()) {
             switch (store.kind()) {
                 case LOG -> deleted = new Reach(store.start(), deleted.rows);
@@ -116,8 +123,18 @@ public final class SimulatedStores {
         }
     }
 
-    private void collectFiles(Retention.Store needed, long lastToken, List<Long> liveTokens) {
-        LongPredicate endedNow = token -> token <= lastToken && !liveTokens.contains(token);
+    /** Either a claim lives again (promise 4.3), or the collector was allowed to delete a live or future claim's files (5.6). */
+    private void requireNoRevivedToken(Retention retention) {
+        require(
+                retention.lastToken() >= lastToken,
+                "the last token fell from " + lastToken + " to " + retention.lastToken());
+        for (long token : retention.liveTokens()) {
+            require(!hasEnded.test(token), "the token " + token + " had ended, and is live again");
+        }
+    }
+
+    private void collectFiles(Retention.Store needed, long newLastToken, List<Long> liveTokens) {
+        LongPredicate endedNow = token -> token <= newLastToken && !liveTokens.contains(token);
         sparedManifests = needed.manifests().stream()
                 .filter(path -> endedNow.test(Snapshot.tokenIn(path)) && exists(path))
                 .collect(toUnmodifiableSet());

@@ -20,6 +20,9 @@ public record Series(Measure measure, String kind, String part) {
     public static final Series OVERLOADED_WRITES = new Series(Measure.TRAFFIC, "write", "overloaded");
     public static final String SAVED = "saved";
 
+    /** The waits of the corrections that were saved in an older correction's commit. */
+    public static final Series CORRECTED_IN_BATCH = new Series(Measure.BACKGROUND, "correct_in_batch", SAVED);
+
     public enum Measure {
         /** From a cut's intended time until the client had it. */
         CUT,

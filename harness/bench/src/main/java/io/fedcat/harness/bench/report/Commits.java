@@ -15,7 +15,8 @@ import java.util.stream.Stream;
  *
  * @param perS of those that were saved
  * @param refused attempts, of which one commit may have several
- * @param p99Ms from the first attempt, across refusals and resends, until the commit was saved or given up
+ * @param p99Ms from the first attempt, across refusals and resends, until the commit was saved or given up. Every
+ *     correction of a batch has its own wait here, although the batch is one commit.
  * @param maxMs the longest of those waits; infinite if a commit never got an outcome
  */
 public record Commits(long saved, long refused, double perS, double p99Ms, double maxMs, List<Kind> byKind) {
@@ -38,10 +39,11 @@ public record Commits(long saved, long refused, double perS, double p99Ms, doubl
             }
         }
         kinds.sort(Comparator.comparing(Kind::kind).thenComparing(Kind::outcome));
+        Stream<Series> otherWaits = measure == Series.Measure.COMMIT
+                ? Stream.of(Series.unsaved(measure), Series.CORRECTED_IN_BATCH)
+                : Stream.of(Series.unsaved(measure));
         Times waits = measurements.sum(
-                Stream.concat(
-                                all.stream().filter(series -> series.part().equals(Series.SAVED)),
-                                Stream.of(Series.unsaved(measure)))
+                Stream.concat(all.stream().filter(series -> series.part().equals(Series.SAVED)), otherWaits)
                         .toList(),
                 window);
         long saved = kinds.stream()

@@ -93,12 +93,19 @@ final class Archive {
         desk.session
                 .retention(desk.plan.name(), retained)
                 .thenAccept(answer ->
-                        desk.execute(() -> answer.filter(this::isNewest).ifPresent(known -> {
-                            retained = known;
-                            desk.stores.collect(known.total());
-                            desk.count("collections");
-                        })));
+                        desk.execute(() -> answer.filter(this::isNewest).ifPresent(this::collectBy)));
         desk.after(COLLECT_EVERY, this::collect);
+    }
+
+    private void collectBy(IncrementalRetention known) {
+        retained = known;
+        try {
+            desk.stores.collect(known.total());
+            desk.count("collections");
+        } catch (CatalogException e) {
+            desk.wrong("its retention contradicts an earlier retention: "
+                    + e.problem().message());
+        }
     }
 
     private boolean isNewest(IncrementalRetention answer) {

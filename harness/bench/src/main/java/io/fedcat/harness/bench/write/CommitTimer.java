@@ -56,9 +56,9 @@ final class CommitTimer {
         stop(new Series(measure, kind, Series.SAVED), now);
     }
 
-    /** Ends the wait of a change that was saved in a batch. Its wait counts, but it is not counted as one more commit. */
+    /** Ends the wait of a correction that was saved in a batch. Its wait counts, but it is not counted as one more commit. */
     void savedInAnothersCommit() {
-        stop(new Series(Series.Measure.BACKGROUND, kind + "_in_batch", Series.SAVED), now());
+        stop(Series.CORRECTED_IN_BATCH, now());
     }
 
     /** Ends the wait of a commit that its writer will not send again. A commit without an outcome waits for ever. */

@@ -155,12 +155,32 @@ class CheckingTest {
         assertThatThrownBy(() -> stores.scan(after)).hasMessageContaining(".avro is gone");
     }
 
+    @Test
+    void aRetentionMayNotReviveAnEndedToken() {
+        SimulatedStores stores = new SimulatedStores(created);
+        stores.collect(retentionOfFiles(2, List.of(2L)));
+        stores.collect(retentionOfFiles(3, List.of(2L, 3L)));
+
+        assertThatThrownBy(() -> stores.collect(retentionOfFiles(3, List.of(1L))))
+                .hasMessageContaining("token 1 had ended");
+        assertThatThrownBy(() -> stores.collect(retentionOfFiles(0, List.of())))
+                .hasMessageContaining("fell from 3 to 0");
+    }
+
+    private static Retention retentionOfFiles(long lastToken, List<Long> liveTokens) {
+        return retention(SourceKind.FILES, LaneVector.EMPTY, lastToken, liveTokens);
+    }
+
     private static Retention retention(SourceKind kind, LaneVector start) {
+        return retention(kind, start, 1, List.of());
+    }
+
+    private static Retention retention(SourceKind kind, LaneVector start, long lastToken, List<Long> liveTokens) {
         return new Retention(
                 3,
                 3,
-                1,
-                List.of(),
+                lastToken,
+                liveTokens,
                 List.of(new Retention.Store(kind, "", start, LaneVector.EMPTY, List.of(), List.of(), List.of())),
                 List.of(),
                 CatalogId.NONE);
