@@ -33,7 +33,9 @@ final class CacheDamage {
                 .filter(harm -> harm.to() >= since && harm.from() <= scan.finished())
                 .anyMatch(harm -> route.kind() == Route.Kind.FRONT_ERROR
                         // A front's error does not name the file that was deleted while it was being written.
-                        ? harm.to() >= route.began() - EXPORT_MICROS && failure.contains("could not write")
+                        ? harm.deleted()
+                                && harm.to() >= route.began() - EXPORT_MICROS
+                                && failure.contains("could not write")
                         : harm.files().stream().anyMatch(failure::contains));
     }
 }

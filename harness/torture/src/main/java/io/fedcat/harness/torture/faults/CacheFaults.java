@@ -41,6 +41,8 @@ public record CacheFaults(
         void doTo(Path file, Random random) throws IOException;
     }
 
+    private static final Harm DELETE = (file, unused) -> Files.delete(file);
+
     List<Fault> all() {
         return List.of(
                 onProcesses("kill-renderers", renderers, CacheFaults::kill),
@@ -48,7 +50,7 @@ public record CacheFaults(
                 onProcesses("kill-fronts", fronts, CacheFaults::kill),
                 onProcesses("freeze-fronts", fronts, CacheFaults::freeze),
                 repeated("delete-cache", this::deleteAll),
-                repeated("delete-cached-files", random -> harmHalf(DATA, (file, unused) -> Files.delete(file), random)),
+                repeated("delete-cached-files", random -> harmHalf(DATA, DELETE, random)),
                 repeated("truncate-cached-files", random -> harmHalf(DATA, CacheFaults::truncate, random)),
                 // A reader checks a file and then reads it. No checksum can find a bit that flips in between.
                 repeated(
@@ -91,9 +93,14 @@ public record CacheFaults(
     }
 
     private void deleteAll(Random random) {
-        harm(files(), (file, unused) -> Files.delete(file), random);
+        harm(files(), DELETE, random);
+        long from = recorder.now();
         // A directory in which a writer has been quicker stays.
-        directories().forEach(File::delete);
+        boolean deleted = false;
+        for (File directory : directories().toList()) {
+            deleted |= directory.delete();
+        }
+        recorder.record(new CacheHarmed(from, recorder.now(), List.of(), deleted));
     }
 
     private void harmHalf(String partOfName, Harm harm, Random random) {
@@ -113,7 +120,7 @@ public record CacheFaults(
                 throw new UncheckedIOException(e);
             }
         }
-        recorder.record(new CacheHarmed(from, recorder.now(), names));
+        recorder.record(new CacheHarmed(from, recorder.now(), names, harm.equals(DELETE) && !names.isEmpty()));
     }
 
     private static void truncate(Path file, Random random) throws IOException {

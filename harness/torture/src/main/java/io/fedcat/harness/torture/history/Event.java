@@ -115,8 +115,12 @@ public sealed interface Event {
             Call call, TableName table, @Omittable @Nullable Long askedVersion, long id, List<Column> columns)
             implements Event {}
 
-    /** The files of the cache with these names were deleted or damaged, at some time from {@code from} to {@code to}. */
-    record CacheHarmed(long from, long to, List<String> files) implements Event {}
+    /**
+     * The files of the cache with these names were deleted or damaged, at some time from {@code from} to {@code to}.
+     *
+     * @param deleted whether at least one file or directory was deleted
+     */
+    record CacheHarmed(long from, long to, List<String> files, boolean deleted) implements Event {}
 
     /**
      * A fault that was fully in force from {@code from} to {@code to}.

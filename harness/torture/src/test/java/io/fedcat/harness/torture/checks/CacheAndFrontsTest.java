@@ -84,6 +84,17 @@ class CacheAndFrontsTest {
     }
 
     @Test
+    void onlyADeletionExcusesAFrontThatCouldNotWrite() {
+        story.add(new CacheHarmed(story.now(), story.now(), List.of("one.parquet"), true));
+        failToWrite();
+        assertThat(story.broken()).isEmpty();
+        story.waitMs(10_000);
+        harm("one.parquet");
+        failToWrite();
+        assertThat(story.broken()).containsExactly(Promise.DATA_IS_KEPT);
+    }
+
+    @Test
     void harmExcusesNeitherAnotherFileNorAWrongRow() {
         long began = story.now();
         harm("one.parquet");
@@ -99,8 +110,13 @@ class CacheAndFrontsTest {
     }
 
     private void harm(String file) {
-        story.add(new CacheHarmed(story.now(), story.now(), List.of(file)));
+        story.add(new CacheHarmed(story.now(), story.now(), List.of(file), false));
         story.waitMs(1);
+    }
+
+    private void failToWrite() {
+        Route route = new Route(Route.Kind.FRONT_ERROR, story.now());
+        story.add(new Scan(Story.TABLE, 1, Long.MAX_VALUE, story.now(), Map.of(), "could not write", route));
     }
 
     private void fail(Route.Kind kind, long began, String file) {
