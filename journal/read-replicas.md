@@ -1,5 +1,7 @@
 # Read replicas
 
+These replicas kept the whole catalog. [Thin replicas](thin-replicas.md) have since replaced them.
+
 ## The problem
 
 The Fleet at its peak needs about 30 nodes to serve its cuts. Each needs every commit, and a majority round for each batch

@@ -99,3 +99,28 @@ misses, of which a pull takes at most 256. Names without a table evict only each
 
 The last of several figures is of `55d537d`, and the others are of the same change just before it landed. These runs shared a busy machine, and the slowest honest cut took 0.6 s. What remains: a principal that may read more tables than the cache holds can still evict other principals' tables, and
 its misses lengthen the rounds that all cuts wait for.
+
+## Measurements
+
+All are the Fleet on 3 voters, 9 replicas and 8 generators, each a VM of 8 cores. **All are void**: the hosts were busy, and grew busier from one run to the
+next. [thin-replicas.txt](thin-replicas.txt) has every run's digest. These are one run each, of 30 s, in this order, on the code that became `1f1b547` and on its parent.
+
+| | Cut p50 / p99, ms | A replica's MiB resident | Its cores | MB/s from the voters to each replica |
+|---|---|---|---|---|
+| The ceiling | 8.6 / 54 | | | |
+| Thin, counting the quorum | 20.6 / 81 | 840, with a heap of 640 | 1.3 | about 1.4 |
+| Thin, behind a follower's barrier | 21.5 / 80 | 830 | 1.2 to 1.5 | |
+| Full | 20.9 / 103 | 5,520, with a heap of 5,120 | 1.2 to 1.6 | about 3.3 |
+
+We had expected a thin replica to use less processor, and it does not: serving cuts was always most of its work.
+
+Separate runs could not tell the two kinds of round apart. So in one run of 100 s the clock switched between them every five seconds. Counting the quorum lowered the
+median second's p50 from 26.4 to 23.6 ms. It did not lower the p99, which was about 95 ms either way, and the commits' p99 was about 85 ms without it and 95 with it. We kept
+it for the median. The limit of 12 replicas is a guess; we tried the leader with nine only.
+
+**Sparing the leader its readers did nothing.** With no readers on the leader (`048999b`, undone in `8864251`) the p50 was 28.4 and 29.8 ms, and with them 28.7.
+
+[docs/scaling.md](../docs/scaling.md#with-thin-replicas) has the runs of 15 minutes.
+
+Torture found no violation in four runs with replicas, of 2.4 million operations and 173 faults, and reported the planted bug under 3.3 and 5.1. With the check for L's own quorum
+taken out, `ReplicaRoundsTest` fails, but the random walks do not.

@@ -1,0 +1,29 @@
+# Generational ZGC
+
+**Question.** Under the Fleet, G1 stops a node for 1 to 3% of the time, and a cut needs two or three nodes to be running. Should nodes use ZGC where the JDK has it?
+
+**Choice.** `fedcat server` runs on generational ZGC with compact object headers, on a JDK 25 with at least four cores. Everything else stays on G1.
+
+**Deciding number.** The time stopped fell to under 0.05%. On busy VMs that made no difference to a cut's wait that we could show.
+
+**Status.** Kept.
+
+## On VMs
+
+The Fleet on 12 nodes, in this order. All runs are void, and the hosts grew busier throughout, so only neighbours compare.
+
+| | G1 | ZGC | ZGC | G1 | ZGC | G1, on JDK 25 |
+|---|---|---|---|---|---|---|
+| Cut p50, ms | 20.6 | 17.0 | 20.6 | 18.2 | 22.0 | 28.7 |
+| Cut p99, ms | 81 | 64 | 98 | 97 | 124 | 132 |
+
+The first two are a pair, and the others are of later code. A replica with a heap of 640 MiB was resident in 900 to 960 MiB, against 840 under G1.
+
+## What it needed
+
+- **The heap limiter counted young garbage.** It reported 3,226 MiB in use on a leader with about 1 GiB of live data, where it refuses new tables at 3,584. It now counts only ZGC's old generation.
+  A node of 256 MiB that was offered twice its heap in tables then refused the excess, and went on serving.
+- `fedcat_gc_seconds_total` counted ZGC's concurrent cycles, and now counts its pauses only.
+- ZGC's heap is shared memory, so it gets huge pages only if `/sys/kernel/mm/transparent_hugepage/shmem_enabled` allows them. Our machines did not.
+
+The tests start their nodes without `bin/fedcat`, so none of them runs on ZGC.
