@@ -23,6 +23,11 @@ public interface Engine extends AutoCloseable {
     /** Runs a query with no catalog, as the engine's own users would: its table is the Parquet files of a directory. */
     List<List<@Nullable String>> queryFiles(Path directory, String sql);
 
+    /** This engine, with any settings that it needs to join on floats correctly. */
+    default Engine forJoinsOnFloats() {
+        return this;
+    }
+
     /** The one value that a query gives. */
     default String one(String sql) {
         return requireNonNull(query(sql).get(0).get(0));

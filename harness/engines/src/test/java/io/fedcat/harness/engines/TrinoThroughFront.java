@@ -11,13 +11,19 @@ import org.jspecify.annotations.Nullable;
 /** Trino's own Iceberg connector, which reads tables on S3 through the Iceberg REST front. */
 public final class TrinoThroughFront implements Engine {
     /** With that filter, Trino 483 sometimes loses the rows of a join on -0.0, also in Iceberg tables that it wrote itself. */
-    private static final String SESSION = "WITH SESSION enable_dynamic_row_filtering = false ";
+    private static final String NO_DYNAMIC_ROW_FILTER = "WITH SESSION enable_dynamic_row_filtering = false ";
 
     private final TrinoEngine trino;
+    private final String session;
+
+    private TrinoThroughFront(TrinoEngine trino, String session) {
+        this.trino = trino;
+        this.session = session;
+    }
 
     /** @param s3 the bucket's settings, under Iceberg's names */
     public TrinoThroughFront(TrinoEngine trino, String frontUrl, Map<String, String> s3) {
-        this.trino = trino;
+        this(trino, "");
         trino.query("""
                 CREATE CATALOG front USING iceberg WITH (
                     "iceberg.catalog.type" = 'rest', "iceberg.rest-catalog.uri" = '%s',
@@ -43,13 +49,18 @@ public final class TrinoThroughFront implements Engine {
     }
 
     @Override
+    public Engine forJoinsOnFloats() {
+        return new TrinoThroughFront(trino, NO_DYNAMIC_ROW_FILTER);
+    }
+
+    @Override
     public List<List<@Nullable String>> query(String sql) {
-        return trino.query(SESSION + TABLE.matcher(sql).replaceAll("front.$1"));
+        return trino.query(session + TABLE.matcher(sql).replaceAll("front.$1"));
     }
 
     @Override
     public List<List<@Nullable String>> queryAt(long version, String sql) {
-        return trino.query(SESSION
+        return trino.query(session
                 + TABLE.matcher(sql)
                         .replaceAll(table ->
                                 "front.%s-at-%s\"".formatted(table.group(1).replace(".", ".\""), version)));

@@ -71,12 +71,13 @@ final class AnswerChecker implements AutoCloseable {
     private CompletableFuture<List<String>> ask(
             Dialect dialect, Engine engine, Query query, TableModel model, OptionalLong version) {
         String sql = query.sql(dialect, "[" + table + "]");
+        Engine asked = query.joinsOnFloats(model) ? engine.forJoinsOnFloats() : engine;
         return CompletableFuture.supplyAsync(
                 () -> check(
                         dialect,
                         query,
                         model,
-                        () -> version.isPresent() ? engine.queryAt(version.getAsLong(), sql) : engine.query(sql)),
+                        () -> version.isPresent() ? asked.queryAt(version.getAsLong(), sql) : asked.query(sql)),
                 threads);
     }
 

@@ -27,6 +27,10 @@ interface Query {
     /** The rows of the answer, in any order. Each value is empty where SQL has a null. */
     List<List<Optional<Object>>> answer(Dialect dialect, TableModel table);
 
+    default boolean joinsOnFloats(TableModel table) {
+        return false;
+    }
+
     /** Some columns of the rows that pass a condition. */
     record Select(List<String> columns, Condition where) implements Query {
         @Override
@@ -204,6 +208,12 @@ interface Query {
                 }
             }
             return answer;
+        }
+
+        @Override
+        public boolean joinsOnFloats(TableModel table) {
+            ColumnType.Kind kind = table.type(left).kind();
+            return kind == ColumnType.Kind.FLOAT || kind == ColumnType.Kind.DOUBLE;
         }
 
         private static boolean equal(Dialect dialect, @Nullable Object one, @Nullable Object other) {
