@@ -52,4 +52,4 @@ always did when no follower was busy. The rule that matters is unchanged: a node
 apply an entry before the leader does.
 
 The tests that relied on a held entry now stop the leader from applying instead: `RevealedEntriesTest`, and a scene of `ReadRoundsTest`. Torture still reports the planted bug
-`unrevealed-entry`, in which a node serves what it has applied. The planted bug `replica-serves-ahead` is gone, since the code that it broke is.
+`unrevealed-entry`, in which a node serves what it has applied. An independent review broke the code on purpose, and found both tests as strict as before.

@@ -67,7 +67,7 @@ its voter, as that voter's own clients do, until the voters' audit stops the one
 |---|---|
 | The catalog's simulation | a cache that sees only the changes must equal the catalog after every entry |
 | The consensus simulation | `ReplicaRoundsTest` has the counter-examples, and random walks add replicas that ask any leader and any voters |
-| A planted bug | `replica-trusts-leader` |
+| Planted bugs | `replica-trusts-leader` and `replica-serves-ahead` |
 | Real processes | `ThinReplicaIT`, `ReadReplicasIT`, and torture with replicas |
 
 ## What a hostile reader did to it
