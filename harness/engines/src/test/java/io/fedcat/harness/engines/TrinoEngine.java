@@ -23,10 +23,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Trino, through its JDBC driver. */
 public final class TrinoEngine implements Engine {
+    /**
+     * With that filter, Trino 483 sometimes loses the rows of a join on -0.0. The engine applies the filter whatever the
+     * connector, and loses such rows in Iceberg tables that it wrote itself too.
+     */
+    static final String NO_DYNAMIC_ROW_FILTER = "WITH SESSION enable_dynamic_row_filtering = false ";
+
     private final TrinoServer server;
+    private final String session;
     private @Nullable Path viewed;
 
+    private TrinoEngine(TrinoServer server, String session) {
+        this.server = server;
+        this.session = session;
+    }
+
     public TrinoEngine(LocalCluster catalog, Path storeSettings, Path home) {
+        session = "";
         try {
             server = new TrinoServer(catalog, storeSettings, home);
         } catch (IOException e) {
@@ -51,13 +64,18 @@ public final class TrinoEngine implements Engine {
     }
 
     @Override
+    public Engine forJoinsOnFloats() {
+        return new TrinoEngine(server, NO_DYNAMIC_ROW_FILTER);
+    }
+
+    @Override
     public List<List<@Nullable String>> query(String sql) {
-        return run(TABLE.matcher(sql).replaceAll("fedcat.$1"));
+        return run(session + TABLE.matcher(sql).replaceAll("fedcat.$1"));
     }
 
     @Override
     public List<List<@Nullable String>> queryAt(long version, String sql) {
-        return run(TABLE.matcher(sql).replaceAll("fedcat.$1 FOR VERSION AS OF " + version));
+        return run(session + TABLE.matcher(sql).replaceAll("fedcat.$1 FOR VERSION AS OF " + version));
     }
 
     /** As an external table of the Hive connector, which the profile {@code hive} installs. */

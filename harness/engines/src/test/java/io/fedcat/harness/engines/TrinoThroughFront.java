@@ -10,9 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Trino's own Iceberg connector, which reads tables on S3 through the Iceberg REST front. */
 public final class TrinoThroughFront implements Engine {
-    /** With that filter, Trino 483 sometimes loses the rows of a join on -0.0, also in Iceberg tables that it wrote itself. */
-    private static final String NO_DYNAMIC_ROW_FILTER = "WITH SESSION enable_dynamic_row_filtering = false ";
-
     private final TrinoEngine trino;
     private final String session;
 
@@ -50,7 +47,7 @@ public final class TrinoThroughFront implements Engine {
 
     @Override
     public Engine forJoinsOnFloats() {
-        return new TrinoThroughFront(trino, NO_DYNAMIC_ROW_FILTER);
+        return new TrinoThroughFront(trino, TrinoEngine.NO_DYNAMIC_ROW_FILTER);
     }
 
     @Override
