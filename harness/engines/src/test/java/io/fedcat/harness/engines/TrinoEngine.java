@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Trino, through its JDBC driver. */
 public final class TrinoEngine implements Engine {
     /**
-     * With that filter, Trino 483 sometimes loses the rows of a join on -0.0. The engine applies the filter whatever the
+     * With that filter, Trino 483 sometimes loses the rows of a join on a REAL zero. The engine applies the filter whatever the
      * connector, and loses such rows in Iceberg tables that it wrote itself too.
      */
     static final String NO_DYNAMIC_ROW_FILTER = "WITH SESSION enable_dynamic_row_filtering = false ";

@@ -212,8 +212,7 @@ interface Query {
 
         @Override
         public boolean joinsOnFloats(TableModel table) {
-            ColumnType.Kind kind = table.type(left).kind();
-            return kind == ColumnType.Kind.FLOAT || kind == ColumnType.Kind.DOUBLE;
+            return table.type(left).kind() == ColumnType.Kind.FLOAT;
         }
 
         private static boolean equal(Dialect dialect, @Nullable Object one, @Nullable Object other) {
