@@ -19,6 +19,18 @@ The Fleet on 12 nodes, in this order. All runs are void, and the hosts grew busi
 
 The first two are a pair, and the others are of later code. A replica with a heap of 640 MiB was resident in 900 to 960 MiB, against 840 under G1.
 
+## On one machine
+
+Three voters of 4 cores had the Fleet's tables and writers, and half its readers. No answer was wrong, and no cut failed. † marks a void run.
+
+| Code | Timed for | Cut p50 / p99 / p99.9, ms | Largest node, MiB |
+|---|---|---|---|
+| `4b3ba48` on G1† | 40 s | 2.9 / 24 / 44 | 2,304 |
+| `85a4b42` on G1, [without holding entries back](earning-their-place.md), the worst of three | 40 s | 2.4 / 13 / 25 | 2,314 |
+| `979ffc6` with `-XX:+UseZGC -XX:+UseCompactObjectHeaders` on JDK 25 | 660 s | 2.5 / 21 / 55 | 5,474 |
+
+The targets of 5 and 25 ms are missed. The median second's p99 was 13 ms on ZGC, much as on G1, so the collector's pauses are not what sets it. We have no profile of this run.
+
 ## What it needed
 
 - **The heap limiter counted young garbage.** It reported 3,226 MiB in use on a leader with about 1 GiB of live data, where it refuses new tables at 3,584. It now counts only ZGC's old generation.
