@@ -6,7 +6,7 @@
 
 **Deciding number.** The time stopped fell to under 0.05%. On busy VMs that made no difference to a cut's wait that we could show.
 
-**Status.** Kept, on the strength of its pauses and of one run on a quiet machine in an independent review (a p99 of 4.0 ms against 6.5 and 7.8). We have no quiet comparison of our own.
+**Status.** Kept, on the strength of its pauses and of one run on a quiet machine in an independent review (a p99 of 4.0 ms against 6.5 and 7.8). [Our own run on one machine](#on-one-machine) showed no gain in the p99.
 
 ## On VMs
 
