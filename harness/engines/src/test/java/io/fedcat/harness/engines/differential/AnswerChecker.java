@@ -156,7 +156,7 @@ final class AnswerChecker implements AutoCloseable {
         }
         List<List<Optional<Object>>> missing = without(expected, found);
         List<List<Optional<Object>>> extra = without(found, expected);
-        return missing.isEmpty() && extra.isEmpty()
+        return missing.size() == query.rowsLeftOut(model) && extra.isEmpty()
                 ? List.of()
                 : List.of(heading + describe("missing", missing) + describe("extra", extra));
     }

@@ -18,6 +18,7 @@ import io.fedcat.model.codec.Json;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -32,9 +33,11 @@ import java.util.Optional;
 import java.util.Properties;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.regex.Pattern;
 
 /** The catalog, the stores' servers and the engines that all scenarios share. */
 final class Deployment implements AutoCloseable {
@@ -54,6 +57,8 @@ final class Deployment implements AutoCloseable {
             "search_path = ''",
             "enable_indexscan = off");
 
+    private static final Pattern ADDRESS = Pattern.compile("127\\.0\\.0\\.1:\\d+");
+
     private final Path dir;
     private final LocalCluster catalog;
     private final FedcatClient client;
@@ -62,7 +67,9 @@ final class Deployment implements AutoCloseable {
     private final S3Server s3;
     private final Map<Dialect, Engine> engines = new ConcurrentSkipListMap<>();
 
-    private volatile Optional<Process> front = Optional.empty();
+    private final List<Process> services = new CopyOnWriteArrayList<>();
+
+    private volatile String sqlServer = "";
     private volatile Optional<Engine> throughFront = Optional.empty();
 
     Deployment() throws IOException {
@@ -97,7 +104,8 @@ final class Deployment implements AutoCloseable {
                 Executors.callable(kafka::start),
                 Executors.callable(postgres::start),
                 Executors.callable(s3::start),
-                this::startSpark));
+                this::startSpark,
+                this::startSqlServer));
         if (TrinoEngine.isAvailable()) {
             starts.add(this::startTrino);
         }
@@ -134,6 +142,15 @@ final class Deployment implements AutoCloseable {
         return throughFront;
     }
 
+    /** A new client of the SQL server. Close it. */
+    Engine connectJdbc(Setup setup) {
+        try {
+            return new JdbcClient(catalog, sqlServer, setup.host(), dir.resolve("jdbc-" + setup + ".log"));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     Stores openStores() {
         return new Stores(StoreSettings.read(storeSettings()));
     }
@@ -154,7 +171,7 @@ final class Deployment implements AutoCloseable {
     @Override
     public void close() {
         engines.values().forEach(Engine::close);
-        front.ifPresent(Exits::kill);
+        services.forEach(Exits::kill);
         client.close();
         catalog.close();
         kafka.close();
@@ -171,16 +188,28 @@ final class Deployment implements AutoCloseable {
 
     private Object startTrino() throws IOException {
         FedcatCommand.Running started = fedcat(HostSettings.NO_LOCALE).start("iceberg-rest", "--port=0");
-        front = Optional.of(started.process());
+        services.add(started.process());
         TrinoThroughFront.installConnector(dir.resolve("trino"));
         TrinoEngine trino = new TrinoEngine(catalog, storeSettings(), dir.resolve("trino"));
         engines.put(Dialect.TRINO, trino);
-        String announced = await("the front")
-                .atMost(Duration.ofMinutes(2))
-                .until(() -> Files.readString(started.output()), output -> output.endsWith("\n"));
-        String url = announced.substring(announced.indexOf("http://")).strip();
+        String url = "http://" + addressOf(started);
         throughFront = Optional.of(new TrinoThroughFront(trino, url, s3.settings()));
         return trino;
+    }
+
+    private Object startSqlServer() throws IOException {
+        FedcatCommand.Running started = fedcat(HostSettings.TURKISH_ON_LORD_HOWE)
+                .start("sql-server", "--listen=127.0.0.1:0", "--query-threads=2");
+        services.add(started.process());
+        sqlServer = addressOf(started);
+        return sqlServer;
+    }
+
+    private static String addressOf(FedcatCommand.Running service) {
+        String announced = await("a service's address")
+                .atMost(Duration.ofMinutes(2))
+                .until(() -> Files.readString(service.output()), output -> output.endsWith("\n"));
+        return ADDRESS.matcher(announced).results().findFirst().orElseThrow().group();
     }
 
     private Path storeSettings() {

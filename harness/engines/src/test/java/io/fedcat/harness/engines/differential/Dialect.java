@@ -12,6 +12,8 @@ import java.util.Locale;
 /** What the engines' SQL differs in. */
 enum Dialect {
     DUCKDB,
+    /** DuckDB's, with a parameter for each constant. */
+    JDBC,
     SPARK,
     TRINO;
 
@@ -25,6 +27,9 @@ enum Dialect {
     }
 
     String literal(Object value, ColumnType type) {
+        if (this == JDBC) {
+            return JdbcClient.placeholder(value, type);
+        }
         return switch (type.kind()) {
             case STRING -> quote((String) value);
             case BINARY ->
@@ -58,7 +63,7 @@ enum Dialect {
 
     private String choose(String duckDb, String spark, String trino) {
         return switch (this) {
-            case DUCKDB -> duckDb;
+            case DUCKDB, JDBC -> duckDb;
             case SPARK -> spark;
             case TRINO -> trino;
         };

@@ -41,14 +41,17 @@ class DifferentialLongIT {
         Files.deleteIfExists(REPORT);
         try (Deployment deployment = new Deployment()) {
             deployment.start();
-            List<Setup> onKafka =
-                    Stream.of(Setup.values()).filter(Setup::usesServers).toList();
+            List<Setup> setups = Stream.of(Setup.values())
+                    .filter(setup -> setup != Setup.BEHIND_THE_FRONT
+                            || deployment.throughFront().isPresent())
+                    .toList();
+            List<Setup> onKafka = setups.stream().filter(Setup::usesServers).toList();
             onKafka.forEach(setup ->
                     deployment.kafka().topics().create(setup.table(), TableUnderTest.LANES, setup.topicConfig()));
 
             try (BrokerFailures failures = new BrokerFailures(
                     deployment.kafka(), onKafka.stream().map(Setup::table).toList())) {
-                Stream.of(Setup.values())
+                setups.stream()
                         .map(setup -> CompletableFuture.runAsync(
                                 () -> run(deployment, setup, failures), task -> new Thread(task, setup.name()).start()))
                         .toList()

@@ -19,9 +19,9 @@ import java.util.stream.Stream;
 
 /** Runs {@code bin/fedcat} as a user would, in a new process each time. */
 record FedcatCommand(Path home, LocalCluster catalog, Path storeSettings, HostSettings host) {
-    /** A release does not have the libraries with which the test plays an Iceberg table's owner. */
-    private static final Pattern NOT_RELEASED =
-            Pattern.compile("(hadoop|parquet(?!-format-structures)|iceberg-parquet)-.*|.*(?<!\\.jar)");
+    /** A release does not have the libraries with which the test plays an Iceberg table's owner and a JDBC client. */
+    private static final Pattern NOT_RELEASED = Pattern.compile(
+            "(hadoop|parquet(?!-format-structures)|iceberg-parquet|flight-sql-jdbc-driver)-.*|.*(?<!\\.jar)");
 
     record Running(Process process, Path output) {}
 

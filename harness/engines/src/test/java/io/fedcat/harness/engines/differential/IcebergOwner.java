@@ -1,7 +1,6 @@
 package io.fedcat.harness.engines.differential;
 
 import io.fedcat.harness.engines.differential.TableModel.Row;
-import io.fedcat.model.schema.ColumnType;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -13,7 +12,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.UUID;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.HasTableOperations;
@@ -52,14 +50,30 @@ final class IcebergOwner implements AutoCloseable {
             "write.parquet.row-group-check-min-record-count", "10",
             "write.parquet.row-group-check-max-record-count", "10");
 
+    /** fedcat has no column for this field, whose parts have the names of other fields. */
+    private static final Types.NestedField NESTED = Types.NestedField.optional(
+            100,
+            "nested",
+            Types.StructType.of(
+                    Types.NestedField.optional(101, "up", Types.StringType.get()),
+                    Types.NestedField.optional(102, "note", Types.ListType.ofOptional(103, Types.LongType.get()))));
+
     private final JdbcCatalog catalog;
     private final SupportsPrefixOperations io;
     private final Table table;
     private final List<Row> rows = new ArrayList<>();
     private final List<DataFile> files = new ArrayList<>();
 
-    /** @param settings those of S3, if the location is there */
-    IcebergOwner(Path home, String location, Map<String, String> settings, Map<String, ColumnType> columns) {
+    /**
+     * @param settings those of S3, if the location is there
+     * @param awkward whether to add Bloom filters and a nested field, with which the front would refuse the table
+     */
+    IcebergOwner(
+            Path home,
+            String location,
+            Map<String, String> settings,
+            List<Types.NestedField> columns,
+            boolean awkward) {
         io = location.startsWith("s3:") ? new S3FileIO() : new DiskFileIO();
         io.initialize(settings);
         catalog = new JdbcCatalog(ignored -> io, null, true);
@@ -73,29 +87,23 @@ final class IcebergOwner implements AutoCloseable {
                         "jdbc:sqlite:" + home.resolve("owner.db"),
                         "warehouse",
                         location));
-        // In another order than fedcat's columns, so that the field ids differ.
-        List<Types.NestedField> fields = new ArrayList<>();
-        new TreeMap<>(columns)
-                .forEach((name, type) -> fields.add(Types.NestedField.optional(
-                        fields.size() + 1, name, Types.fromPrimitiveString(type.toString()))));
-        // fedcat has no column for this field, whose parts have the names of other fields.
-        fields.add(
-                0,
-                Types.NestedField.optional(
-                        100,
-                        "nested",
-                        Types.StructType.of(
-                                Types.NestedField.optional(101, "up", Types.StringType.get()),
-                                Types.NestedField.optional(
-                                        102, "note", Types.ListType.ofOptional(103, Types.LongType.get())))));
+        List<Types.NestedField> fields = new ArrayList<>(columns);
         Map<String, String> properties = new HashMap<>(PROPERTIES);
-        columns.keySet().forEach(name -> properties.put("write.parquet.bloom-filter-enabled.column." + name, "true"));
+        if (awkward) {
+            fields.add(0, NESTED);
+            columns.forEach(
+                    field -> properties.put("write.parquet.bloom-filter-enabled.column." + field.name(), "true"));
+        }
         table = catalog.createTable(
                 TableIdentifier.of("owned", "history"),
                 new Schema(fields),
                 PartitionSpec.unpartitioned(),
                 location,
                 properties);
+    }
+
+    void dropColumn(String name) {
+        table.updateSchema().deleteColumn(name).commit();
     }
 
     void append(List<Row> added) {

@@ -31,6 +31,34 @@ interface Query {
         return false;
     }
 
+    /** How many rows of the {@link #answer} an engine must leave out. It may choose which. */
+    default int rowsLeftOut(TableModel table) {
+        return 0;
+    }
+
+    /** Any few rows. An engine may stop early for it, and so opens its stores in another way and on other threads. */
+    record Limit(Select all, int limit) implements Query {
+        @Override
+        public String sql(Dialect dialect, String table) {
+            return "SELECT %s FROM %s LIMIT %s".formatted(aliased(all.columns()), table, limit);
+        }
+
+        @Override
+        public List<ColumnType> types(TableModel table) {
+            return all.types(table);
+        }
+
+        @Override
+        public List<List<Optional<Object>>> answer(Dialect dialect, TableModel table) {
+            return all.answer(dialect, table);
+        }
+
+        @Override
+        public int rowsLeftOut(TableModel table) {
+            return Math.max(0, table.rows().size() - limit);
+        }
+    }
+
     /** Some columns of the rows that pass a condition. */
     record Select(List<String> columns, Condition where) implements Query {
         @Override

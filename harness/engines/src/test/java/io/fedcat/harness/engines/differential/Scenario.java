@@ -42,11 +42,17 @@ final class Scenario implements AutoCloseable {
             new SchemaEdit.Widen("cost", ColumnType.parse("decimal(18,2)")),
             new SchemaEdit.Widen("price", ColumnType.parse("decimal(30,2)")));
 
+    /** Each takes the name of a column of another type, which is renamed, and later gives it back. */
+    private static final List<SchemaEdit.Add> REUSED_NAMES = List.of(
+            new SchemaEdit.Add("d9", ColumnType.parse("decimal(14,4)")),
+            new SchemaEdit.Add("Items", ColumnType.parse("double")));
+
     /** @param queries how many new queries follow each step */
     record Options(long seed, int rounds, int queries) {}
 
     private final Setup setup;
     private final Optional<Engine> throughFront;
+    private final Optional<Engine> jdbc;
     private final Options options;
     private final Runnable onStep;
     private final Consumer<String> onDifference;
@@ -60,7 +66,7 @@ final class Scenario implements AutoCloseable {
 
     Scenario(Deployment deployment, Setup setup, Options options, Runnable onStep, Consumer<String> onDifference) {
         this.setup = setup;
-        this.throughFront = deployment.throughFront().filter(engine -> setup.isCached());
+        this.throughFront = deployment.throughFront().filter(engine -> setup.isReadThroughFront());
         this.options = options;
         this.onStep = onStep;
         this.onDifference = onDifference;
@@ -68,6 +74,7 @@ final class Scenario implements AutoCloseable {
         this.samples = new Samples(random);
         this.table = new TableUnderTest(deployment, setup, empty, random, samples);
         this.checker = new AnswerChecker(deployment.fedcat(setup.host()), deployment.engines(), setup.table());
+        this.jdbc = setup == Setup.BEHIND_THE_FRONT ? Optional.empty() : Optional.of(deployment.connectJdbc(setup));
     }
 
     /** Runs one round. Every round ends with the columns that it began with. */
@@ -98,6 +105,7 @@ final class Scenario implements AutoCloseable {
         step("a collection under a pin", () -> table.collect(pinned));
         List<Query> ofPinned = newQueries(pinnedModel);
         check("a collection, at the pinned version", ofPinned, pinnedModel, OptionalLong.of(pinned));
+        checkThroughJdbc("a collection, at the pinned version", ofPinned, pinnedModel, OptionalLong.of(pinned));
         checkThroughFront("a collection, at the pinned version", ofPinned, pinnedModel, OptionalLong.of(pinned));
         throughFront.ifPresent(engine -> table.releaseFrontsPins());
         table.releasePin();
@@ -113,6 +121,7 @@ final class Scenario implements AutoCloseable {
     @Override
     public void close() {
         checker.close();
+        jdbc.ifPresent(Engine::close);
         table.close();
     }
 
@@ -122,15 +131,28 @@ final class Scenario implements AutoCloseable {
 
     private void widenAndSwapNames() {
         List<SchemaEdit> edits = new ArrayList<>(WIDENINGS);
-        edits.add(new SchemaEdit.Rename("up", "swap"));
-        edits.add(new SchemaEdit.Rename("down", "up"));
-        edits.add(new SchemaEdit.Rename("swap", "down"));
+        edits.addAll(swap("up", "down"));
+        edits.addAll(swap("big", "TITLE"));
+        REUSED_NAMES.forEach(add ->
+                edits.addAll(List.of(new SchemaEdit.Rename(add.column(), "old_" + add.column()), add)));
         table.alter(edits);
+    }
+
+    private static List<SchemaEdit> swap(String one, String other) {
+        return List.of(
+                new SchemaEdit.Rename(one, "swap"),
+                new SchemaEdit.Rename(other, one),
+                new SchemaEdit.Rename("swap", other));
     }
 
     private void replaceColumns() {
         table.remapInLog("note", "spare");
         List<SchemaEdit> edits = new ArrayList<>(List.of(new SchemaEdit.Add("spare", empty.type("spare"))));
+        edits.addAll(swap("big", "TITLE"));
+        for (SchemaEdit reused : REUSED_NAMES) {
+            edits.add(new SchemaEdit.Drop(reused.column()));
+            edits.add(new SchemaEdit.Rename("old_" + reused.column(), reused.column()));
+        }
         for (SchemaEdit widened : WIDENINGS) {
             edits.add(new SchemaEdit.Drop(widened.column()));
             edits.add(new SchemaEdit.Add(widened.column(), empty.type(widened.column()), random.nextBoolean()));
@@ -156,18 +178,25 @@ final class Scenario implements AutoCloseable {
         }
         lastQueries = newQueries(table.model());
         queries.addAll(lastQueries);
+        CompletableFuture<Void> throughJdbc = CompletableFuture.runAsync(
+                () -> checkThroughJdbc(name, lastQueries, table.model(), OptionalLong.empty()),
+                task -> new Thread(task).start());
         check(name, queries, table.model(), OptionalLong.empty());
         checkThroughFront(name, queries, table.model(), OptionalLong.empty());
+        throughJdbc.join();
         maintenance.join();
     }
 
     private List<Query> newQueries(TableModel model) {
         return Stream.generate(new QueryGenerator(random, samples, model)::next)
-                .limit(options.queries())
+                .limit(setup == Setup.BEHIND_THE_FRONT ? half(options.queries()) : options.queries())
                 .toList();
     }
 
     private void check(String after, List<Query> generated, TableModel model, OptionalLong version) {
+        if (setup == Setup.BEHIND_THE_FRONT) {
+            return;
+        }
         List<Query> queries = afterAFullScan(generated, model);
         List<String> differences = checker.differences(queries, model, version);
         report(after, differences);
@@ -183,6 +212,17 @@ final class Scenario implements AutoCloseable {
                 after);
     }
 
+    private void checkThroughJdbc(String after, List<Query> generated, TableModel model, OptionalLong version) {
+        List<Query> queries = new ArrayList<>(generated.subList(0, half(generated.size())));
+        queries.add(new Query.Select(model.names(), Condition.ALWAYS));
+        jdbc.ifPresent(engine -> report(after, checker.differencesIn(Dialect.JDBC, engine, queries, model, version)));
+    }
+
+    /** Some readers get fewer queries, to keep the test short. */
+    private static int half(int queries) {
+        return (queries + 1) / 2;
+    }
+
     private void checkThroughFront(String after, List<Query> generated, TableModel model, OptionalLong version) {
         throughFront.ifPresent(engine -> report(
                 after + ", through the front",
@@ -196,9 +236,11 @@ final class Scenario implements AutoCloseable {
         }
     }
 
-    private static List<Query> afterAFullScan(List<Query> generated, TableModel model) {
-        List<Query> queries = new ArrayList<>(generated);
-        queries.add(0, new Query.Select(model.names(), Condition.ALWAYS));
+    /** A bare limit goes first, so that it is the first thing that a new process of {@code fedcat sql} does. */
+    private List<Query> afterAFullScan(List<Query> generated, TableModel model) {
+        Query.Select all = new Query.Select(model.names(), Condition.ALWAYS);
+        List<Query> queries = new ArrayList<>(List.of(new Query.Limit(all, steps % 2 == 0 ? 10 : 1000), all));
+        queries.addAll(generated);
         return queries;
     }
 

@@ -15,7 +15,9 @@ enum Setup {
     /** Avro in Kafka, PostgreSQL, and fedcat's own files on the disk. */
     AVRO_ON_DISK(HostSettings.NO_LOCALE, Map.of("compression.type", "lz4", "message.timestamp.type", "LogAppendTime")),
     /** The local log, SQLite, and fedcat's own files on S3. It alone has a renderer, and is also read through the Iceberg REST front. */
-    CACHED_ON_S3(HostSettings.TURKISH_ON_LORD_HOWE, Map.of());
+    CACHED_ON_S3(HostSettings.TURKISH_ON_LORD_HOWE, Map.of()),
+    /** As {@link #JSON_ON_S3}, but with an attached table that stock engines can be shown. It is read only through the front. */
+    BEHIND_THE_FRONT(HostSettings.NEW_YORK, Map.of());
 
     static final String NAMESPACE = "differential";
 
@@ -39,15 +41,19 @@ enum Setup {
     }
 
     boolean usesServers() {
-        return this == JSON_ON_S3 || this == AVRO_ON_DISK;
+        return this == JSON_ON_S3 || this == AVRO_ON_DISK || this == BEHIND_THE_FRONT;
     }
 
     boolean attachesHistory() {
-        return this == LOCAL || this == JSON_ON_S3;
+        return this == LOCAL || this == JSON_ON_S3 || this == BEHIND_THE_FRONT;
     }
 
     boolean usesS3() {
-        return this == JSON_ON_S3 || this == CACHED_ON_S3;
+        return this == JSON_ON_S3 || isReadThroughFront();
+    }
+
+    boolean isReadThroughFront() {
+        return this == CACHED_ON_S3 || this == BEHIND_THE_FRONT;
     }
 
     boolean isCached() {

@@ -29,11 +29,14 @@ import io.fedcat.stores.Stores;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.iceberg.types.Types;
 
 /**
  * A real table and its model. Each method does one thing to both, and checks that the thing really happened. Each source is
@@ -41,6 +44,12 @@ import java.util.stream.IntStream;
  */
 final class TableUnderTest implements AutoCloseable {
     static final int LANES = 3;
+
+    /**
+     * The front refuses attached UUIDs, and Trino fails on an attached float that has been widened. So the attached table of {@link
+     * Setup#BEHIND_THE_FRONT} lacks these columns.
+     */
+    private static final List<String> NOT_FOR_STOCK_ENGINES = List.of("uid", "rough");
 
     private static final int BATCH = 24;
     private static final int CORRECTIONS = 30;
@@ -75,10 +84,14 @@ final class TableUnderTest implements AutoCloseable {
                 ? Optional.of(new TopicProducer(deployment.kafka().addresses(), name, format))
                 : Optional.empty();
         owner = setup.attachesHistory()
-                ? Optional.of(
-                        new IcebergOwner(home, files + "/owned", deployment.s3().settings(), model.columns()))
+                ? Optional.of(new IcebergOwner(
+                        home,
+                        files + "/owned",
+                        deployment.s3().settings(),
+                        schemaOfHistory(setup),
+                        setup != Setup.BEHIND_THE_FRONT))
                 : Optional.empty();
-        owner.ifPresent(this::attachHistory);
+        owner.ifPresent(history -> attachHistory(history, setup == Setup.BEHIND_THE_FRONT));
     }
 
     TableModel model() {
@@ -201,9 +214,12 @@ final class TableUnderTest implements AutoCloseable {
 
     /** A read at a version through the front pins it for longer than the test runs. */
     void releaseFrontsPins() {
-        deployment.client().pins().join().pins().stream()
-                .filter(pin -> pin.holder().equals("iceberg-rest"))
-                .forEach(pin -> fedcat.run("pin", "release", pin.name()));
+        // Another table's pin may go too. That table has a pin of its own for as long as it reads at that version.
+        synchronized (TableUnderTest.class) {
+            deployment.client().pins().join().pins().stream()
+                    .filter(pin -> pin.holder().equals("iceberg-rest"))
+                    .forEach(pin -> fedcat.run("pin", "release", pin.name()));
+        }
     }
 
     /** Runs the collector as soon as the horizon has reached a version. Returns whether it freed anything. */
@@ -252,13 +268,42 @@ final class TableUnderTest implements AutoCloseable {
         commit(new CreateTable(TableName.parse(name), columns, sources));
     }
 
-    private void attachHistory(IcebergOwner history) {
+    /** The front needs the ids of fedcat's own files. Otherwise the fields are in another order, so that the ids differ. */
+    private List<Types.NestedField> schemaOfHistory(Setup setup) {
+        boolean forFront = setup == Setup.BEHIND_THE_FRONT;
+        List<String> names =
+                forFront ? model.names() : model.names().stream().sorted().toList();
+        return IntStream.range(0, names.size())
+                .mapToObj(i -> Types.NestedField.optional(
+                        i + 1,
+                        names.get(i),
+                        Types.fromPrimitiveString(model.type(names.get(i)).toString())))
+                .toList();
+    }
+
+    private void attachHistory(IcebergOwner history, boolean forFront) {
+        List<String> absent = forFront ? NOT_FOR_STOCK_ENGINES : List.of();
+        absent.forEach(history::dropColumn);
         for (int file = 0; file < LANES; file++) {
-            List<Row> rows = new ArrayList<>(newRows(FILES));
-            rows.addAll(newRows(FILES));
+            List<Row> rows = Stream.generate(() -> generator.batch(model, FILES, BATCH))
+                    .limit(2)
+                    .flatMap(List::stream)
+                    .map(row -> forFront ? fitForStockEngines(row) : row)
+                    .toList();
+            model = model.insert(rows);
             history.append(rows);
         }
-        fedcat.run("table", "attach-iceberg", name, history.tagForAttaching());
+        List<String> arguments = new ArrayList<>(List.of("table", "attach-iceberg", name, history.tagForAttaching()));
+        absent.forEach(column -> arguments.add("--absent=" + column));
+        fedcat.run(arguments.toArray(String[]::new));
+    }
+
+    /** The front also refuses an attached -0.0. */
+    private static Row fitForStockEngines(Row row) {
+        Map<String, Object> values = new HashMap<>(row.values());
+        values.keySet().removeAll(NOT_FOR_STOCK_ENGINES);
+        values.values().removeIf(value -> value.equals(-0.0) || value.equals(-0.0f));
+        return new Row(row.store(), values);
     }
 
     private List<Row> newRows(SourceKind store) {
