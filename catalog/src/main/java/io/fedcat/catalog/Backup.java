@@ -1,5 +1,6 @@
 package io.fedcat.catalog;
 
+import java.util.Map;
 import io.fedcat.catalog.access.Access;
 import io.fedcat.catalog.budget.Budgets;
 import io.fedcat.catalog.claims.Claims;
@@ -27,10 +28,12 @@ import java.util.List;
 /** What is worth keeping of a catalog at one version. History, claims, pins and outcomes end with their cluster. */
 public final class Backup {
     /** Tables, grants and restores are written as a snapshot has them, so raise it when their bytes change. */
-    private static final String FORMAT = "fedcat backup, format 9";
+    private static final String FORMAT = "fedcat backup, format 10";
 
-    /** It stays readable, because a backup is the only way to take a catalog from one release to the next. */
-    private static final String FORMAT_8 = "fedcat backup, with the parts of fedcat catalog snapshot, format 8";
+    /** They stay readable, because a backup is the only way to take a catalog from one release to the next. */
+    private static final Map<String, Integer> EARLIER_FORMATS = Map.of(
+            "fedcat backup, with the parts of fedcat catalog snapshot, format 8", 8,
+            "fedcat backup, format 9", 9);
 
     /**
      * @param takenAtMs by the wall clock of the node that wrote it, which may have been wrong, and so decides nothing
@@ -144,8 +147,9 @@ public final class Backup {
         try {
             ByteReader head = in.item();
             String format = head.text();
-            if (format.equals(FORMAT_8)) {
-                in.useFormat8();
+            Integer earlier = EARLIER_FORMATS.get(format);
+            if (earlier != null) {
+                in.useFormat(earlier);
             } else if (!format.equals(FORMAT)) {
                 throw new IOException(
                         "expected the format '%s'; found '%.80s'. Restore it with the release that wrote it"

@@ -18,7 +18,7 @@ public final class FrameReader {
     private final DataInputStream stream;
     private final CRC32C checksum = new CRC32C();
     private ByteReader frame = new ByteReader(new byte[0]);
-    private boolean format8;
+    private int format = Integer.MAX_VALUE;
 
     public FrameReader(InputStream stream) {
         this.stream = new DataInputStream(stream);
@@ -29,20 +29,23 @@ public final class FrameReader {
         if (frame.remaining() == 0) {
             frame = new ByteReader(nextFrame());
         }
-        if (format8) {
-            frame.useFormat8();
-        }
+        frame.useFormat(format);
         return frame;
     }
 
-    /** Says that the remaining items belong to a backup of format 8. */
-    public void useFormat8() {
-        format8 = true;
+    /** Says that the remaining items belong to a backup of an earlier format. */
+    public void useFormat(int earlier) {
+        format = earlier;
     }
 
     /** See {@link ByteReader#isFormat8}. */
     public boolean isFormat8() {
-        return format8;
+        return isBeforeFormat(9);
+    }
+
+    /** See {@link ByteReader#isBeforeFormat}. */
+    public boolean isBeforeFormat(int later) {
+        return format < later;
     }
 
     public <T> List<T> items(Function<ByteReader, T> decoder) throws IOException {

@@ -14,7 +14,7 @@ public final class ByteReader {
     private final byte[] bytes;
     private final int end;
     private int position;
-    private boolean format8;
+    private int format = Integer.MAX_VALUE;
 
     public ByteReader(byte[] bytes) {
         this(bytes, 0);
@@ -30,13 +30,19 @@ public final class ByteReader {
         this.position = position;
     }
 
-    public void useFormat8() {
-        format8 = true;
+    /** Says that the bytes come from a backup of an earlier format. */
+    public void useFormat(int earlier) {
+        format = earlier;
     }
 
     /** Whether the bytes come from a backup of format 8. If so, a decoder must not read what was added since. */
     public boolean isFormat8() {
-        return format8;
+        return isBeforeFormat(9);
+    }
+
+    /** If so, a decoder must not read what that format added. */
+    public boolean isBeforeFormat(int later) {
+        return format < later;
     }
 
     public long number() {

@@ -13,7 +13,7 @@ import java.util.List;
 
 /** Commands as a log entry: a format, a kind and a stamp, then one of the leader's own or many clients' requests. */
 public final class Entries {
-    private static final int FORMAT = 5;
+    private static final int FORMAT = 6;
     private static final int USUAL_REQUEST_BYTES = 200;
 
     private static final int SUBMIT = 0;
