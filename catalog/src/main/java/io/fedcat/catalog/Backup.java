@@ -1,6 +1,5 @@
 package io.fedcat.catalog;
 
-import java.util.Map;
 import io.fedcat.catalog.access.Access;
 import io.fedcat.catalog.budget.Budgets;
 import io.fedcat.catalog.claims.Claims;
@@ -24,6 +23,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.Map;
 
 /** What is worth keeping of a catalog at one version. History, claims, pins and outcomes end with their cluster. */
 public final class Backup {
