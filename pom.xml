@@ -234,7 +234,8 @@
       <properties>
         <it.included>**/*LongIT.java</it.included>
         <it.excluded>none</it.excluded>
-        <test.forks>1</test.forks>
+        <!-- Each starts a cluster and real stores, and many have limits of time. -->
+        <test.forks>0.1C</test.forks>
       </properties>
       <modules>
         <module>harness/spark</module>

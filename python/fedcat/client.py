@@ -2,9 +2,9 @@ import json
 import os
 import secrets
 import socket
-import threading
 import time
 from pathlib import Path
+from typing import NamedTuple
 from urllib.parse import urlencode
 
 from . import catalog
@@ -13,8 +13,23 @@ from .errors import Restored, Unavailable
 from .held import HeldClaim, HeldPin, PinName
 from .nodes import Nodes
 from .outcome import Outcome, Unknown, outcome_of
+from .turns import Turns
 
 MAX_HELD_CUTS = 64
+# A retry must repeat its commit exactly, so the author must not change when a job is restarted or moved to another host.
+DEFAULT_AUTHOR = "python"
+
+
+class _HeldCut(NamedTuple):
+    etag: str
+    # As text, because the caller may change the lists and dicts that its cut has.
+    tables: str
+    version: int
+    pinned_for_ms: int
+    sent_at: float
+
+    def body(self) -> dict:
+        return {"version": self.version, "pinned_for_ms": self.pinned_for_ms, "tables": json.loads(self.tables)}
 
 
 class Client:
@@ -43,13 +58,14 @@ class Client:
             ca_file or os.environ.get("FEDCAT_CA_FILE"),
             timeout,
         )
-        self._name = name or f"{socket.gethostname()}-{os.getpid()}"
+        self._author = name or DEFAULT_AUTHOR
+        self._holder = name or f"{socket.gethostname()}-{os.getpid()}"
         self._timeout = timeout
-        self._cutting = threading.Lock()
+        self._cutting = Turns()
         self._highest_version = 0
         self._tag_of_cuts: str | None = None
-        # By path, the ETag and the tables of the last cut, with the least recently used first. `_cutting` guards it.
-        self._held: dict[str, tuple[str, str]] = {}
+        # By path, the last cut, with the least recently used first. `_cutting` guards it.
+        self._held: dict[str, _HeldCut] = {}
         self._clock_ms = 0
 
     def cut(self, *tables: str, pin: str | None = None) -> Cut:
@@ -59,11 +75,9 @@ class Client:
         if isinstance(pin, PinName):
             pin = pin.reference
         if pin is not None:
-            return cut_of(self._get("/v1/cut?" + urlencode([*query, ("pin", pin)]), asked_at), asked_at)
+            return cut_of(self._get("/v1/cut?" + urlencode([*query, ("pin", pin)]), asked_at, is_walk=True), asked_at)
         # Reads that do not overlap cannot go back in version, whichever nodes serve them.
-        if not self._cutting.acquire(timeout=self._timeout):
-            raise Unavailable("the catalog did not answer this client's earlier cuts in time")
-        try:
+        with self._cutting.mine(asked_at + self._timeout):
             cut = cut_of(self._fresh_cut("/v1/cut?" + urlencode(query), asked_at), asked_at)
             if cut.version < self._highest_version:
                 raise Unavailable(
@@ -72,24 +86,22 @@ class Client:
                 )
             self._highest_version = cut.version
             return cut
-        finally:
-            self._cutting.release()
 
     def commit(self, *changes: dict, request_id: str | None = None) -> Outcome:
         """Applies the changes together or not at all. To settle an `Unknown`, send them again under its id."""
-        return self._submit("/v1/commits", {"author": self._name, "changes": changes}, request_id)
+        return self._submit("/v1/commits", {"author": self._author, "changes": changes}, request_id)
 
     def claim(
         self, table: str, source: str, kind: str, *, lanes: str | None = None, ttl: float = 15, force: bool = False
     ) -> HeldClaim:
         """Claims lanes such as "0-63,70", or all, to "write" or "move". `force` takes them over. Raises unless granted."""
         request = {"table": table, "source": source, "kind": kind, "lanes": lanes, "force": force}
-        receipt = self._submit("/v1/claims", {**request, "holder": self._name, "ttl_ms": round(1000 * ttl)}).or_raise()
+        receipt = self._submit("/v1/claims", {**request, "holder": self._holder, "ttl_ms": round(1000 * ttl)}).or_raise()
         return HeldClaim(self._submit, receipt["claim"])
 
     def pin(self, name: str, *, version: int | None = None, ttl: float = 600) -> HeldPin:
         """Pins a version from the horizon on, or the newest. Raises unless it is pinned."""
-        request = {"name": name, "version": version, "holder": self._name, "ttl_ms": round(1000 * ttl)}
+        request = {"name": name, "version": version, "holder": self._holder, "ttl_ms": round(1000 * ttl)}
         return HeldPin(self._submit, self._submit("/v1/pins", request).or_raise()["pin"], request["ttl_ms"])
 
     def new_request_id(self) -> str:
@@ -102,8 +114,13 @@ class Client:
 
     def _fresh_cut(self, path: str, asked_at: float) -> dict:
         """Asks conditionally, so that a node sends only a newer version and pin if the tables have not changed."""
-        held = self._held.pop(path, None)
-        headers = {"If-None-Match": held[0]} if held else None
+        held = self._held.get(path)
+        # A request that was sent while this call waited for its turn answers it too, so a long line soon clears.
+        if held and held.sent_at > asked_at and held.version >= self._highest_version:
+            return held.body()
+        self._held.pop(path, None)
+        headers = {"If-None-Match": held.etag} if held else None
+        sent_at = time.monotonic()
         try:
             reply = self._nodes.call(path, asked_at + self._timeout, headers=headers)
             # Another call, such as a renewal, may have followed the restore. A reader must hear of it all the same.
@@ -116,15 +133,12 @@ class Client:
             raise
         self._tag_of_cuts = tag
         if held and reply.status == 304:
-            body = {
-                "version": int(reply.headers["Fedcat-Version"]),
-                "pinned_for_ms": int(reply.headers["Fedcat-Pinned-For-Ms"]),
-                "tables": json.loads(held[1]),
-            }
+            version, pinned_for_ms = int(reply.headers["Fedcat-Version"]), int(reply.headers["Fedcat-Pinned-For-Ms"])
+            held = held._replace(version=version, pinned_for_ms=pinned_for_ms, sent_at=sent_at)
+            body = held.body()
         elif reply.status == 200:
             body = reply.body
-            # They are held as text, because the caller may change the lists and dicts that its cut has.
-            held = (reply.headers["ETag"], json.dumps(body["tables"]))
+            held = _HeldCut(reply.headers["ETag"], json.dumps(body["tables"]), body["version"], body["pinned_for_ms"], sent_at)
         else:
             raise reply.error()
         self._held[path] = held
@@ -132,8 +146,8 @@ class Client:
             del self._held[next(iter(self._held))]
         return body
 
-    def _get(self, path: str, asked_at: float) -> dict:
-        reply = self._nodes.call(path, asked_at + self._timeout)
+    def _get(self, path: str, asked_at: float, is_walk: bool = False) -> dict:
+        reply = self._nodes.call(path, asked_at + self._timeout, is_walk=is_walk)
         if reply.status != 200:
             raise reply.error()
         return reply.body
@@ -150,7 +164,7 @@ class Client:
         if "outcome" in reply.body:
             return outcome_of(reply.body)
         # An error speaks only of its own attempt. Unless every attempt must have met it, an earlier one may have applied.
-        if (is_new and reply.first_attempt) or reply.body["code"] in ("malformed", "too_large", "id_reused"):
+        if (is_new and reply.first_attempt) or reply.error().code in ("malformed", "too_large", "id_reused"):
             raise reply.error()
         return Unknown(request_id, False, str(reply.error()))
 

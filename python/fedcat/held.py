@@ -1,19 +1,20 @@
 """Claims and named pins that a thread renews. Use them in `with`, which releases them."""
 
 import threading
+import time
 from collections.abc import Callable
 
-from .errors import CatalogError
 from .outcome import Outcome, Refused, Saved, Unknown
 
 RENEWALS_PER_LIFETIME = 3
 PAUSE_AFTER_FAILURE = 0.1
+PAUSE_AFTER_ERROR = 1.0
 
 Submit = Callable[[str, dict], Outcome]
 
 
 class _Held:
-    """`lost` is set when a renewal finds that it has ended."""
+    """`lost` is set when a renewal finds that it has ended, or when renewals have been turned away for its lifetime."""
 
     def __init__(self, renew: Callable[[], Outcome], release: Callable[[], Outcome], ttl_ms: int):
         self.lost = threading.Event()
@@ -40,20 +41,28 @@ class _Held:
 
     def _keep(self, lifetime: float) -> None:
         pause = lifetime / RENEWALS_PER_LIFETIME
+        renewed_at = time.monotonic()
         while not self._stopped.wait(pause):
             try:
                 outcome = self._renew()
-            except (CatalogError, OSError):
-                # A credential may be in the middle of being replaced.
+            except Exception:
+                # A credential or a grant may be in the middle of being replaced.
+                if time.monotonic() - renewed_at > lifetime:
+                    return self._lose()
+                pause = min(PAUSE_AFTER_ERROR, lifetime / RENEWALS_PER_LIFETIME)
                 continue
             # A renewal for too long leaves the pin with the time that it had.
             is_over = isinstance(outcome, Refused) and outcome.code not in ("over_budget", "forbidden")
             if is_over or (isinstance(outcome, Saved) and outcome.receipt.get("ended")):
-                if not self._stopped.is_set():
-                    self.lost.set()
-                return
+                return self._lose()
+            if isinstance(outcome, Saved):
+                renewed_at = time.monotonic()
             # The catalog clock stands still without a majority, so it may well be live yet.
             pause = PAUSE_AFTER_FAILURE if isinstance(outcome, Unknown) else lifetime / RENEWALS_PER_LIFETIME
+
+    def _lose(self) -> None:
+        if not self._stopped.is_set():
+            self.lost.set()
 
 
 class HeldClaim(_Held):

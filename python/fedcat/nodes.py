@@ -1,8 +1,8 @@
 """Sees one call through, on node after node."""
 
+import concurrent.futures
 import gzip
 import http.client
-import itertools
 import json
 import random
 import ssl
@@ -40,7 +40,7 @@ class Reply:
     headers: http.client.HTTPMessage
 
     def error(self) -> CatalogError:
-        return CatalogError(self.body["code"], self.body["message"])
+        return CatalogError(self.body.get("code", "unavailable"), self.body.get("message", f"a server answered {self.status}"))
 
 
 class Nodes:
@@ -58,31 +58,39 @@ class Nodes:
         # The first is asked first. The list is replaced, never changed, because threads share it.
         self._addresses = random.sample(self._given, len(self._given))
 
-    def call(self, path: str, deadline: float, body: bytes | None = None, headers: dict | None = None) -> Reply:
-        """The first reply that does not ask for a retry. Raises `Unavailable` once `time.monotonic()` is `deadline`."""
+    def call(
+        self, path: str, deadline: float, body: bytes | None = None, headers: dict | None = None, is_walk: bool = False
+    ) -> Reply:
+        """The first reply that does not ask for a retry. Raises `Unavailable` once `time.monotonic()` is `deadline`.
+
+        A walk is a read of the past, which takes a node time in proportion to a table's commits.
+        """
         headers = {"Fedcat-Nodes": "?", "Accept-Encoding": "gzip", **(headers or {})}
         # Whoever reads a credential on the wire can use it.
         if self._tls and (credential := self._credential()):
             headers["Authorization"] = f"Bearer {credential}"
         started = time.monotonic()
         if self._tag is None and len(self._given) > 1:
-            self._choose(catalog.poll(self._given, lambda address: self._ask_for_tag(address, headers), deadline))
+            self._poll(headers, deadline)
         meant = self._tag
         # What each address that was asked has named, if anything, and those that serve another catalog.
         named: dict[str, str | None] = {}
         others = set()
         patience = FIRST_PATIENCE
         failure = None
-        addresses = self._addresses
+        addresses = list(self._addresses)
         hints = []
-        for turn, address in enumerate(itertools.cycle(addresses), start=1):
-            left = deadline - time.monotonic()
-            if left <= 0:
-                break
+        place = 0
+        while (left := deadline - time.monotonic()) > 0:
+            address = addresses[place]
             named.setdefault(address, None)
             try:
                 sent = {**headers, catalog.HEADER: meant or catalog.UNKNOWN}
-                status, reply_headers, answer = self._send(address, path, body, sent, min(patience, left))
+                status, reply_headers, answer = (
+                    self._send_walk(address, path, sent, patience, deadline)
+                    if is_walk
+                    else self._send(address, path, body, sent, min(patience, left))
+                )
             except BROKEN_EXCHANGE as broken:
                 failure = f"{address}: {broken}"
                 if getattr(broken, "reason", None) == NO_TIME_ALERT:
@@ -101,21 +109,26 @@ class Nodes:
                 elif tag is None and catalog.speaks_of_catalog(status):
                     answer = {"message": f"expected the header {catalog.HEADER}; found none with status {status}"}
                 elif status <= 500:
-                    nodes = reply_headers.get("Fedcat-Nodes", "").split(",")
-                    listed = [urlsplit(node.partition(";")[0]).netloc for node in nodes if node]
-                    self._addresses = list(dict.fromkeys([address, *listed, *self._given]))
+                    self._addresses = list(dict.fromkeys([address, *_listed_in(reply_headers), *self._given]))
                     return Reply(status, answer, first_attempt=failure is None, headers=reply_headers)
+                elif tag:
+                    # A node that cannot serve may be cut off, and its list out of date. So its nodes are only added.
+                    addresses = list(dict.fromkeys([*addresses, *_listed_in(reply_headers)]))
                 failure = f"{address}: {answer.get('message')}"
                 if answer.get("code") == "overloaded":
                     hints.append(answer.get("retry_after_ms", 0) / 1000 or UNHINTED_PAUSE)
+            place = (place + 1) % len(addresses)
             # Writers are few, and their claims would lapse during a pause.
             if body is None and len(hints) >= min(ENOUGH_REFUSALS, len(addresses)):
                 time.sleep(max(0, min(min(hints) * random.uniform(1, 2), deadline - time.monotonic())))
                 hints.clear()
-            elif turn % len(addresses) == 0:
+            elif place == 0:
                 time.sleep(random.uniform(LONGEST_PAUSE / 2, LONGEST_PAUSE))
-            if turn % len(addresses) == 0:
+            if place == 0:
                 patience = min(2 * patience, LONGEST_PATIENCE)
+        # Begun at the same node, the next call would fare the same.
+        if meant == self._tag:
+            self._addresses = addresses[place:] + addresses[:place]
         # A call that had little time may have heard a copy, and not yet the client's own nodes.
         if meant is not None and deadline - started >= self._timeout / 2:
             self._follow_restore(meant, named)
@@ -126,6 +139,17 @@ class Nodes:
                 " Has the cluster been replaced?"
             )
         raise Unavailable(message)
+
+    def _poll(self, headers: dict, deadline: float) -> None:
+        """Chooses the catalog, and puts the nodes that have named it first."""
+        named = {}
+
+        def ask(address: str):
+            status, named[address], answer = self._ask_for_tag(address, headers, LONGEST_PATIENCE)
+            return status, named[address], answer
+
+        tag = self._choose(catalog.poll(self._given, ask, deadline))
+        self._addresses = sorted(self._addresses, key=lambda address: named.get(address) != tag)
 
     def _choose(self, tag: str) -> str:
         """Another thread may have chosen first."""
@@ -145,17 +169,35 @@ class Nodes:
                     self._addresses = random.sample(self._given, len(self._given))
             raise Restored(meant, successor)
 
-    def _ask_for_tag(self, address: str, headers: dict) -> tuple[int | None, str | None, dict]:
+    def _ask_for_tag(self, address: str, headers: dict, timeout: float) -> tuple[int | None, str | None, dict]:
         sent = {key: value for key, value in headers.items() if key == "Authorization"}
         try:
-            status, reply_headers, answer = self._send(
-                address, "/v1/clock", None, {**sent, catalog.HEADER: catalog.UNKNOWN}, LONGEST_PATIENCE
-            )
+            status, reply_headers, answer = self._send(address, "/v1/clock", None, {**sent, catalog.HEADER: catalog.UNKNOWN}, timeout)
         except BROKEN_EXCHANGE as broken:
             if getattr(broken, "reason", None) == NO_TIME_ALERT:
                 return 503, None, {"code": "overloaded", "retry_after_ms": 1000 * NO_TIME_PAUSE, "message": str(broken)}
             return None, None, {"message": str(broken)}
         return status, reply_headers.get(catalog.HEADER), answer
+
+    def _send_walk(self, address: str, path: str, headers: dict, patience: float, deadline: float):
+        """A walk that is given up must begin anew. So it waits for as long as the node answers other requests."""
+        reply = concurrent.futures.Future()
+
+        def left() -> float:
+            return max(deadline - time.monotonic(), 0.001)
+
+        def send():
+            try:
+                reply.set_result(self._send(address, path, None, headers, left()))
+            except Exception as failure:
+                reply.set_exception(failure)
+
+        threading.Thread(target=send, name="fedcat-walk", daemon=True).start()
+        while not concurrent.futures.wait([reply], min(patience, left())).done:
+            is_at_work = time.monotonic() < deadline and self._ask_for_tag(address, headers, min(patience, left()))[0]
+            if not is_at_work and not reply.done():
+                raise TimeoutError("timed out")
+        return reply.result()
 
     def _send(self, address: str, path: str, body: bytes | None, headers: dict, timeout: float):
         connection = (
@@ -169,6 +211,13 @@ class Nodes:
             content = response.read()
             if response.getheader("Content-Encoding") == "gzip":
                 content = gzip.decompress(content)
-            return response.status, response.headers, {} if response.status == 304 else json.loads(content)
+            answer = {} if response.status == 304 else json.loads(content)
+            if not isinstance(answer, dict):
+                raise http.client.HTTPException(f"expected a fedcat node; found a server that answered {response.status}")
+            return response.status, response.headers, answer
         finally:
             connection.close()
+
+
+def _listed_in(headers: http.client.HTTPMessage) -> list[str]:
+    return [urlsplit(node.partition(";")[0]).netloc for node in headers.get("Fedcat-Nodes", "").split(",") if node]

@@ -1,5 +1,7 @@
 package io.fedcat.cli;
 
+import java.util.stream.Stream;
+import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -50,7 +52,14 @@ class UpIT {
                             .lines())
                     .contains(Long.toString(rows));
 
-            process(up.at("/services/1")).destroyForcibly();
+            ProcessHandle crashed = process(up.at("/services/1"));
+            crashed.destroyForcibly();
+            long restarted = await().atMost(Duration.ofMinutes(2))
+                    .until(
+                            () -> Run.of("cluster status --json --dir", dir).json().at("/services/1/pid").asLong(),
+                            pid -> pid != 0 && pid != crashed.pid());
+
+            ProcessHandle.of(restarted).orElseThrow().destroy();
             await().until(() -> Run.of("cluster status --json --dir", dir)
                     .json()
                     .get("iceberg_url")
@@ -63,6 +72,23 @@ class UpIT {
             Run.of("cluster down --dir", dir).text();
         }
         await().until(() -> processes.stream().noneMatch(ProcessHandle::isAlive));
+    }
+
+    @Test
+    void twoUpsAtOnceStartEachProcessOnce(@TempDir Path dir) throws IOException {
+        String home = dir.toRealPath().toString();
+        try {
+            Stream.generate(() -> CompletableFuture.supplyAsync(
+                            () -> Run.of("up --nodes 1 --json --dir", dir).json(), task -> new Thread(task).start()))
+                    .limit(2)
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        } finally {
+            Run.of("cluster down --dir", dir).text();
+        }
+
+        assertThat(ProcessHandle.allProcesses().flatMap(process -> process.info().commandLine().stream()))
+                .noneMatch(command -> command.contains(home));
     }
 
     private static ProcessHandle process(JsonNode service) {

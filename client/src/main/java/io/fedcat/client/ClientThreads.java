@@ -1,5 +1,8 @@
 package io.fedcat.client;
 
+import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 import io.fedcat.client.transport.Dialler;
 import io.fedcat.client.transport.Loop;
 import io.fedcat.client.transport.OwnCatalog;
@@ -20,6 +23,8 @@ public final class ClientThreads implements AutoCloseable {
     private final VertxInternal vertx;
     private final HttpClientAgent http;
     private final TrafficCounters traffic = new TrafficCounters();
+    private final Map<Loop, FedcatClient> openClients = new HashMap<>();
+    private boolean closed;
     private @Nullable HttpClientAgent https;
 
     public ClientThreads(int eventLoops) {
@@ -47,7 +52,15 @@ public final class ClientThreads implements AutoCloseable {
                 credentials.authority(),
                 traffic,
                 new OwnCatalog(options.nodes()));
-        return new FedcatClient(new Loop(vertx.createContext(ThreadingModel.EVENT_LOOP)), dialler, options, onClose);
+        Loop loop = new Loop(vertx.createContext(ThreadingModel.EVENT_LOOP));
+        FedcatClient client = new FedcatClient(loop, dialler, options, () -> {
+            forget(loop);
+            onClose.run();
+        });
+        if (!remember(loop, client)) {
+            client.close();
+        }
+        return client;
     }
 
     /** What all the clients on these threads have sent so far, and how often they were told {@code overloaded}. */
@@ -55,9 +68,29 @@ public final class ClientThreads implements AutoCloseable {
         return traffic.totals();
     }
 
+    /** Closes the clients first. Stopped threads run no timers, so the calls under way would never end. */
     @Override
     public void close() {
+        takeOpenClients().forEach(FedcatClient::close);
         vertx.close();
+    }
+
+    private synchronized boolean remember(Loop loop, FedcatClient client) {
+        if (!closed) {
+            openClients.put(loop, client);
+        }
+        return !closed;
+    }
+
+    private synchronized void forget(Loop loop) {
+        openClients.remove(loop);
+    }
+
+    private synchronized List<FedcatClient> takeOpenClients() {
+        closed = true;
+        List<FedcatClient> open = List.copyOf(openClients.values());
+        openClients.clear();
+        return open;
     }
 
     private synchronized HttpClientAgent https() {

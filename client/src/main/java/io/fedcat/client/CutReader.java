@@ -72,7 +72,7 @@ final class CutReader {
     /** Callers may ask for more cuts while they are handed one. Those cuts wait until the reply has been handled. */
     private boolean handlingReply;
 
-    /** How many of the first waiting cuts are asked for one by one, to find those that the grants do not allow. */
+    /** How many of the first waiting cuts are asked for one by one, to find those that are forbidden or too large. */
     private int suspects;
 
     private long highestVersion;
@@ -207,7 +207,7 @@ final class CutReader {
             recallLaterRequests();
         }
         try {
-            if (failure == null && reply.status() == ErrorCode.FORBIDDEN.httpStatus() && batch.size() > 1) {
+            if (failure == null && mayConcernOnlySome(reply) && batch.size() > 1) {
                 suspects = batch.size();
                 askAgain(batch);
             } else if (failure == null) {
@@ -226,6 +226,10 @@ final class CutReader {
             }
             batch.forEach(ask -> ask.cut.completeExceptionally(e));
         }
+    }
+
+    private static boolean mayConcernOnlySome(Reply refusal) {
+        return refusal.status() == ErrorCode.FORBIDDEN.httpStatus() || refusal.status() == ErrorCode.TOO_LARGE.httpStatus();
     }
 
     /** Gives up the requests in flight and puts their cuts back in the queue, so that no cut overtakes an earlier cut. */

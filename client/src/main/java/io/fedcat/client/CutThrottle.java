@@ -18,7 +18,11 @@ final class CutThrottle {
 
     private static final long LASTS_NANOS = SECONDS.toNanos(5);
 
+    /** A link can be late for ever. If the overload does go on, the nodes say so again. */
+    private static final long LONGEST_NANOS = SECONDS.toNanos(20);
+
     private long endsAtNanos;
+    private long latestEndNanos;
 
     CutThrottle(long nowNanos) {
         endsAtNanos = nowNanos;
@@ -27,6 +31,7 @@ final class CutThrottle {
     /** Throttles from the end of the rest that the nodes have asked for. */
     void start(long restEndsAtNanos) {
         endsAtNanos = restEndsAtNanos + LASTS_NANOS;
+        latestEndNanos = restEndsAtNanos + LONGEST_NANOS;
     }
 
     /** @param queuedNanos how long the oldest unanswered request has waited, beyond the network's round trip */
@@ -37,7 +42,7 @@ final class CutThrottle {
     /** A late answer shows that the overload goes on. Silence does not, so an outage is soon reported as one. */
     void served(long queuedNanos, long nowNanos) {
         if (sheds(queuedNanos, nowNanos)) {
-            endsAtNanos = nowNanos + LASTS_NANOS;
+            endsAtNanos = nowNanos + Math.min(LASTS_NANOS, latestEndNanos - nowNanos);
         }
     }
 }

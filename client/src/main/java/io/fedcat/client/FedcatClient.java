@@ -46,7 +46,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A connection to a catalog cluster. It is safe for any number of threads.
  *
- * <p>Every call tries node after node until its timeout. A read that fails does so with a {@link CatalogException},
+ * <p>Every call tries node after node until its timeout. A read of the past waits up to a minute longer for a node that is at work on it. A read that fails does so with a {@link CatalogException},
  * whose code is {@code unavailable} if no majority answered. A cut fails early, as {@code overloaded}, only once the
  * nodes have been overloaded for long; its problem then says when to retry. A write ends in an {@link Outcome}, and fails only if it is
  * malformed, or was never sent for want of a credential. Futures complete on the client's event loop, so callbacks must not block.

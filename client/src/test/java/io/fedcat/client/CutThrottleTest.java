@@ -22,14 +22,24 @@ class CutThrottleTest {
     @Test
     void itLastsWhileAnswersAreLateAndEndsOnceTheyArePrompt() {
         throttle.start(0);
-        for (int second = 1; second <= 60; second++) {
+        for (int second = 1; second <= 10; second++) {
             throttle.served(LATE, second(second));
         }
-        assertThat(throttle.sheds(PROMPT, second(60))).isFalse();
-        assertThat(throttle.sheds(LATE, second(60))).isTrue();
+        assertThat(throttle.sheds(PROMPT, second(10))).isFalse();
+        assertThat(throttle.sheds(LATE, second(10))).isTrue();
 
-        throttle.served(PROMPT, second(64));
-        assertThat(throttle.sheds(LATE, second(66))).isFalse();
+        throttle.served(PROMPT, second(14));
+        assertThat(throttle.sheds(LATE, second(16))).isFalse();
+    }
+
+    @Test
+    void aLinkThatIsAlwaysLateDoesNotKeepItGoing() {
+        throttle.start(0);
+        for (int second = 1; second <= 20; second++) {
+            throttle.served(LATE, second(second));
+        }
+
+        assertThat(throttle.sheds(LATE, second(21))).isFalse();
     }
 
     private static long second(int second) {

@@ -202,6 +202,8 @@ public final class ClusterBuilder {
         Network network = proxied ? new Network(planned) : null;
         String id = "local-" + UUID.randomUUID().toString().substring(0, 13);
         Path root = Directories.create(dir);
+        FoundingMark mark = new FoundingMark(root);
+        mark.begin();
         List<String> flags = new ArrayList<>(flags());
         if (slowableDisks) {
             flags.add(SlowDiskAgent.installIn(root));
@@ -234,6 +236,7 @@ public final class ClusterBuilder {
                     false);
             home.found(config, flags, index == 0 ? backup : null, restoreChoices);
         }
+        mark.end();
         return new LocalCluster(root, !detached, addresses, planned, network);
     }
 

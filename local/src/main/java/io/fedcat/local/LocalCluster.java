@@ -35,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  * }</pre>
  */
 public final class LocalCluster implements AutoCloseable {
+    static final String NODE_NAME = "n[1-9]\\d{0,5}";
+
     private record Sighting(LocalNode node, NodeStatus status) {}
 
     private final Path dir;
@@ -64,7 +66,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public static boolean existsIn(Path dir) {
-        return !indexesIn(dir).isEmpty();
+        return !indexesIn(dir).isEmpty() && !new FoundingMark(dir).isSet();
     }
 
     /** Takes up a detached cluster, whether its nodes are running or not. */
@@ -314,7 +316,7 @@ public final class LocalCluster implements AutoCloseable {
         }
         try (Stream<Path> entries = Files.list(dir)) {
             return entries.map(entry -> entry.getFileName().toString())
-                    .filter(name -> name.matches("n[1-9]\\d{0,5}"))
+                    .filter(name -> name.matches(NODE_NAME))
                     .map(name -> Integer.parseInt(name.substring(1)) - 1)
                     .filter(index -> Files.exists(home(dir, index).config()))
                     .sorted()

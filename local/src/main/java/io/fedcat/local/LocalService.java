@@ -1,5 +1,8 @@
 package io.fedcat.local;
 
+import static java.util.Objects.requireNonNull;
+import java.nio.file.StandardCopyOption;
+import java.io.InputStream;
 import java.io.File;
 import java.io.IOException;
 import java.net.Socket;
@@ -14,9 +17,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A process that runs beside a local cluster and outlives the JVM that started it, such as a worker pool. Its directory holds
- * its log, its process id and its URL.
+ * its log, its process id and its URL. A shell script, its keeper, starts it again when it crashes.
  */
 public final class LocalService {
+    private static final String KEEPER_SCRIPT = "keep-running.sh";
+
     private final Path home;
 
     public LocalService(Path clusterDir, String name) {
@@ -34,7 +39,7 @@ public final class LocalService {
 
     /** The running JVM. A process id alone does not show that, as it may be a stranger's by now. */
     public Optional<ProcessHandle> process() {
-        return read("pid").flatMap(pid -> ProcessHandle.of(Long.parseLong(pid))).filter(this::isService);
+        return namedIn("pid").filter(this::isService);
     }
 
     /** Where it listens, or listened when it last ran. */
@@ -53,21 +58,24 @@ public final class LocalService {
             List<String> arguments,
             Map<String, String> environment,
             @Nullable URI url) {
-        ProcessBuilder builder = new ProcessBuilder(Jvm.detacher(), Jvm.JAVA.toString(), "@" + argumentFile())
+        // A keeper may be about to start it too.
+        stop();
+        ProcessBuilder builder = new ProcessBuilder(Jvm.detacher(), "/bin/sh", keeperScript().toString(), Jvm.JAVA.toString(), home.toString())
                 .redirectInput(new File("/dev/null"))
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile().toFile()));
         builder.environment().putAll(environment);
         List<String> command = Jvm.command(jvmFlags, main, arguments.toArray(String[]::new));
-        try {
+        try (InputStream script = requireNonNull(LocalService.class.getResourceAsStream(KEEPER_SCRIPT))) {
             Files.createDirectories(home);
+            Files.copy(script, keeperScript(), StandardCopyOption.REPLACE_EXISTING);
+            Files.deleteIfExists(home.resolve("pid"));
             Files.writeString(argumentFile(), NodeHome.quoted(command.subList(1, command.size())));
             if (url != null) {
                 Files.writeString(home.resolve("url"), url + "\n");
             }
-            Process process = builder.start();
-            Files.writeString(home.resolve("pid"), process.pid() + "\n");
-            Patience.until(Patience.LONG, () -> !process.isAlive() || isService(process.toHandle()));
+            Process keeper = builder.start();
+            Patience.until(Patience.LONG, () -> !keeper.isAlive() || hasBegunOrEnded());
         } catch (IOException e) {
             throw new LocalClusterException("Could not launch " + home.getFileName() + ": " + e.getMessage(), e);
         }
@@ -80,6 +88,7 @@ public final class LocalService {
                         () -> process().isEmpty()
                                 || url().map(LocalService::accepts).orElse(true))
                 || process().isEmpty()) {
+            stop();
             throw new LocalClusterException(
                     "Expected " + home.getFileName() + " to start; " + NodeHome.tailOf(logFile()));
         }
@@ -87,10 +96,44 @@ public final class LocalService {
 
     /** Sends SIGTERM, so that a worker pool releases its claims, and kills a process that takes too long. */
     public void stop() {
-        process().ifPresent(ProcessHandle::destroy);
-        Patience.until(Duration.ofSeconds(8), () -> process().isEmpty());
-        process().ifPresent(ProcessHandle::destroyForcibly);
-        Patience.until(Patience.LONG, () -> process().isEmpty());
+        Optional<ProcessHandle> keeper = namedIn("keeper").filter(this::isKeeper);
+        try {
+            Files.deleteIfExists(home.resolve("keeper"));
+        } catch (IOException e) {
+            throw new LocalClusterException("Could not stop " + home.getFileName() + ": " + e.getMessage(), e);
+        }
+        // The keeper may have been starting the service just then.
+        Patience.until(Patience.LONG, () -> {
+            process().ifPresent(this::end);
+            return keeper.filter(this::isKeeper).isEmpty();
+        });
+    }
+
+    private void end(ProcessHandle service) {
+        service.destroy();
+        if (!Patience.until(Duration.ofSeconds(8), () -> !isService(service))) {
+            service.destroyForcibly();
+            Patience.until(Patience.LONG, () -> !isService(service));
+        }
+    }
+
+    private boolean hasBegunOrEnded() {
+        return read("pid").isPresent() && namedIn("pid").map(this::isService).orElse(true);
+    }
+
+    private Optional<ProcessHandle> namedIn(String file) {
+        return read(file).flatMap(pid -> ProcessHandle.of(Long.parseLong(pid)));
+    }
+
+    private Path keeperScript() {
+        return home.resolve(KEEPER_SCRIPT);
+    }
+
+    private boolean isKeeper(ProcessHandle process) {
+        return process.info()
+                .arguments()
+                .filter(arguments -> List.of(arguments).contains(keeperScript().toString()))
+                .isPresent();
     }
 
     /** In a file, the arguments keep the command line short enough to be read back from the kernel. */

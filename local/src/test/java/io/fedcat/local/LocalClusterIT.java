@@ -1,5 +1,6 @@
 package io.fedcat.local;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -121,6 +122,23 @@ class LocalClusterIT {
             LocalCluster.in(Path.of(arguments[0])).nodes(1).start().node(0).freeze();
             System.out.println(READY);
             System.in.readAllBytes();
+        }
+    }
+
+    @Test
+    void aFoundingThatWasInterruptedBeginsAnew() {
+        AtomicInteger founders = new AtomicInteger();
+        ClusterBuilder interrupted = LocalCluster.in(dir).secured(settings -> {
+            if (founders.incrementAndGet() == 2) {
+                throw new IllegalStateException("interrupted");
+            }
+            return settings;
+        });
+        assertThatThrownBy(interrupted::found).hasMessage("interrupted");
+
+        assertThat(LocalCluster.existsIn(dir)).isFalse();
+        try (LocalCluster cluster = interrupted.start()) {
+            assertThat(cluster.nodes()).hasSize(3);
         }
     }
 }

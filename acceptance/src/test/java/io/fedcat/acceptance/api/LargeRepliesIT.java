@@ -1,5 +1,7 @@
 package io.fedcat.acceptance.api;
 
+import io.fedcat.client.PinnedCut;
+import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -75,6 +77,17 @@ class LargeRepliesIT {
             assertThat(answer.problem().code()).isEqualTo(ErrorCode.TOO_LARGE);
             assertThat(answer.problem().message()).contains("fewer tables", "larger heap");
         }
+    }
+
+    @Test
+    void cutsThatFitOneByOneAreServedWhenAClientMergesThem() {
+        FedcatClient merging = TESTBED.client(node);
+        // On its loop, so that all but the first are waiting when the first is answered.
+        List<CompletableFuture<PinnedCut>> cuts = CompletableFuture.supplyAsync(
+                        () -> TABLES.stream().map(merging::cut).toList(), merging.eventLoop())
+                .join();
+
+        assertThat(cuts.stream().map(cut -> cut.join().table().name())).containsExactlyElementsOf(TABLES);
     }
 
     @Test

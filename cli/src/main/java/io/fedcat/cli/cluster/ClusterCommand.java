@@ -30,7 +30,7 @@ public final class ClusterCommand extends CatalogCommand {
 
     @Command(description = "Start a cluster on this machine, new or stopped. Returns once it serves.")
     void up(@Mixin Local local, @Mixin Founding founding) {
-        LocalCluster cluster = founding.bringUp(local.dir);
+        LocalCluster cluster = ClusterLock.holding(local.dir, () -> founding.bringUp(local.dir));
         ClusterReport report = ClusterReport.of(cluster);
         print(
                 report,
@@ -87,9 +87,12 @@ public final class ClusterCommand extends CatalogCommand {
 
     @Command(description = "Stop a local cluster and its services. Its data stays, and 'up' starts it again.")
     void down(@Mixin Local local) {
-        LocalCluster cluster = local.open();
-        Service.stopAll(cluster);
-        cluster.close();
+        LocalCluster cluster = ClusterLock.holding(local.open().dir(), () -> {
+            LocalCluster running = local.open();
+            Service.stopAll(running);
+            running.close();
+            return running;
+        });
         print(ClusterReport.of(cluster), "Stopped the cluster. Its data stays in " + cluster.dir());
     }
 

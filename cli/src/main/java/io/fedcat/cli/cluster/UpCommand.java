@@ -32,8 +32,11 @@ public final class UpCommand extends CatalogCommand implements Runnable {
 
     @Override
     public void run() {
-        LocalCluster cluster = founding.bringUp(local.dir);
-        Service.startAll(cluster, fedcat.getClass());
+        LocalCluster cluster = ClusterLock.holding(local.dir, () -> {
+            LocalCluster running = founding.bringUp(local.dir);
+            Service.startAll(running, fedcat.getClass());
+            return running;
+        });
         ClusterReport report = ClusterReport.of(cluster);
         Map<String, String> variables = new LinkedHashMap<>();
         variables.put("FEDCAT_URL", cluster.catalogUrl());

@@ -64,18 +64,18 @@ public record Call(
         return new Call(new Http(HttpMethod.GET, query::toString), false, 0, null);
     }
 
-    /** A read that takes time in proportion to a table's commits. Other nodes are asked as usual, but a silent node is left to finish. */
+    /** A read that takes time in proportion to a table's commits. Other nodes are asked as usual, but a silent node is left to finish, even beyond the timeout for as long as it answers other requests. */
     public static Call readOfThePast(Query query) {
         return new Call(new Http(HttpMethod.GET, query::toString, true, null), false, 0, null);
     }
 
-    /** A read that its node may hold for so long. A node that is asked later is given only the milliseconds that are left. */
+    /** A read of the past that its node may hold for so long. A node that is asked later is given only the milliseconds that are left. */
     public static Call await(Duration wait, LongFunction<Query> query) {
         long startNanos = System.nanoTime();
         Supplier<String> uri =
                 () -> query.apply(Math.max(0, wait.toMillis() - NANOSECONDS.toMillis(System.nanoTime() - startNanos)))
                         .toString();
-        return new Call(new Http(HttpMethod.GET, uri), false, 0, null).taking(wait);
+        return new Call(new Http(HttpMethod.GET, uri, true, null), false, 0, null).taking(wait);
     }
 
     public static Call write(HttpMethod method, String path) {
@@ -110,6 +110,10 @@ public record Call(
 
     /** How long a node may stay silent before the connection is given up. */
     long silenceMs() {
-        return extraMs + (message instanceof Http http && http.walksHistory ? WALK_SILENCE_MS : SILENCE_MS);
+        return extraMs + (walksHistory() ? WALK_SILENCE_MS : SILENCE_MS);
+    }
+
+    boolean walksHistory() {
+        return message instanceof Http http && http.walksHistory;
     }
 }

@@ -55,6 +55,10 @@ final class CallStream extends ChannelInboundHandlerAdapter {
     private final Map<Long, Pending> pending = new LinkedHashMap<>(4);
 
     private long lastId;
+
+    /** A denial of the upgrade says nothing of later calls: the credential or its grants may have been mended by then. */
+    private long lastIdBeforeUpgrade = Long.MAX_VALUE;
+
     private boolean watching;
     private boolean ended;
 
@@ -66,6 +70,7 @@ final class CallStream extends ChannelInboundHandlerAdapter {
             ChannelHandlerContext end =
                     ((UnpooledHttpClientConnection) open).unwrap().channelHandlerContext();
             end.channel().config().setRecvByteBufAllocator(READS);
+            lastIdBeforeUpgrade = lastId;
             return upgrade(dialler, node, open).map(unused -> takeOver(end));
         });
         this.outbox = new Outbox(loop::later, out -> write(out.toArray()));
@@ -104,9 +109,12 @@ final class CallStream extends ChannelInboundHandlerAdapter {
         ended = true;
         socket.onSuccess(ChannelHandlerContext::close);
         connection.onSuccess(HttpClientConnection::close);
-        List<Pending> failed = List.copyOf(pending.values());
+        Map<Long, Pending> failed = new LinkedHashMap<>(pending);
         pending.clear();
-        failed.forEach(call -> call.reply.fail(why));
+        failed.forEach((id, call) -> call.reply.fail(
+                id > lastIdBeforeUpgrade && Reply.isDenial(why)
+                        ? ErrorCode.UNAVAILABLE.exception("it refused a connection that was opened before this call")
+                        : why));
     }
 
     private static Future<NetSocket> upgrade(Dialler dialler, URI node, HttpClientConnection connection) {

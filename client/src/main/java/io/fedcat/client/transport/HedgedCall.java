@@ -1,5 +1,7 @@
 package io.fedcat.client.transport;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import java.net.ConnectException;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.fedcat.model.error.CatalogException;
@@ -38,6 +40,8 @@ final class HedgedCall {
     /** A cut outwaits a lasting overload only while it has more time left than this, which is a whole default timeout. */
     private static final long GIVE_UP_WITHIN_MS = 5000;
 
+    private static final Call SIGN_OF_LIFE = Call.read(new Query("/v1/clock"));
+
     private final Loop loop;
     private final NodeSelector nodes;
     private final OwnCatalog catalog;
@@ -45,7 +49,6 @@ final class HedgedCall {
     private final RetryBudget budget;
     private final Call call;
     private final long startedAtNanos = System.nanoTime();
-    private final long deadlineNanos;
     private final CompletableFuture<Reply> result;
     private final Consumer<HedgedCall> onEnd;
 
@@ -53,6 +56,12 @@ final class HedgedCall {
     private final LongConsumer onTimeout;
 
     private final List<NodeConnections> asked = new ArrayList<>(2);
+    private long deadlineNanos;
+    private int attempts;
+
+    /** Whether the last attempt found nobody listening, and so has cost no node anything. */
+    private boolean foundNobody;
+
     private @Nullable NodeConnections first;
     private @Nullable NodeConnections last;
     private @Nullable ScheduledFuture<?> timer;
@@ -101,9 +110,15 @@ final class HedgedCall {
             return;
         }
         if (System.nanoTime() - deadlineNanos >= 0) {
+            if (last != null && leftNodesUntried()) {
+                nodes.goOnAfter(last, call);
+            }
             onTimeout.accept(startedAtNanos);
             giveUp();
             return;
+        }
+        if (call.walksHistory() && !asked.isEmpty()) {
+            waitLongerIfAtWork(asked.get(0));
         }
         long patienceMs = patience.forCall(call, nodes.hasStandby(), asked.size());
         WriteCopyGate gate = call.isWrite() && last != null && asked.contains(last) ? last.copies() : null;
@@ -124,16 +139,36 @@ final class HedgedCall {
                 gate.copied(lastSentAtNanos);
             }
             asked.add(node);
+            attempts++;
+            foundNobody = false;
             copiesNotForbidden++;
             node.send(call, nodes.wantsNews()).onComplete((reply, failure) -> answered(node, reply, failure));
         }
+    }
+
+    /** Unless the nodes were only busy: they refused it as overloaded, or it is a write that waited behind others. */
+    private boolean leftNodesUntried() {
+        boolean busy = mildestRefusal != null || (call.isWrite() && attempts == 1);
+        return call.node() == null && attempts < nodes.count() && !busy;
+    }
+
+    /** A walk that is given up must begin anew, so one that takes longer than the timeout would never succeed. */
+    private void waitLongerIfAtWork(NodeConnections silent) {
+        silent.send(SIGN_OF_LIFE, false).onSuccess(reply -> {
+            long now = System.nanoTime();
+            long untilNanos = now + MILLISECONDS.toNanos(call.extraMs() + Call.SILENCE_MS);
+            boolean mayBeAtWork = reply.status() == 200 && NANOSECONDS.toMillis(now - startedAtNanos) < call.silenceMs();
+            if (mayBeAtWork && untilNanos - deadlineNanos > 0) {
+                deadlineNanos = untilNanos;
+            }
+        });
     }
 
     /** An attempt without a token waits for a silent node as long as a running node may take to answer. */
     private long msUntilNextAttempt() {
         long now = System.nanoTime();
         // A node that refuses a read does so at once and keeps no copy, and backOff paces the attempts that follow.
-        if ((asked.isEmpty() && mildestRefusal != null) || budget.tryTake(now)) {
+        if ((asked.isEmpty() && mildestRefusal != null) || (foundNobody && attempts < nodes.count()) || budget.tryTake(now)) {
             return 0;
         }
         long pauseMs = ThreadLocalRandom.current().nextLong(UNBUDGETED_PAUSE_MS, 2 * UNBUDGETED_PAUSE_MS);
@@ -201,7 +236,14 @@ final class HedgedCall {
         failures++;
         if (problem.code() == ErrorCode.OVERLOADED) {
             node.overloaded(call);
+        } else {
+            nodes.nodeFailed();
         }
+        // Until a client knows its catalog, it cannot tell whether a node that it hears of belongs to it.
+        if (failure == null && catalog.tag() != null) {
+            nodes.hearOfNodes(reply);
+        }
+        foundNobody = failure instanceof ConnectException;
         // Writers are few, and their claims would lapse during a pause.
         boolean refused = problem.code() == ErrorCode.OVERLOADED && !call.isWrite();
         mildestRefusal = refused ? mildestRefusal : null;

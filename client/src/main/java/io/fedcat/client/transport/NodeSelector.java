@@ -47,6 +47,10 @@ public final class NodeSelector {
     private String leaderHint = "";
     private long hintDueNanos = System.nanoTime();
     private List<Listing> listed = List.of();
+
+    /** Whether {@link #known} may have nodes that only a refusal has named. */
+    private boolean hasHearsay;
+
     private long usualReadNanos;
     private long newsDueNanos = System.nanoTime();
     private long probeDueNanos = System.nanoTime();
@@ -146,6 +150,35 @@ public final class NodeSelector {
         return discover && System.nanoTime() - newsDueNanos >= 0;
     }
 
+    /** The nodes may have changed, so the next requests ask for them. */
+    void nodeFailed() {
+        newsDueNanos = System.nanoTime();
+    }
+
+    /**
+     * Learns of nodes from one that could not serve a call. It may be cut off, and its list out of date. So they are only
+     * added, as last resorts, until a node that serves names the nodes.
+     */
+    void hearOfNodes(Reply refusal) {
+        String news = refusal.hints().nodes();
+        if (discover && !news.isEmpty()) {
+            hasHearsay = true;
+            known = Stream.concat(known.stream(), ranking.of(Listing.parseAll(news)).stream())
+                    .distinct()
+                    .toList();
+        }
+    }
+
+    /** For a call whose time ran out before it had asked every node. Begun at the same node, the next would fare the same. */
+    void goOnAfter(NodeConnections last, Call call) {
+        URI next = known.get((known.indexOf(last.url()) + 1) % known.size());
+        if (call.isWrite()) {
+            writer = next;
+        } else {
+            moveTo(next);
+        }
+    }
+
     /** @param first whether it was the first node that the call was sent to */
     void answered(NodeConnections node, boolean first, Call call, Reply reply, long tookNanos) {
         if (call.node() != null) {
@@ -194,8 +227,9 @@ public final class NodeSelector {
             news = new News(text, Listing.parseAll(text));
             lastNews = news;
         }
-        if (!news.nodes.equals(listed)) {
+        if (!news.nodes.equals(listed) || hasHearsay) {
             listed = news.nodes;
+            hasHearsay = false;
             known = Stream.concat(ranking.of(listed).stream(), given.stream())
                     .distinct()
                     .toList();

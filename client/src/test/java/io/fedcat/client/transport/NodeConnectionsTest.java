@@ -1,5 +1,7 @@
 package io.fedcat.client.transport;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
+import io.vertx.core.Future;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -32,7 +34,7 @@ class NodeConnectionsTest {
     /** A busy client opens a stream to a second node before any call needs it. */
     @Test
     void aRefusalOfAStreamThatWasOpenedAheadOfNeedAnswersNoLaterCall() throws Exception {
-        NodeConnections node = toNodeThatForbidsOnce();
+        NodeConnections node = toNodeThatForbidsOnce(CompletableFuture.completedFuture(null));
         CallStream standby = onLoop(node::stream);
         // Asked on the loop, which is the only thread that may use a stream.
         for (long began = System.nanoTime(); !onLoop(standby::hasEnded); Thread.sleep(10)) {
@@ -46,18 +48,31 @@ class NodeConnectionsTest {
         assertThat(end.get(30, SECONDS)).isEqualTo(ErrorCode.UNAVAILABLE);
     }
 
+    @Test
+    void norDoesARefusalThatIsStillOnItsWay() throws Exception {
+        CompletableFuture<Void> letGo = new CompletableFuture<>();
+        NodeConnections node = toNodeThatForbidsOnce(letGo);
+        onLoop(node::stream);
+        refused.get(30, SECONDS);
+
+        Future<Reply> reply = onLoop(() -> node.send(Call.cut(List.of()), false));
+        letGo.complete(null);
+
+        assertThat(Problem.of(catchThrowable(reply::await)).code()).isEqualTo(ErrorCode.UNAVAILABLE);
+    }
+
     private <T> T onLoop(Supplier<T> work) {
         return CompletableFuture.supplyAsync(work, loop::execute).join();
     }
 
-    private NodeConnections toNodeThatForbidsOnce() {
+    private NodeConnections toNodeThatForbidsOnce(CompletableFuture<Void> letGo) {
         int port = vertx.createHttpServer()
                 .requestHandler(request -> {
                     ErrorCode code = refused.complete(true) ? ErrorCode.FORBIDDEN : ErrorCode.UNAVAILABLE;
-                    request.response()
+                    var unused = letGo.thenRun(() -> request.response()
                             .setStatusCode(code.httpStatus())
                             .putHeader("content-type", "application/json")
-                            .end(Buffer.buffer(Json.write(new Problem(code, "no"))));
+                            .end(Buffer.buffer(Json.write(new Problem(code, "no")))));
                 })
                 .listen(0, "127.0.0.1")
                 .await()

@@ -87,11 +87,12 @@ final class PinKeeper {
         Request<Receipt.Pinned> request = held ? new RenewPin(take.name(), take.ttlMs()) : take;
         CompletableFuture<Outcome<Receipt.Pinned>> outcome = client.submit(request);
         lastRequest = outcome;
-        outcome.thenAccept(this::goOn);
+        var unused = outcome.whenComplete((ended, failure) -> goOn(ended));
         return outcome;
     }
 
-    private synchronized void goOn(Outcome<Receipt.Pinned> outcome) {
+    /** @param outcome null if the request failed, as under a credential that is about to be replaced */
+    private synchronized void goOn(@Nullable Outcome<Receipt.Pinned> outcome) {
         if (outcome instanceof Outcome.Saved) {
             held = true;
             requestAfter(Duration.ofMillis(take.ttlMs() / 4));
@@ -112,7 +113,7 @@ final class PinKeeper {
 
     /** Waits a little, since a process that exits right after its query would leave the pin to expire. */
     private void release() {
-        stop().ifPresent(last -> last.thenCompose(ignored -> client.submit(new ReleasePin(take.name())))
+        stop().ifPresent(last -> last.handle((outcome, failure) -> outcome).thenCompose(ignored -> client.submit(new ReleasePin(take.name())))
                 .orTimeout(RELEASE_WAIT.toMillis(), TimeUnit.MILLISECONDS)
                 .handle((outcome, failure) -> outcome)
                 .join());

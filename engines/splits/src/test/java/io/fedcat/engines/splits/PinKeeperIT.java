@@ -1,5 +1,8 @@
 package io.fedcat.engines.splits;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Optional;
+import io.fedcat.client.Credentials;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
@@ -30,6 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 class PinKeeperIT {
     private static final TableName TABLE = TableName.parse("a.b");
     private static final List<TableName> TABLES = List.of(TABLE);
+    private static final CreateTable CREATE = new CreateTable(TABLE, List.of(new ColumnSpec("id", ColumnType.parse("long"), true)), List.of());
     private static final Duration RETENTION = Duration.ofSeconds(4);
     private static final Duration PATIENCE = Duration.ofSeconds(90);
 
@@ -43,7 +47,7 @@ class PinKeeperIT {
     static void start() {
         cluster = LocalCluster.in(dir).nodes(1).retention(RETENTION).start();
         client = cluster.connect();
-        commit(new CreateTable(TABLE, List.of(new ColumnSpec("id", ColumnType.parse("long"), true)), List.of()));
+        commit(CREATE);
     }
 
     @AfterAll
@@ -90,6 +94,30 @@ class PinKeeperIT {
         assertThatThrownBy(() -> CutSource.at(client, version).take(List.of(TableName.parse("no.such"))))
                 .hasMessageContaining("unknown_table");
         await().atMost(PATIENCE).until(() -> pins().isEmpty());
+    }
+
+    @Test
+    void aRequestThatIsTurnedAwayIsMadeAgain(@TempDir Path securedDir) {
+        try (LocalCluster secured = LocalCluster.in(securedDir).nodes(1).secured().retention(RETENTION).start();
+                FedcatClient operator = secured.connect()) {
+            operator.submit(Commit.of("test", CREATE)).join().orThrow();
+            Credentials good = secured.clientOptions().credentials();
+            AtomicBoolean expired = new AtomicBoolean();
+            Credentials renewedLate = new Credentials(
+                    () -> expired.getAndSet(false) ? Optional.of("expired") : good.credential().get(), good.authority());
+
+            try (FedcatClient reader = FedcatClient.connect(secured.clientOptions().withTimeout(PATIENCE).withCredentials(renewedLate))) {
+                // The cuts' stream is open from now on, so the next credential that is shown is for the pin.
+                reader.cut(TABLE).join();
+                expired.set(true);
+                try (HeldCut held = PinKeeper.newest(reader, TABLES, PinKeeper.TTL)) {
+                    await().atMost(PATIENCE).untilAsserted(() -> assertThat(operator.pins().join().pins())
+                            .extracting(Pin::version)
+                            .containsExactly(held.cut().version()));
+                }
+                assertThat(expired).isFalse();
+            }
+        }
     }
 
     private static List<Pin> pins() {
