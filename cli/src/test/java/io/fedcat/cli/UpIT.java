@@ -1,7 +1,5 @@
 package io.fedcat.cli;
 
-import java.util.stream.Stream;
-import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -14,6 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -56,7 +56,10 @@ class UpIT {
             crashed.destroyForcibly();
             long restarted = await().atMost(Duration.ofMinutes(2))
                     .until(
-                            () -> Run.of("cluster status --json --dir", dir).json().at("/services/1/pid").asLong(),
+                            () -> Run.of("cluster status --json --dir", dir)
+                                    .json()
+                                    .at("/services/1/pid")
+                                    .asLong(),
                             pid -> pid != 0 && pid != crashed.pid());
 
             ProcessHandle.of(restarted).orElseThrow().destroy();

@@ -1,8 +1,5 @@
 package io.fedcat.client;
 
-import java.util.List;
-import java.util.HashMap;
-import java.util.Map;
 import io.fedcat.client.transport.Dialler;
 import io.fedcat.client.transport.Loop;
 import io.fedcat.client.transport.OwnCatalog;
@@ -15,6 +12,9 @@ import io.vertx.core.http.HttpClientAgent;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.internal.VertxInternal;
 import io.vertx.core.net.OpenSSLEngineOptions;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 

@@ -229,7 +229,8 @@ final class CutReader {
     }
 
     private static boolean mayConcernOnlySome(Reply refusal) {
-        return refusal.status() == ErrorCode.FORBIDDEN.httpStatus() || refusal.status() == ErrorCode.TOO_LARGE.httpStatus();
+        return refusal.status() == ErrorCode.FORBIDDEN.httpStatus()
+                || refusal.status() == ErrorCode.TOO_LARGE.httpStatus();
     }
 
     /** Gives up the requests in flight and puts their cuts back in the queue, so that no cut overtakes an earlier cut. */

@@ -11,11 +11,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.fedcat.model.Headers;
 import io.fedcat.model.codec.Json;
-import io.fedcat.model.error.ErrorCode;
-import io.fedcat.model.error.Problem;
 import io.fedcat.model.report.Clock;
-import io.fedcat.model.table.CatalogId;
-import io.fedcat.model.table.CatalogTag;
 import io.fedcat.model.table.TableName;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -76,7 +72,9 @@ class BesideAHealthyCatalogTest {
         FedcatClient client = connect(
                 node("", exchange -> {
                     if (exchange.getRequestURI().getPath().equals("/v1/cut")) {
-                        new CompletableFuture<>().completeOnTimeout(null, 6000, MILLISECONDS).join();
+                        new CompletableFuture<>()
+                                .completeOnTimeout(null, 6000, MILLISECONDS)
+                                .join();
                         return 404;
                     }
                     return 200;

@@ -40,8 +40,8 @@ record FoundingMark(Path dir) {
     private List<Path> madeByFounding() throws IOException {
         Path secrets = LocalCluster.keyringIn(dir).dir();
         try (Stream<Path> entries = Files.list(dir)) {
-            return entries.filter(entry ->
-                            entry.equals(secrets) || entry.getFileName().toString().matches(LocalCluster.NODE_NAME))
+            return entries.filter(entry -> entry.equals(secrets)
+                            || entry.getFileName().toString().matches(LocalCluster.NODE_NAME))
                     .toList();
         }
     }

@@ -1,14 +1,15 @@
 package io.fedcat.local;
 
 import static java.util.Objects.requireNonNull;
-import java.nio.file.StandardCopyOption;
-import java.io.InputStream;
+
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -60,7 +61,8 @@ public final class LocalService {
             @Nullable URI url) {
         // A keeper may be about to start it too.
         stop();
-        ProcessBuilder builder = new ProcessBuilder(Jvm.detacher(), "/bin/sh", keeperScript().toString(), Jvm.JAVA.toString(), home.toString())
+        ProcessBuilder builder = new ProcessBuilder(
+                        Jvm.detacher(), "/bin/sh", keeperScript().toString(), Jvm.JAVA.toString(), home.toString())
                 .redirectInput(new File("/dev/null"))
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile().toFile()));

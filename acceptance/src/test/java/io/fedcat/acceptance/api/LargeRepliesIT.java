@@ -1,7 +1,5 @@
 package io.fedcat.acceptance.api;
 
-import io.fedcat.client.PinnedCut;
-import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +10,7 @@ import io.fedcat.acceptance.support.Heaps;
 import io.fedcat.acceptance.support.Http;
 import io.fedcat.acceptance.support.Testbed;
 import io.fedcat.client.FedcatClient;
+import io.fedcat.client.PinnedCut;
 import io.fedcat.local.LocalNode;
 import io.fedcat.model.change.ColumnSpec;
 import io.fedcat.model.change.CreateTable;
@@ -29,6 +28,7 @@ import io.fedcat.model.table.TableName;
 import java.io.IOException;
 import java.net.Socket;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;

@@ -1,12 +1,12 @@
 package io.fedcat.client.transport;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import java.net.ConnectException;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
+import java.net.ConnectException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -157,7 +157,8 @@ final class HedgedCall {
         silent.send(SIGN_OF_LIFE, false).onSuccess(reply -> {
             long now = System.nanoTime();
             long untilNanos = now + MILLISECONDS.toNanos(call.extraMs() + Call.SILENCE_MS);
-            boolean mayBeAtWork = reply.status() == 200 && NANOSECONDS.toMillis(now - startedAtNanos) < call.silenceMs();
+            boolean mayBeAtWork =
+                    reply.status() == 200 && NANOSECONDS.toMillis(now - startedAtNanos) < call.silenceMs();
             if (mayBeAtWork && untilNanos - deadlineNanos > 0) {
                 deadlineNanos = untilNanos;
             }
@@ -168,7 +169,9 @@ final class HedgedCall {
     private long msUntilNextAttempt() {
         long now = System.nanoTime();
         // A node that refuses a read does so at once and keeps no copy, and backOff paces the attempts that follow.
-        if ((asked.isEmpty() && mildestRefusal != null) || (foundNobody && attempts < nodes.count()) || budget.tryTake(now)) {
+        if ((asked.isEmpty() && mildestRefusal != null)
+                || (foundNobody && attempts < nodes.count())
+                || budget.tryTake(now)) {
             return 0;
         }
         long pauseMs = ThreadLocalRandom.current().nextLong(UNBUDGETED_PAUSE_MS, 2 * UNBUDGETED_PAUSE_MS);

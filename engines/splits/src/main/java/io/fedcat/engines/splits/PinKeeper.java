@@ -113,7 +113,8 @@ final class PinKeeper {
 
     /** Waits a little, since a process that exits right after its query would leave the pin to expire. */
     private void release() {
-        stop().ifPresent(last -> last.handle((outcome, failure) -> outcome).thenCompose(ignored -> client.submit(new ReleasePin(take.name())))
+        stop().ifPresent(last -> last.handle((outcome, failure) -> outcome)
+                .thenCompose(ignored -> client.submit(new ReleasePin(take.name())))
                 .orTimeout(RELEASE_WAIT.toMillis(), TimeUnit.MILLISECONDS)
                 .handle((outcome, failure) -> outcome)
                 .join());

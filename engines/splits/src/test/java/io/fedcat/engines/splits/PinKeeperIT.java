@@ -1,13 +1,11 @@
 package io.fedcat.engines.splits;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.Optional;
-import io.fedcat.client.Credentials;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.awaitility.Awaitility.await;
 
+import io.fedcat.client.Credentials;
 import io.fedcat.client.FedcatClient;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.model.change.Alter;
@@ -22,6 +20,8 @@ import io.fedcat.model.table.TableName;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -33,7 +33,8 @@ import org.junit.jupiter.api.io.TempDir;
 class PinKeeperIT {
     private static final TableName TABLE = TableName.parse("a.b");
     private static final List<TableName> TABLES = List.of(TABLE);
-    private static final CreateTable CREATE = new CreateTable(TABLE, List.of(new ColumnSpec("id", ColumnType.parse("long"), true)), List.of());
+    private static final CreateTable CREATE =
+            new CreateTable(TABLE, List.of(new ColumnSpec("id", ColumnType.parse("long"), true)), List.of());
     private static final Duration RETENTION = Duration.ofSeconds(4);
     private static final Duration PATIENCE = Duration.ofSeconds(90);
 
@@ -98,22 +99,32 @@ class PinKeeperIT {
 
     @Test
     void aRequestThatIsTurnedAwayIsMadeAgain(@TempDir Path securedDir) {
-        try (LocalCluster secured = LocalCluster.in(securedDir).nodes(1).secured().retention(RETENTION).start();
+        try (LocalCluster secured = LocalCluster.in(securedDir)
+                        .nodes(1)
+                        .secured()
+                        .retention(RETENTION)
+                        .start();
                 FedcatClient operator = secured.connect()) {
             operator.submit(Commit.of("test", CREATE)).join().orThrow();
             Credentials good = secured.clientOptions().credentials();
             AtomicBoolean expired = new AtomicBoolean();
             Credentials renewedLate = new Credentials(
-                    () -> expired.getAndSet(false) ? Optional.of("expired") : good.credential().get(), good.authority());
+                    () -> expired.getAndSet(false)
+                            ? Optional.of("expired")
+                            : good.credential().get(),
+                    good.authority());
 
-            try (FedcatClient reader = FedcatClient.connect(secured.clientOptions().withTimeout(PATIENCE).withCredentials(renewedLate))) {
+            try (FedcatClient reader = FedcatClient.connect(
+                    secured.clientOptions().withTimeout(PATIENCE).withCredentials(renewedLate))) {
                 // The cuts' stream is open from now on, so the next credential that is shown is for the pin.
                 reader.cut(TABLE).join();
                 expired.set(true);
                 try (HeldCut held = PinKeeper.newest(reader, TABLES, PinKeeper.TTL)) {
-                    await().atMost(PATIENCE).untilAsserted(() -> assertThat(operator.pins().join().pins())
-                            .extracting(Pin::version)
-                            .containsExactly(held.cut().version()));
+                    await().atMost(PATIENCE)
+                            .untilAsserted(
+                                    () -> assertThat(operator.pins().join().pins())
+                                            .extracting(Pin::version)
+                                            .containsExactly(held.cut().version()));
                 }
                 assertThat(expired).isFalse();
             }
