@@ -111,7 +111,7 @@ record BudgetCheck(State before, State after, Rights sender) {
                         new Share(Budget.GRANTS, Access.namespaceOf(grant), capacity.grantBytes(), allGrantsBytes);
                 require(share);
                 if (!sender.has(Privilege.ADMIN, new Scope(share.owner))) {
-                    requireRoomForNeighbours(share);
+                    requireRoomForNeighbours(share, grant.scope().text(), () -> after.access().bytesOfGrantsOn(grant.scope()));
                 }
             }
             if (!change.addKeys().isEmpty()) {
@@ -146,7 +146,8 @@ record BudgetCheck(State before, State after, Rights sender) {
         if (!sender.has(Privilege.WRITE, whole) && !sender.has(Privilege.ALTER, whole)) {
             requireRoomForNeighbours(definitions, table.toString(), () -> tables.definitionsOf(table));
             requireRoomForNeighbours(workingState, table.toString(), () -> tables.workingStateOf(table));
-            requireRoomForNeighbours(history);
+            String principal = sender.identity().principal();
+            requireRoomForNeighbours(history, principal, () -> after.budgets().historyOf(principal, namespace));
         }
     }
 
@@ -165,11 +166,6 @@ record BudgetCheck(State before, State after, Rights sender) {
         if (!sender.has(Privilege.ADMIN, Scope.ALL)) {
             throw overShare(budget, share.owner, use.ofNamespace(), left);
         }
-    }
-
-    /** For a budget that does not know whose part of a namespace's use is whose. All of it counts as the sender's. */
-    private void requireRoomForNeighbours(Share share) {
-        requireRoomForNeighbours(share, share.owner, () -> share.in(after).ofNamespace());
     }
 
     /** A namespace's share is shared by the same rule, so that a grant on one table is no way to stop the others. */

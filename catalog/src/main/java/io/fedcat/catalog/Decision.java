@@ -101,7 +101,7 @@ record Decision(State state, Outcome<?> outcome, List<TableName> changed) {
                 state.tables(),
                 state.claims(),
                 state.budgets().capacity());
-        State next = state.with(result, !sender.has(Privilege.ADMIN, Scope.ALL));
+        State next = state.with(result, sender);
         for (TableName name : result.changed()) {
             if (state.restores().quarantined().contains(name)) {
                 next = droppedInQuarantine(next, name);

@@ -1,5 +1,8 @@
 package io.fedcat.catalog;
 
+import io.fedcat.model.access.Scope;
+import io.fedcat.model.access.Privilege;
+import io.fedcat.catalog.access.Rights;
 import io.fedcat.catalog.access.Access;
 import io.fedcat.catalog.budget.Budgets;
 import io.fedcat.catalog.claims.Claims;
@@ -79,7 +82,7 @@ record State(
                 budgets.ticked(tick.capacity(), kept.bytes(), kept.bytesAfter(moved.withoutPins())));
     }
 
-    State with(Committer.Result commit, boolean obeysShares) {
+    State with(Committer.Result commit, Rights sender) {
         return new State(
                 clockMs,
                 commit.tables(),
@@ -90,7 +93,7 @@ record State(
                 outcomes,
                 access,
                 restores,
-                budgets.committed(commit.changed(), commit.entry().length, obeysShares));
+                budgets.committed(commit.changed(), commit.entry().length, sender.has(Privilege.ADMIN, Scope.ALL) ? null : sender.identity().principal()));
     }
 
     State with(Tables newTables) {

@@ -1,5 +1,7 @@
 package io.fedcat.catalog;
 
+import static java.util.Objects.requireNonNull;
+import java.io.InputStream;
 import static io.fedcat.catalog.Fixture.EVENTS;
 import static io.fedcat.catalog.Fixture.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -173,6 +175,18 @@ class BackupTest {
                 assertThatThrownBy(() -> restore(bad, 1)).isInstanceOf(IOException.class);
             }
         }
+    }
+
+    /** Commit d54b647f made it, of a table with rows moved from each source, one of them detached, and a dropped table. */
+    @Test
+    void aBackupOfFormat9IsRestored() throws IOException {
+        try (InputStream backup = requireNonNull(BackupTest.class.getResourceAsStream("format-9.backup"))) {
+            restore(backup.readAllBytes(), 1);
+        }
+
+        assertThat(f.catalog.cut(List.of(TableName.parse("shop.orders"))).table().sources())
+                .extracting(source -> source.name())
+                .containsExactlyInAnyOrder("log", "rows", "files");
     }
 
     @Test

@@ -231,6 +231,24 @@ class BudgetTest {
     }
 
     @Test
+    void theWriterOfOneTableLeavesHistoryAndGrantsForTheWriterOfAnother() {
+        for (String name : List.of("eve", "bob")) {
+            f.submit(grant(name, Privilege.ADMIN, "tidewater." + name)).orThrow();
+        }
+        Identity eve = new Identity("eve", List.of(), "");
+        Identity bob = new Identity("bob", List.of(), "");
+        Commit eves = fillerOf(eve, "tidewater.eve");
+        Commit bobs = fillerOf(bob, "tidewater.bob");
+        limitTo(8 * MIB, 8 * MIB);
+
+        assertRefused(flood(eve, i -> grant("p" + i, Privilege.READ, "tidewater.eve")), OVER_BUDGET);
+        submit(bob, grant("q".repeat(20), Privilege.READ, "tidewater.bob")).orThrow();
+
+        assertRefused(flood(eve, i -> afterATick(eves)), OVER_BUDGET, "history");
+        IntStream.range(0, 10).forEach(i -> submit(bob, afterATick(bobs)).orThrow());
+    }
+
+    @Test
     void droppedSourcesAreChargedUntilTheyAreForgotten() {
         limitTo(NO_LIMIT, 4 * MIB);
         TableName name = TableName.parse("sandbox." + "t".repeat(Limits.NAME_LENGTH));

@@ -1,5 +1,7 @@
 package io.fedcat.acceptance.api;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.fedcat.acceptance.support.Checks.assertRefused;
 import static io.fedcat.acceptance.support.Checks.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -78,13 +80,14 @@ class FullHeapIT {
                 .isEqualTo(Limits.LANES_PER_SOURCE);
     }
 
-    @Test
-    void whatTheLeaderAdmitsEveryVoterCanSnapshotAndLoadAgain() {
-        // With the garbage collector that nodes ship with, and not the one that starts fastest.
+    /** The second garbage collector is the one that nodes ship with. Fewer drops leave more room for live tables. */
+    @ParameterizedTest
+    @CsvSource({"-XX:+UseSerialGC, 12", "-XX:-UseSerialGC, 8"})
+    void whatTheLeaderAdmitsEveryVoterCanSnapshotAndLoadAgain(String garbageCollector, int roundsOfDrops) {
         LocalCluster cluster = testbed.cluster(builder ->
-                builder.nodes(3).heap("128m").jvmFlags("-XX:-UseSerialGC").secured());
+                builder.nodes(3).heap("128m").jvmFlags(garbageCollector).secured());
         FedcatClient client = testbed.client(cluster);
-        fillWithEachKindOfRequest(client);
+        fillWithEachKindOfRequest(client, roundsOfDrops);
         long version = client.clock().join().version();
 
         // A voter keeps its log back to the snapshot before the last. So the one that lags must load a snapshot beside
@@ -123,7 +126,7 @@ class FullHeapIT {
         }
     }
 
-    private static void fillWithEachKindOfRequest(FedcatClient client) {
+    private static void fillWithEachKindOfRequest(FedcatClient client, int roundsOfDrops) {
         client.submit(largeTable(0)).join().orThrow();
         TableName name = TableName.parse("a.t0");
         Table table = client.cut(name).join().table();
@@ -142,9 +145,9 @@ class FullHeapIT {
                         .mapToObj(j ->
                                 new Grant("group:" + (20 * i + j) + LONG_TEXT.substring(10), Privilege.READ, Scope.ALL))
                         .toArray(Grant[]::new)));
-        leaveWhatIsNeverRefused(client);
+        leaveWhatIsNeverRefused(client, roundsOfDrops);
         fill(client, i -> wideTables(i, 1, 200));
-        assertRefused(client.submit(largeTable(1)).join(), ErrorCode.OVER_BUDGET);
+        fill(client, i -> largeTable(i + 1));
         fill(
                 client,
                 i -> Commit.of(
@@ -168,14 +171,17 @@ class FullHeapIT {
     }
 
     /** Dropped sources that take most of the definitions' room, and refused commits of the most tables, which each node lists. */
-    private static void leaveWhatIsNeverRefused(FedcatClient client) {
+    private static void leaveWhatIsNeverRefused(FedcatClient client, int roundsOfDrops) {
         List<ColumnSpec> columns = List.of(new ColumnSpec("id", LONG, true));
-        for (int round = 0; round < 8; round++) {
-            long schemaId = client.submit(commitOf(
+        for (int round = 0; round < roundsOfDrops; round++) {
+            Outcome<Receipt.Committed> created = client.submit(commitOf(
                             25, i -> new CreateTable(new TableName("gone", "t" + i), columns, logsAt("/" + LONG_TEXT))))
-                    .join()
-                    .orThrow()
-                    .version();
+                    .join();
+            if (round >= 8 && created instanceof Outcome.Refused) {
+                assertRefused(created, ErrorCode.OVER_BUDGET);
+                break;
+            }
+            long schemaId = created.orThrow().version();
             client.submit(commitOf(25, i -> new DropTable(new TableName("gone", "t" + i), schemaId)))
                     .join()
                     .orThrow();

@@ -181,6 +181,10 @@ public final class Access {
                 + Shares.bytesOf(grant.scope().text());
     }
 
+    public long bytesOfGrantsOn(Scope scope) {
+        return grants().filter(grant -> grant.scope().equals(scope)).mapToLong(Access::bytesOf).sum();
+    }
+
     public Stream<Grant> grants() {
         return byGrantee.entrySet().stream().flatMap(each -> each.getValue().grantsTo(each.getKey()));
     }

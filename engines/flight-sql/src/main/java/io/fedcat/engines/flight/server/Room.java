@@ -1,5 +1,7 @@
 package io.fedcat.engines.flight.server;
 
+import java.util.stream.Stream;
+import java.util.Comparator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -7,7 +9,7 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
 /**
- * A part of the server's memory, given out in order of arrival. One message may need nearly all of it, so it cannot be divided among
+ * A part of the server's memory, given out to the principals in turn. One message may need nearly all of it, so it cannot be divided among
  * the principals. Instead, a call that has held its part for long is ended as soon as another principal waits.
  */
 final class Room {
@@ -25,12 +27,14 @@ final class Room {
         private final String principal;
         private final int mib;
         private final Runnable endCall;
+        private final long round;
         private long heldSinceNanos;
 
         private Part(String principal, int mib, Runnable endCall) {
             this.principal = principal;
             this.mib = mib;
             this.endCall = endCall;
+            this.round = nextRoundOf(principal);
         }
 
         @Override
@@ -58,6 +62,7 @@ final class Room {
             throws InterruptedException {
         Part part = new Part(principal, mib, endCall);
         waiting.add(part);
+        waiting.sort(Comparator.comparingLong(each -> each.round));
         try {
             while (waiting.indexOf(part) > 0 || freeMib < mib) {
                 if (hasEnded.getAsBoolean()) {
@@ -74,6 +79,16 @@ final class Room {
             waiting.remove(part);
             notifyAll();
         }
+    }
+
+    /** A principal has one call in each round, so that its long line delays another by one turn, and not by one for each call. */
+    private long nextRoundOf(String principal) {
+        List<Part> parts = Stream.concat(held.stream(), waiting.stream()).toList();
+        long present = waiting.isEmpty() ? held.stream().mapToLong(part -> part.round).max().orElse(0) : waiting.get(0).round;
+        return parts.stream()
+                .filter(part -> part.principal.equals(principal))
+                .mapToLong(part -> part.round + 1)
+                .reduce(present, Math::max);
     }
 
     /** Only the oldest, since its part may be enough. */

@@ -1,5 +1,9 @@
 package io.fedcat.engines.flight.server;
 
+import java.util.function.BooleanSupplier;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -38,6 +42,36 @@ class RoomTest {
 
         assertThat(tryToTake(room, "mallory")).isEmpty();
         assertThat(ended).isEmpty();
+    }
+
+    @Test
+    void aPrincipalDoesNotWaitBehindAllOfAnothersCalls() throws Exception {
+        Room room = new Room(85, Duration.ofDays(1));
+        Admission.Held first = room.take("mallory", 84, () -> true, () -> {}).orElseThrow();
+        List<String> served = new CopyOnWriteArrayList<>();
+        List<FutureTask<?>> calls = new ArrayList<>();
+        for (String principal : List.of("mallory", "mallory", "mallory", "ana")) {
+            CompletableFuture<Boolean> isWaiting = new CompletableFuture<>();
+            BooleanSupplier neverEnds = () -> {
+                isWaiting.complete(true);
+                return false;
+            };
+            FutureTask<?> call = new FutureTask<>(() -> {
+                try (Admission.Held part = room.take(principal, 84, neverEnds, () -> {}).orElseThrow()) {
+                    return served.add(principal);
+                }
+            });
+            calls.add(call);
+            new Thread(call).start();
+            isWaiting.join();
+        }
+
+        first.close();
+        for (FutureTask<?> call : calls) {
+            call.get();
+        }
+
+        assertThat(served).containsExactly("mallory", "ana", "mallory", "mallory");
     }
 
     private void hold(Room room, String call) throws InterruptedException {

@@ -89,6 +89,7 @@ public final class Nemesis {
         onRequest.addAll(new Ordeals(operator, victims, progress, recorder).all());
         onRequest.addAll(new PartialFailures(operator, victims, progress, recorder).all());
         onRequest.addAll(disks.ofHosts());
+        onRequest.addAll(new StepFaults(operator, victims, progress).all());
     }
 
     /** Adds the brief faults. Deals these kinds, or if none is named, the brief ones and those that replace a leader. */
