@@ -111,7 +111,8 @@ record BudgetCheck(State before, State after, Rights sender) {
                         new Share(Budget.GRANTS, Access.namespaceOf(grant), capacity.grantBytes(), allGrantsBytes);
                 require(share);
                 if (!sender.has(Privilege.ADMIN, new Scope(share.owner))) {
-                    requireRoomForNeighbours(share, grant.scope().text(), () -> after.access().bytesOfGrantsOn(grant.scope()));
+                    requireRoomForNeighbours(
+                            share, grant.scope().text(), () -> after.access().bytesOfGrantsOn(grant.scope()));
                 }
             }
             if (!change.addKeys().isEmpty()) {

@@ -7,8 +7,6 @@ import io.fedcat.catalog.claims.Claims;
 import io.fedcat.catalog.error.BrokenInvariant;
 import io.fedcat.catalog.rules.Committer;
 import io.fedcat.catalog.tables.Tables;
-import io.fedcat.model.access.Privilege;
-import io.fedcat.model.access.Scope;
 import io.fedcat.model.change.Change;
 import io.fedcat.model.change.DropTable;
 import io.fedcat.model.error.CatalogException;

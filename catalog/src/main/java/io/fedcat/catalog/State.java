@@ -1,9 +1,7 @@
 package io.fedcat.catalog;
 
-import io.fedcat.model.access.Scope;
-import io.fedcat.model.access.Privilege;
-import io.fedcat.catalog.access.Rights;
 import io.fedcat.catalog.access.Access;
+import io.fedcat.catalog.access.Rights;
 import io.fedcat.catalog.budget.Budgets;
 import io.fedcat.catalog.claims.Claims;
 import io.fedcat.catalog.error.BrokenInvariant;
@@ -14,6 +12,8 @@ import io.fedcat.catalog.retention.Horizon;
 import io.fedcat.catalog.retention.Pins;
 import io.fedcat.catalog.rules.Committer;
 import io.fedcat.catalog.tables.Tables;
+import io.fedcat.model.access.Privilege;
+import io.fedcat.model.access.Scope;
 
 /** All that replicas agree on. Each part is immutable and has one concern. */
 record State(
@@ -93,7 +93,12 @@ record State(
                 outcomes,
                 access,
                 restores,
-                budgets.committed(commit.changed(), commit.entry().length, sender.has(Privilege.ADMIN, Scope.ALL) ? null : sender.identity().principal()));
+                budgets.committed(
+                        commit.changed(),
+                        commit.entry().length,
+                        sender.has(Privilege.ADMIN, Scope.ALL)
+                                ? null
+                                : sender.identity().principal()));
     }
 
     State with(Tables newTables) {

@@ -1,9 +1,8 @@
 package io.fedcat.catalog;
 
-import static java.util.Objects.requireNonNull;
-import java.io.InputStream;
 import static io.fedcat.catalog.Fixture.EVENTS;
 import static io.fedcat.catalog.Fixture.assertRefused;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -26,6 +25,7 @@ import io.fedcat.model.table.TableName;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
@@ -184,7 +184,10 @@ class BackupTest {
             restore(backup.readAllBytes(), 1);
         }
 
-        assertThat(f.catalog.cut(List.of(TableName.parse("shop.orders"))).table().sources())
+        assertThat(f.catalog
+                        .cut(List.of(TableName.parse("shop.orders")))
+                        .table()
+                        .sources())
                 .extracting(source -> source.name())
                 .containsExactlyInAnyOrder("log", "rows", "files");
     }

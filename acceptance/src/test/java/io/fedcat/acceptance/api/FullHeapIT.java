@@ -1,7 +1,5 @@
 package io.fedcat.acceptance.api;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.fedcat.acceptance.support.Checks.assertRefused;
 import static io.fedcat.acceptance.support.Checks.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -45,6 +43,8 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Requests that are each within the limits must not add up to a catalog that no replica can hold. */
 class FullHeapIT {

@@ -182,7 +182,9 @@ public final class Access {
     }
 
     public long bytesOfGrantsOn(Scope scope) {
-        return grants().filter(grant -> grant.scope().equals(scope)).mapToLong(Access::bytesOf).sum();
+        return grants().filter(grant -> grant.scope().equals(scope))
+                .mapToLong(Access::bytesOf)
+                .sum();
     }
 
     public Stream<Grant> grants() {

@@ -1,12 +1,12 @@
 package io.fedcat.catalog.budget;
 
-import org.jspecify.annotations.Nullable;
 import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.table.TableName;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The capacity that the last tick named, and the use of history. The other charges follow from the state, and are kept with it.
@@ -16,8 +16,10 @@ import java.util.List;
  *     disk, so each commit is counted, and each tick scales the counts down to that excess.
  * @param excessOfPrincipals the same by sender, for those who obey shares
  */
-public record Budgets(Capacity capacity, long historyBytes, Shares excessHistory, Shares excessOfPrincipals, HistoryWriters writers) {
-    public static final Budgets UNLIMITED = new Budgets(Capacity.UNLIMITED, 0, Shares.NONE, Shares.NONE, HistoryWriters.NONE);
+public record Budgets(
+        Capacity capacity, long historyBytes, Shares excessHistory, Shares excessOfPrincipals, HistoryWriters writers) {
+    public static final Budgets UNLIMITED =
+            new Budgets(Capacity.UNLIMITED, 0, Shares.NONE, Shares.NONE, HistoryWriters.NONE);
 
     /** @param recentBytes the history within the retention */
     public Budgets ticked(Capacity newCapacity, long retainedBytes, long recentBytes) {
@@ -54,7 +56,9 @@ public record Budgets(Capacity capacity, long historyBytes, Shares excessHistory
 
     /** How much of a namespace's use of history the principal can have caused. */
     public long historyOf(String principal, String namespace) {
-        return Math.min(excessOfPrincipals.useBy(principal).ofNamespace(), history(namespace).ofNamespace());
+        return Math.min(
+                excessOfPrincipals.useBy(principal).ofNamespace(),
+                history(namespace).ofNamespace());
     }
 
     public void write(FrameWriter out) throws IOException {
@@ -66,6 +70,7 @@ public record Budgets(Capacity capacity, long historyBytes, Shares excessHistory
 
     public static Budgets read(FrameReader in) throws IOException {
         ByteReader head = in.item();
-        return new Budgets(Capacity.read(head), head.number(), Shares.read(in), Shares.read(in), HistoryWriters.read(in));
+        return new Budgets(
+                Capacity.read(head), head.number(), Shares.read(in), Shares.read(in), HistoryWriters.read(in));
     }
 }

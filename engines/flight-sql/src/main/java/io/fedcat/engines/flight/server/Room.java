@@ -1,12 +1,12 @@
 package io.fedcat.engines.flight.server;
 
-import java.util.stream.Stream;
-import java.util.Comparator;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /**
  * A part of the server's memory, given out to the principals in turn. One message may need nearly all of it, so it cannot be divided among
@@ -84,7 +84,9 @@ final class Room {
     /** A principal has one call in each round, so that its long line delays another by one turn, and not by one for each call. */
     private long nextRoundOf(String principal) {
         List<Part> parts = Stream.concat(held.stream(), waiting.stream()).toList();
-        long present = waiting.isEmpty() ? held.stream().mapToLong(part -> part.round).max().orElse(0) : waiting.get(0).round;
+        long present = waiting.isEmpty()
+                ? held.stream().mapToLong(part -> part.round).max().orElse(0)
+                : waiting.get(0).round;
         return parts.stream()
                 .filter(part -> part.principal.equals(principal))
                 .mapToLong(part -> part.round + 1)

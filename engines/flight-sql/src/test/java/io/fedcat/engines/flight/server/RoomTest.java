@@ -1,16 +1,16 @@
 package io.fedcat.engines.flight.server;
 
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
 class RoomTest {
@@ -57,7 +57,8 @@ class RoomTest {
                 return false;
             };
             FutureTask<?> call = new FutureTask<>(() -> {
-                try (Admission.Held part = room.take(principal, 84, neverEnds, () -> {}).orElseThrow()) {
+                try (Admission.Held part =
+                        room.take(principal, 84, neverEnds, () -> {}).orElseThrow()) {
                     return served.add(principal);
                 }
             });
