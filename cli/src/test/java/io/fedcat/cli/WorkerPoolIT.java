@@ -15,7 +15,9 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -102,13 +104,74 @@ class WorkerPoolIT extends OnOneNode {
                             .toArray(String[]::new));
         }
 
-        try (FedcatProcess pool =
-                new FedcatProcess(cluster, "workers large.*", "-Xmx128m", "-XX:+ExitOnOutOfMemoryError")) {
+        run("schema add-column large.rows state string").text();
+        Path inbox = dir.resolve("large-inbox");
+        try (FedcatProcess pool = new FedcatProcess(
+                cluster, "workers large.* --inbox " + inbox, "-Xmx128m", "-XX:+ExitOnOutOfMemoryError")) {
             awaitHealth("large", "rows 1500", "too small for so many lanes");
+
+            // The first corrects more rows than fit the heap, and the second is itself too large for it.
+            Path files = inbox.resolve("large.rows");
+            correctAll(files.resolve("1.jsonl"), "seen");
+            correctAll(files.resolve("2.jsonl"), "x".repeat(20_000));
+            await().atMost(PATIENCE)
+                    .until(() -> !pool.handle().isAlive() || Files.exists(files.resolve("rejected/2.jsonl")));
+            assertThat(files.resolve("done/1.jsonl")).as(pool.output()).exists();
+            assertThat(files.resolve("rejected/2.jsonl")).as(pool.output()).exists();
+
             run("table move large.rows rows --to files --leave 0s --every 100ms")
                     .text();
             awaitHealth("large", "files 1500");
             assertThat(pool.handle().isAlive()).isTrue();
+        }
+        assertThat(run("sql", "SELECT count(*) FROM large.rows WHERE state = 'seen' AND length(document) = 100000")
+                        .text())
+                .contains("1500");
+    }
+
+    private static void correctAll(Path file, String state) throws IOException {
+        List<String> lines = IntStream.range(0, 1500)
+                .mapToObj(id -> "{\"key\": {\"id\": %s}, \"set\": {\"state\": \"%s\"}}".formatted(id, state)).toList();
+        Files.createDirectories(file.getParent());
+        Files.move(Files.write(dir.resolve("corrections"), lines), file);
+    }
+
+    @Test
+    void largeRecordsThatDoNotCompressEndNoPoolAndNoQuery() throws IOException {
+        create(
+                        "noise.records",
+                        "{name: log, kind: log, lanes: 1, location: T/log}, {name: files, kind: files, location: T/files}")
+                .text();
+        run("schema add-column noise.records document string").text();
+        Random random = new Random(1);
+        byte[] noise = new byte[450_000];
+        for (int id = 0; id < 250; id++) {
+            random.nextBytes(noise);
+            append(
+                    "noise.records",
+                    "{\"id\": %s, \"document\": \"%s\"}"
+                            .formatted(id, Base64.getEncoder().encodeToString(noise)));
+        }
+        run("publisher noise.records --once").text();
+        String[] smallHeap = {"-Xmx128m", "-XX:+ExitOnOutOfMemoryError"};
+
+        try (FedcatProcess query =
+                new FedcatProcess(cluster, "sql SELECT(sum(length(document)))FROM\"noise\".records", smallHeap)) {
+            await().atMost(PATIENCE).until(() -> !query.handle().isAlive());
+            assertThat(query.output()).contains("150000000");
+        }
+
+        run("table move noise.records log --to files --leave 0s --every 100ms").text();
+        try (FedcatProcess pool = new FedcatProcess(cluster, "workers noise.*", smallHeap)) {
+            await().atMost(PATIENCE)
+                    .until(() -> !pool.handle().isAlive()
+                            || now("noise.records")
+                                            .source("log")
+                                            .lanes()
+                                            .start()
+                                            .get(0)
+                                    == 250);
+            assertThat(pool.handle().isAlive()).as(pool.output()).isTrue();
         }
     }
 

@@ -97,7 +97,8 @@ class LostWritesIT extends OnOneTable {
         assertThat(broken.values()).singleElement().asString().contains(lane.toString(), "put back only those");
         int sound = 1 - broken.firstKey();
         try (RowWriter writer = RowWriter.await(shipments.context("writer"), table, ROWS, List.of(sound))) {
-            assertLost(() -> writer.stage(sound, List.of(), List.of(), Projection.all(table, table.source(ROWS))));
+            assertLost(() ->
+                    writer.stage(sound, List.of(), List.of(), List.of(), Projection.all(table, table.source(ROWS))));
         }
 
         shipments.stores().close();

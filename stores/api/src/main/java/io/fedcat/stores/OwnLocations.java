@@ -4,10 +4,11 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.error.StoreException;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
@@ -16,11 +17,14 @@ import java.util.function.Function;
  * every file under a table's locations that the table does not list.
  */
 public final class OwnLocations {
+    /** A mover asks before every hand-off, and a check on an object store takes several requests. */
+    private static final Duration TRUST_FOR = Duration.ofSeconds(10);
+
     private final Function<Location, Optional<FileStore.Provider>> providers;
     private final StoreSettings settings;
 
-    /** A mover asks before every hand-off, and a check on an object store takes several requests. */
-    private final Set<Checked> passed = ConcurrentHashMap.newKeySet();
+    /** When each last passed, by {@link System#nanoTime}. */
+    private final Map<Checked, Long> passed = new ConcurrentHashMap<>();
 
     private record Checked(String location, List<Source> attached) {}
 
@@ -29,13 +33,18 @@ public final class OwnLocations {
         this.settings = settings;
     }
 
-    /** Checks a source of a table. A location that has passed is checked again only when the attached tables change. */
+    /** Checks a source of a table. Somebody may create an Iceberg table above it at any time, so no answer is trusted for long. */
     public void require(Table table, Source source) {
         requireAllowed(table, source);
+        long now = System.nanoTime();
+        passed.values().removeIf(at -> now - at > TRUST_FOR.toNanos());
         Checked checked = new Checked(source.location(), attachedTo(table));
-        if (!source.showsAttachedTable() && !passed.contains(checked)) {
+        if (!source.showsAttachedTable() && !passed.containsKey(checked)) {
             require(source.name(), source.kind(), source.location(), maintainedByOwners(table));
-            passed.add(checked);
+            if (!new Location(source.location()).isLocal()
+                    || !checked.attached().isEmpty()) {
+                passed.put(checked, now);
+            }
         }
     }
 

@@ -2,7 +2,10 @@ package io.fedcat.stores;
 
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.stores.row.Row;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The next revision of one row-store lane. Its writer must read the lane's bounds after its claim was granted. Every revision
@@ -16,11 +19,32 @@ import java.util.List;
  * @param base the lane's committed revision.
  * @param rows those from {@code end} on are new, and one below it replaces the row at its position
  * @param deleted positions below {@code end}
+ * @param updated rows below {@code end} that get some new values, in the order of their positions
  */
-public record Revision(long token, int lane, long end, long base, List<Row> rows, List<Long> deleted) {
+public record Revision(
+        long token, int lane, long end, long base, List<Row> rows, List<Long> deleted, List<Update> updated) {
+    /**
+     * The store reads the rest of the row itself, so that a writer need not hold all the rows that it corrects.
+     *
+     * @param values by the column's place in the schema
+     */
+    public record Update(long position, Map<Integer, @Nullable Object> values) {
+        public Row applyTo(Row row) {
+            List<@Nullable Object> next = new ArrayList<>(row.values());
+            values.forEach(next::set);
+            return row.with(next);
+        }
+    }
+
     public Revision {
         rows = List.copyOf(rows);
         deleted = List.copyOf(deleted);
+        updated = List.copyOf(updated);
+    }
+
+    /** A revision of whole rows. */
+    public Revision(long token, int lane, long end, long base, List<Row> rows, List<Long> deleted) {
+        this(token, lane, end, base, rows, deleted, List.of());
     }
 
     /** For writers that count their attempts, as earlier releases asked. The count is ignored, since only the first can succeed. */

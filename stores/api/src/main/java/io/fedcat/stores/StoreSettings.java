@@ -1,15 +1,11 @@
 package io.fedcat.stores;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.type.TypeReference;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import io.fedcat.stores.error.StoreException;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,17 +21,20 @@ public final class StoreSettings {
     public static final String PROPERTY = "fedcat.stores.file";
 
     /** In this order a prefix comes before all that it begins. */
-    private final SortedMap<String, Map<String, String>> byPrefix;
+    private final Supplier<SortedMap<String, Map<String, String>>> byPrefix;
 
     /** Null if the environment decides. */
     private final @Nullable AllowedLocations locations;
 
     public StoreSettings(Map<String, Map<String, String>> byPrefix) {
-        this(byPrefix, null);
+        SortedMap<String, Map<String, String>> sorted = new TreeMap<>(byPrefix);
+        this.byPrefix = () -> sorted;
+        this.locations = null;
     }
 
-    private StoreSettings(Map<String, Map<String, String>> byPrefix, @Nullable AllowedLocations locations) {
-        this.byPrefix = new TreeMap<>(byPrefix);
+    private StoreSettings(
+            Supplier<SortedMap<String, Map<String, String>>> byPrefix, @Nullable AllowedLocations locations) {
+        this.byPrefix = byPrefix;
         this.locations = locations;
     }
 
@@ -56,25 +55,20 @@ public final class StoreSettings {
         return file == null || file.isEmpty() ? NONE : read(Path.of(file));
     }
 
-    /** Reads a JSON object with an object of settings for each prefix. */
+    /** Reads a JSON object with an object of settings for each prefix, and follows later changes to the file. */
     public static StoreSettings read(Path file) {
-        try {
-            return new StoreSettings(new ObjectMapper()
-                    .readValue(file.toFile(), new TypeReference<Map<String, Map<String, String>>>() {}));
-        } catch (JsonProcessingException e) {
-            // Its message may quote a password.
-            throw new StoreException(
-                    "expected an object of settings for each location in %s; found something else on line %d"
-                            .formatted(file, e.getLocation().getLineNr()));
-        } catch (IOException e) {
-            throw new StoreException("could not read the stores' settings", e);
-        }
+        return new StoreSettings(new SettingsFile(file), null);
+    }
+
+    /** By prefix. It is the same object for as long as nothing changes. */
+    Map<String, Map<String, String>> all() {
+        return byPrefix.get();
     }
 
     /** Those of every prefix that ends where a part of the location does. A longer prefix wins. */
     public Map<String, String> at(Location location) {
         Map<String, String> settings = new HashMap<>();
-        byPrefix.forEach((prefix, own) -> {
+        all().forEach((prefix, own) -> {
             String text = location.text().replaceFirst("\\?.*", "") + "/";
             if (text.startsWith(prefix.endsWith("/") ? prefix : prefix + "/")) {
                 settings.putAll(own);

@@ -13,19 +13,17 @@ import io.fedcat.stores.attach.ExistingTable;
 import io.fedcat.stores.cache.TableCache;
 import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.error.StoreException;
-import java.util.Map;
 import java.util.Optional;
 import java.util.ServiceLoader;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 
 /**
  * Opens the stores behind sources, through the providers on the class path, and keeps each open until it is closed
- * itself. A process needs one of these. It is safe for any number of threads.
+ * itself. Ask for a store again for each piece of work, since new credentials open it anew. A process needs one of these. It is safe for any number of threads.
  */
 public final class Stores implements AutoCloseable {
-    private final Map<Tenancy, Store> opened = new ConcurrentHashMap<>();
-    private final Map<Tenancy, TableCache> caches = new ConcurrentHashMap<>();
+    private final Opened<Store> opened;
+    private final Opened<TableCache> caches;
     private final StoreSettings settings;
     private final OwnLocations ownLocations;
     private final boolean sharesThreads;
@@ -43,6 +41,8 @@ public final class Stores implements AutoCloseable {
         // The environment's list is read once, so that a malformed one fails here.
         this.settings = settings.confinedTo(settings.locations());
         this.settings.locations().fixedParts().forEach(Disk::followNoLinksBelow);
+        this.opened = new Opened<>(this.settings);
+        this.caches = new Opened<>(this.settings);
         this.ownLocations = new OwnLocations(location -> find(FileStore.Provider.class, location), this.settings);
     }
 
@@ -88,13 +88,13 @@ public final class Stores implements AutoCloseable {
     /** The rows of the table's logs and row stores as Parquet. Ask again for each cut, since the cache moves with the file store. */
     public TableCache cache(Table table) {
         return TableCache.homeOf(table)
-                .map(home -> caches.computeIfAbsent(Tenancy.of(table, home), tenancy -> new TableCache(this)))
+                .map(home -> caches.get(Tenancy.of(table, home), tenancy -> new TableCache(this)))
                 .orElseGet(() -> new TableCache(this));
     }
 
     /** A store of any kind. */
     public Store open(Table table, Source source) {
-        return opened.computeIfAbsent(Tenancy.of(table, source), this::open);
+        return opened.get(Tenancy.of(table, source), this::open);
     }
 
     /**
@@ -137,7 +137,7 @@ public final class Stores implements AutoCloseable {
 
     /** The store of a source that has departed. */
     public Store open(CatalogId catalogId, TableName table, Retention.Departed source) {
-        return opened.computeIfAbsent(Tenancy.of(catalogId, table, source), this::open);
+        return opened.get(Tenancy.of(catalogId, table, source), this::open);
     }
 
     /**
@@ -293,8 +293,8 @@ public final class Stores implements AutoCloseable {
 
     @Override
     public void close() {
-        caches.values().forEach(TableCache::awaitUpkeep);
-        opened.values().forEach(Store::close);
+        caches.all().forEach(TableCache::awaitUpkeep);
+        opened.all().forEach(Store::close);
         opened.clear();
         caches.clear();
     }

@@ -2,11 +2,17 @@ package io.fedcat.stores;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import io.fedcat.model.table.CatalogId;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.TableName;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -26,6 +32,25 @@ class StoreSettingsTest {
     void aHostThatOnlyBeginsAlikeGetsNoCredentials() {
         assertThat(settings.at(new Location("postgresql://db.example.com/ops"))).isEmpty();
         assertThat(settings.at(new Location("postgresql://db,other/ops"))).isEmpty();
+    }
+
+    @Test
+    void whatWasOpenedIsOpenedAnewOnceItsOwnSettingsChange(@TempDir Path dir) throws IOException {
+        Path file = Files.writeString(dir.resolve("stores.json"), "{\"postgresql://a\": {\"password\": \"old\"}}");
+        StoreSettings read = StoreSettings.read(file).confinedTo(AllowedLocations.ANY);
+        Opened<StringBuilder> opened = new Opened<>(read);
+        Function<String, StringBuilder> open = location -> opened.get(
+                new Tenancy(
+                        new CatalogId(1), TableName.parse("a.b"), 1, "rows", SourceKind.ROWS, new Location(location)),
+                tenancy -> new StringBuilder(read.at(tenancy.location()).toString()));
+        StringBuilder other = open.apply("postgresql://b/x");
+        assertThat(open.apply("postgresql://a/x")).contains("old");
+
+        Files.writeString(file, "{\"postgresql://a\": {\"password\": \"new\"}}");
+
+        await().atMost(Duration.ofMinutes(1))
+                .untilAsserted(() -> assertThat(open.apply("postgresql://a/x")).contains("new"));
+        assertThat(open.apply("postgresql://b/x")).isSameAs(other);
     }
 
     @Test

@@ -8,6 +8,7 @@ import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.FileStore;
 import io.fedcat.stores.LogStore;
 import io.fedcat.stores.Store;
 import io.fedcat.stores.Tenancy;
@@ -46,7 +47,7 @@ public final class Collector extends Worker {
     private final Map<String, List<String>> lastWithheld = new HashMap<>();
 
     private volatile boolean finished;
-    private @Nullable Tenancy cacheHome;
+    private @Nullable FileStore cacheHome;
     private @Nullable CacheCollector cache;
 
     public Collector(WorkerContext context, Duration every) {
@@ -97,10 +98,10 @@ public final class Collector extends Worker {
     }
 
     private CacheCollector cacheCollector(Table table, Source home) {
-        Tenancy tenancy = Tenancy.of(table, home);
-        if (cache == null || !tenancy.equals(cacheHome)) {
-            cacheHome = tenancy;
-            cache = new CacheCollector(context.stores().files(table, home).cache(), CacheCollector.DEFAULT_GRACE);
+        FileStore store = context.stores().files(table, home);
+        if (cache == null || !store.equals(cacheHome)) {
+            cacheHome = store;
+            cache = new CacheCollector(store.cache(), CacheCollector.DEFAULT_GRACE);
         }
         return cache;
     }

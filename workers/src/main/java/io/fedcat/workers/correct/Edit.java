@@ -3,9 +3,8 @@ package io.fedcat.workers.correct;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.Schema;
-import io.fedcat.stores.row.Row;
 import io.fedcat.workers.input.ColumnValues;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,10 +38,16 @@ record Edit(List<Object> key, Map<Integer, @Nullable Object> set, boolean delete
         return new Edit(List.copyOf(key.values()), set, correction.delete());
     }
 
-    /** The row afterwards, unless it is deleted. */
-    Optional<Row> apply(Row row) {
-        List<@Nullable Object> values = new ArrayList<>(row.values());
-        set.forEach(values::set);
-        return delete ? Optional.empty() : Optional.of(row.with(values));
+    /** The values that a row has been given once this edit has followed the earlier ones. It is empty if the row is deleted. */
+    Optional<Map<Integer, @Nullable Object>> after(Map<Integer, @Nullable Object> earlier) {
+        if (delete) {
+            return Optional.empty();
+        }
+        if (earlier.isEmpty()) {
+            return Optional.of(set);
+        }
+        Map<Integer, @Nullable Object> both = new HashMap<>(earlier);
+        both.putAll(set);
+        return Optional.of(both);
     }
 }

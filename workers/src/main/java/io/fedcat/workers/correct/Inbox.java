@@ -5,6 +5,7 @@ import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.report.ProgressList;
+import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.disk.DiskFiles;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.Worker;
@@ -22,6 +23,7 @@ import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 
 /**
@@ -40,6 +42,16 @@ public final class Inbox extends Worker {
     private static final Duration PAUSE = Duration.ofMillis(200);
     private static final Set<ErrorCode> FAULTS_OF_THE_FILE =
             EnumSet.of(ErrorCode.MALFORMED, ErrorCode.TOO_LARGE, ErrorCode.UNKNOWN_COLUMN);
+
+    /** A file is one commit, so its corrections are in the heap all at once. */
+    private static final int MAX_FILE_KIB =
+            (int) Math.min(1 << 20, (Runtime.getRuntime().maxMemory() / 8) >> 10);
+
+    /** Files of up to this size never wait, so that a large one whose database is down holds up no ordinary correction. */
+    private static final int SMALL_FILE_KIB = 1 << 10;
+
+    /** The larger files of all the inboxes of a process share the room of one. */
+    private static final Semaphore ROOM_KIB = new Semaphore(MAX_FILE_KIB);
 
     private final Corrector corrector;
     private final TableClient catalog;
@@ -65,12 +77,9 @@ public final class Inbox extends Worker {
             Note note = emptiedNote();
             // Only now, or the file could be one that another corrector applied before the note was read.
             List<Path> waiting = directory.waiting();
-            if (!waiting.isEmpty()) {
-                decide(waiting.get(0), note);
-                emptiedNote();
-            }
+            boolean decided = !waiting.isEmpty() && decideIfThereIsRoom(waiting.get(0), note);
             leftEmpty = true;
-            return !waiting.isEmpty();
+            return decided;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         } catch (CatalogException e) {
@@ -108,6 +117,30 @@ public final class Inbox extends Worker {
         return note.set(InboxNote.EMPTY);
     }
 
+    private boolean decideIfThereIsRoom(Path file, Note empty) throws IOException {
+        long kib = Disk.size(file) >> 10;
+        int room = kib <= SMALL_FILE_KIB || kib > MAX_FILE_KIB ? 0 : (int) kib;
+        if (!ROOM_KIB.tryAcquire(room)) {
+            return false;
+        }
+        try {
+            decide(file, empty);
+            emptiedNote();
+            return true;
+        } finally {
+            ROOM_KIB.release(room);
+        }
+    }
+
+    private static void requireFitsHeap(Path file) {
+        long kib = Disk.size(file) >> 10;
+        if (kib > MAX_FILE_KIB) {
+            throw ErrorCode.TOO_LARGE.exception(
+                    "expected a file of at most %d KiB, which is an eighth of the corrector's heap or 1 GiB; found %d KiB. Split it, or raise -Xmx",
+                    MAX_FILE_KIB, kib);
+        }
+    }
+
     /** Applies or rejects a file, and records which in the note. */
     private void decide(Path file, Note empty) throws IOException {
         String name = InboxDirectory.nameOf(file);
@@ -121,6 +154,7 @@ public final class Inbox extends Worker {
                 return List.of(empty.change(InboxNote.applied(name, digest, missed)));
             };
             try {
+                requireFitsHeap(file);
                 corrector.apply(read(file), noting);
             } catch (CatalogException e) {
                 if (!FAULTS_OF_THE_FILE.contains(e.code())) {

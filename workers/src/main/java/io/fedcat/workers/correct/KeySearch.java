@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -32,7 +33,7 @@ final class KeySearch {
     private final Table table;
     private final Source source;
     private final RowStore store;
-    private final Projection columns;
+    private final Projection keyColumns;
     private final List<List<Object>> keys;
 
     /** By lane, the places of the corrections whose key it had. No entry is empty. */
@@ -43,7 +44,7 @@ final class KeySearch {
         this.table = table;
         this.source = source;
         this.store = store;
-        this.columns = Projection.all(table, source);
+        this.keyColumns = keyColumnsOf(table, source);
         this.keys = IntStream.range(0, corrections.size())
                 .mapToObj(i -> keyOf(corrections.get(i), i + 1, table.schema()))
                 .toList();
@@ -61,7 +62,7 @@ final class KeySearch {
     KeySearch broughtUpTo(RowWriter writer) {
         KeySearch next = new KeySearch(corrections, writer.table(), writer.source(), writer.store());
         found.forEach(next::record);
-        boolean keysReadAlike = keyColumns().fields().equals(next.keyColumns().fields());
+        boolean keysReadAlike = keyColumns.fields().equals(next.keyColumns.fields());
         for (int lane = 0; lane < next.source.lanes().count(); lane++) {
             LaneRange unseen = LaneRange.shownBy(next.source, lane);
             if (keysReadAlike && lane < source.lanes().count()) {
@@ -122,7 +123,7 @@ final class KeySearch {
     private BitSet lookUp(LaneRange range) {
         return IntStream.range(0, keys.size())
                 .parallel()
-                .filter(place -> !store.find(range, columns, keys.get(place)).isEmpty())
+                .filter(place -> !store.find(range, keyColumns, keys.get(place)).isEmpty())
                 .collect(BitSet::new, BitSet::set, BitSet::or);
     }
 
@@ -130,18 +131,19 @@ final class KeySearch {
         if (range.length() <= 0) {
             return new BitSet();
         }
-        Set<List<Object>> present = new HashSet<>();
-        try (RowReader rows = store.read(range, keyColumns())) {
+        Set<List<Object>> absent =
+                keys.stream().map(KeySearch::comparable).collect(Collectors.toCollection(HashSet::new));
+        try (RowReader rows = store.read(range, keyColumns)) {
             for (Row row = rows.next(); row != null; row = rows.next()) {
-                present.add(comparable(row.values()));
+                absent.remove(comparable(row.values()));
             }
         }
         return IntStream.range(0, keys.size())
-                .filter(place -> present.contains(comparable(keys.get(place))))
+                .filter(place -> !absent.contains(comparable(keys.get(place))))
                 .collect(BitSet::new, BitSet::set, BitSet::or);
     }
 
-    private Projection keyColumns() {
+    static Projection keyColumnsOf(Table table, Source source) {
         return Projection.of(
                 table,
                 source,

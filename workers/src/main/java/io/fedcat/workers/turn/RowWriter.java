@@ -136,12 +136,12 @@ public final class RowWriter implements AutoCloseable {
         List<Row> placed = IntStream.range(0, rows.size())
                 .mapToObj(i -> rows.get(i).at(end + i))
                 .toList();
-        stage(lane, placed, List.of(), columns);
+        stage(lane, placed, List.of(), List.of(), columns);
         return new LaneRange(lane, end, end + rows.size(), bounds.revision().get(lane));
     }
 
     /** Stages a lane's next revision. See {@link Revision}. */
-    public void stage(int lane, List<Row> rows, List<Long> deleted, Projection columns) {
+    public void stage(int lane, List<Row> rows, List<Long> deleted, List<Revision.Update> updated, Projection columns) {
         LaneBounds bounds = source.lanes();
         long end = bounds.end().get(lane);
         long base = bounds.revision().get(lane);
@@ -151,7 +151,7 @@ public final class RowWriter implements AutoCloseable {
             ConfirmedRows.requireRevisionsShown(context, table, source);
             checked = true;
         }
-        Revision next = new Revision(turn.token(), lane, end, base, rows, deleted);
+        Revision next = new Revision(turn.token(), lane, end, base, rows, deleted, updated);
         store.stage(next, columns);
         staged.put(lane, next.number());
         turn.noteProgress();

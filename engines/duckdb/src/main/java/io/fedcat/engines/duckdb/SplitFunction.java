@@ -4,6 +4,7 @@ import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.row.HeapSize;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
 import java.sql.SQLException;
@@ -28,6 +29,10 @@ import org.jspecify.annotations.Nullable;
  * of which takes one split at a time. A query that names a table twice scans it twice.
  */
 final class SplitFunction implements DuckDBTableFunction<TableScan, SplitFunction.Pass, SplitFunction.Cursor> {
+    /** The rows of a chunk wait in the heap, and each of DuckDB's threads fills one. */
+    private static final long CHUNK_BYTES =
+            Math.min(4 << 20, Runtime.getRuntime().maxMemory() / 256);
+
     /** One scan of all the splits, for the columns that DuckDB asked for. */
     static final class Pass implements DuckDBTableFunctionState {
         private final TableScan scan;
@@ -123,10 +128,12 @@ final class SplitFunction implements DuckDBTableFunction<TableScan, SplitFunctio
     /** Returns how many rows it wrote. None means that this thread is done. */
     private long fill(DuckDBDataChunkWriter chunk, Pass pass, Cursor cursor) {
         List<Row> rows = new ArrayList<>();
-        while (rows.size() < chunk.capacity()) {
+        long bytes = 0;
+        while (rows.size() < chunk.capacity() && bytes < CHUNK_BYTES) {
             Row row = cursor.reader.next();
             if (row != null) {
                 rows.add(row);
+                bytes += HeapSize.ofRow(row.values());
                 continue;
             }
             cursor.close();

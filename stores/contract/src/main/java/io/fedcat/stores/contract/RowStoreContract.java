@@ -20,6 +20,7 @@ import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -500,6 +501,20 @@ public abstract class RowStoreContract extends StoreContract {
 
         assertMissing(() -> store.read(range(0, 3, 2), events.all()).toList());
         assertThat(open(audit).read(range(0, 2, 1), audit.all()).toList()).isEqualTo(rows(0, 2, "other"));
+    }
+
+    @Test
+    void anUpdateChangesOnlyTheValuesThatItNames() {
+        stage(1, 0, 0, rows(0, 1200, "first"));
+        List<Revision.Update> updates = LongStream.range(1, 1199)
+                .mapToObj(position -> new Revision.Update(position, Map.of(1, "second")))
+                .toList();
+
+        store.stage(new Revision(2, 0, 1200, 1, List.of(), List.of(1199L), updates), events.all());
+
+        assertThat(read(0, 1200, 1)).isEqualTo(rows(0, 1200, "first"));
+        assertThat(read(0, 1, 2)).isEqualTo(rows(0, 1, "first"));
+        assertThat(read(1, 1200, 2)).isEqualTo(rows(1, 1199, "second"));
     }
 
     /** Rows at these positions, whose ids are 100 higher. */

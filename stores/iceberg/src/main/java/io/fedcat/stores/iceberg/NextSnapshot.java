@@ -1,5 +1,6 @@
 package io.fedcat.stores.iceberg;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.stores.row.Projection;
 import java.util.List;
@@ -18,10 +19,12 @@ import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.LocationProvider;
+import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,9 +91,21 @@ final class NextSnapshot implements TableOperations {
     }
 
     private static TableMetadata.Builder from(StoredSnapshot base) {
-        return TableMetadata.buildFrom(base.table())
-                .setProperties(Map.of(TableProperties.METADATA_PREVIOUS_VERSIONS_MAX, "1"))
+        return TableMetadata.buildFrom(withoutTimes(base.table()))
                 .setBranchSnapshot(base.snapshot().snapshotId(), SnapshotRef.MAIN_BRANCH);
+    }
+
+    /**
+     * Iceberg refuses an update that is a minute older than the table's logs, so one fold under a fast clock would stop all later
+     * ones. The catalog keeps the history, and nothing reads these times.
+     */
+    private static TableMetadata withoutTimes(TableMetadata table) {
+        ObjectNode json = JsonUtil.parse(TableMetadataParser.toJson(table), node -> (ObjectNode) node);
+        json.remove(List.of("snapshot-log", "metadata-log"));
+        json.put("last-updated-ms", 0);
+        json.path("snapshots").forEach(snapshot -> ((ObjectNode) snapshot).put("timestamp-ms", 0));
+        // Without a path, the base does not enter the new metadata's log either.
+        return TableMetadataParser.fromJson(json.toString());
     }
 
     private Table table() {

@@ -319,6 +319,17 @@ class AttachedTableTest {
     }
 
     @Test
+    void aLocationThatHasPassedIsRefusedOnceATableIsCreatedAboveIt(@TempDir Path lake) throws Exception {
+        Fixture own = Fixture.of(SourceKind.FILES, lake.resolve("orders").toString());
+        stores.ownLocations().require(own.table(), own.source());
+
+        Files.createFile(Files.createDirectory(lake.resolve("metadata")).resolve("v1.metadata.json"));
+
+        assertThatThrownBy(() -> stores.ownLocations().require(own.table(), own.source()))
+                .hasMessageContaining("remove_orphan_files");
+    }
+
+    @Test
     void deleteFilesAreRefused() throws Exception {
         PlainIceberg theirs = partitionedTable(2);
         theirs.table()

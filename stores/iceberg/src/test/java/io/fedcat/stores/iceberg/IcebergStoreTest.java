@@ -6,6 +6,7 @@ import static io.fedcat.stores.contract.FileStoreContract.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import com.sun.management.ThreadMXBean;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;
@@ -18,19 +19,23 @@ import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.contract.Fixture;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -79,6 +84,48 @@ class IcebergStoreTest {
                 table.newScan().filter(Expressions.greaterThan("id", 5)).planFiles()) {
             assertThat(tasks).extracting(task -> task.file().recordCount()).containsExactly(5L);
         }
+    }
+
+    @Test
+    void aFoldUnderAFastClockStopsNoLaterOne() throws IOException {
+        Snapshot first = store.fold(2, events.all(), bounds(null, write(rows(0, 3))));
+        Snapshot second = store.fold(2, events.all(), bounds(first, write(rows(3, 5))));
+        String ahead = second.metadata().replaceFirst("\\.crc32c-\\w+", "");
+        Files.writeString(
+                directory.resolve(ahead),
+                Files.readString(directory.resolve(second.metadata()))
+                        .replaceAll("(-ms\":)\\d+", "$1" + (System.currentTimeMillis() + 86_400_000)));
+        Snapshot base = new Snapshot(second.id(), ahead, second.schemaId());
+
+        Snapshot folded = store.fold(2, events.all(), bounds(base, write(rows(5, 9))));
+
+        assertThat(store.count(folded)).isEqualTo(9);
+    }
+
+    @Test
+    void aColumnOfAnyLengthIsReadInPartsThatFitTheHeap() {
+        Random random = new Random(1);
+        byte[] noise = new byte[1 << 20];
+        List<Row> rows = LongStream.range(0, 20)
+                .mapToObj(id -> {
+                    random.nextBytes(noise);
+                    return Row.of(
+                            new Origin("log", 0, id),
+                            id,
+                            id,
+                            Base64.getEncoder().encodeToString(noise));
+                })
+                .toList();
+        DataFile file =
+                store.list(bounds(null, write(rows)), events.all()).findAny().orElseThrow();
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+        try (FileBytes bytes = store.open(file)) {
+            long before = threads.getCurrentThreadAllocatedBytes();
+            bytes.read(file.bytes() / 2, new byte[1], 0, 1);
+            assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(8 << 20);
+        }
+        assertThat(store.read(file, events.all()).toList()).isEqualTo(rows);
     }
 
     @Test

@@ -14,7 +14,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class PagedReader implements RowReader {
     static final int PAGE_POSITIONS = 2048;
-    static final long PAGE_BYTES = 4 << 20;
+
+    /** Dozens of readers may each hold a page, and a database's driver another. */
+    static final long PAGE_BYTES = Math.min(4 << 20, Runtime.getRuntime().maxMemory() / 256);
 
     /** The rows below {@code end}, which is past the start of the range that was asked for, but may be short of its end. */
     record Page(List<StoredRow> rows, long end) {}

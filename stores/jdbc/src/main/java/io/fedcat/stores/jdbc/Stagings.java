@@ -18,12 +18,16 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the next revision of one lane, within one transaction. {@link Versions} describes how rows are kept. */
 final class Stagings {
+    /** So many rows are asked for by one statement. */
+    private static final int UPDATES_AT_ONCE = 512;
+
     private final Transaction sql;
     private final LaneState state;
     private final Versions versions;
@@ -60,6 +64,7 @@ final class Stagings {
                 .filter(position -> !given.contains(position))
                 .forEach(position -> added.add(codec.encodeDeleted(position, revision)));
         insert(codec, added);
+        insertUpdated(next, codec, columns);
         if (newEnd > next.end()) {
             sql.execute("INSERT INTO arrivals VALUES (?, ?, ?)", newEnd, next.end(), System.currentTimeMillis());
         }
@@ -202,7 +207,12 @@ final class Stagings {
     /** Ends the versions that the revision replaces or deletes, and returns how many those are. */
     private int supersede(Revision next) throws SQLException {
         Stream<Long> replaced = next.rows().stream().map(Row::position).filter(position -> position < next.end());
-        List<Long> positions = Stream.concat(replaced, next.deleted().stream()).toList();
+        List<Long> positions = Stream.of(
+                        replaced,
+                        next.deleted().stream(),
+                        next.updated().stream().map(Revision.Update::position))
+                .flatMap(some -> some)
+                .toList();
         int[] changed = sql.executeEach(
                 """
                 UPDATE versions SET fedcat_until = ?
@@ -219,7 +229,26 @@ final class Stagings {
         return positions.size();
     }
 
-    private void insert(RowCodec codec, List<@Nullable Object[]> encoded) throws SQLException {
+    /** It holds a page of rows at a time, however many and large they are. */
+    private void insertUpdated(Revision next, RowCodec codec, Projection columns) throws SQLException {
+        for (int done = 0; done < next.updated().size(); ) {
+            List<Revision.Update> updates = next.updated()
+                    .subList(
+                            done,
+                            Math.min(done + UPDATES_AT_ONCE, next.updated().size()));
+            List<StoredRow> before = versions.readAt(
+                    next.lane(), updates.stream().map(Revision.Update::position).toList(), next.base(), columns);
+            insert(
+                    codec,
+                    () -> IntStream.range(0, before.size())
+                            .mapToObj(i -> updates.get(i).applyTo(before.get(i).toRow(next.lane(), columns)))
+                            .map(row -> codec.encode(StoredRow.of(row, next.lane(), columns), next.number()))
+                            .iterator());
+            done += before.size();
+        }
+    }
+
+    private void insert(RowCodec codec, Iterable<@Nullable Object[]> encoded) throws SQLException {
         List<String> names = codec.expressions();
         sql.executeEach(
                 "INSERT INTO versions (%s) VALUES (%s)"

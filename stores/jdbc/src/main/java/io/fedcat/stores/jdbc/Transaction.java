@@ -1,20 +1,20 @@
 package io.fedcat.stores.jdbc;
 
 import io.fedcat.stores.jdbc.sql.Dialect;
+import io.fedcat.stores.row.HeapSize;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The statements of one transaction, which someone else begins and ends. */
 final class Transaction {
-    /** PostgreSQL's driver would otherwise take a whole result into the heap. */
-    private static final int FETCH_ROWS = 128;
-
     private final Connection connection;
     private final Dialect dialect;
 
@@ -39,14 +39,25 @@ final class Transaction {
         }
     }
 
-    /** Runs a statement once for each list of parameters, and returns how many rows each run changed. */
-    int[] executeEach(String sql, List<@Nullable Object[]> runs) throws SQLException {
+    /**
+     * Runs a statement once for each list of parameters, and returns how many rows each run changed. The driver copies what it is
+     * given, so it gets a page's worth at a time.
+     */
+    int[] executeEach(String sql, Iterable<@Nullable Object[]> runs) throws SQLException {
         try (PreparedStatement statement = connection.prepareStatement(sql)) {
+            IntStream.Builder changed = IntStream.builder();
+            long bytes = 0;
             for (@Nullable Object[] parameters : runs) {
                 bind(statement, parameters);
                 statement.addBatch();
+                bytes += HeapSize.ofRow(Arrays.asList(parameters));
+                if (bytes >= PagedReader.PAGE_BYTES) {
+                    Arrays.stream(statement.executeBatch()).forEach(changed);
+                    bytes = 0;
+                }
             }
-            return statement.executeBatch();
+            Arrays.stream(statement.executeBatch()).forEach(changed);
+            return changed.build().toArray();
         }
     }
 
@@ -63,12 +74,13 @@ final class Transaction {
         }
     }
 
-    /** Reads a result a few rows at a time, up to and including the first row that {@code goesOnAfter} rejects. */
-    <T> List<T> queryWhile(RowMapper<T> mapper, Predicate<T> goesOnAfter, String sql, Object... parameters)
+    /** Reads a result {@code fetchRows} at a time, up to and including the first row that {@code goesOnAfter} rejects. */
+    <T> List<T> queryWhile(
+            RowMapper<T> mapper, Predicate<T> goesOnAfter, int fetchRows, String sql, Object... parameters)
             throws SQLException {
         try (PreparedStatement statement = connection.prepareStatement(sql)) {
             bind(statement, parameters);
-            statement.setFetchSize(FETCH_ROWS);
+            statement.setFetchSize(fetchRows);
             try (ResultSet result = statement.executeQuery()) {
                 List<T> rows = new ArrayList<>();
                 for (boolean more = true; more && result.next(); ) {

@@ -7,15 +7,20 @@ import io.fedcat.stores.row.HeapSize;
 import io.fedcat.stores.row.Projection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,47 +63,69 @@ final class Versions {
         sql.execute("CREATE TABLE arrivals (end_position BIGINT PRIMARY KEY, first_position BIGINT, time_ms BIGINT)");
     }
 
-    /** Every row of a range, which must be small enough to hold in memory. */
+    /** The first rows of a short range, as many as fit a page. */
     PagedReader.Page read(LaneRange range, Projection columns) throws SQLException {
         state.requireRange(range);
-        AtomicLong bytesLeft = new AtomicLong(PagedReader.PAGE_BYTES);
-        Predicate<Version> fits = version -> {
-            StoredRow row = version.row();
-            return bytesLeft.addAndGet(row == null ? 0 : -HeapSize.ofRow(row.values())) >= 0
-                    || version.position() <= range.from();
-        };
-        RowCodec codec = new RowCodec(sql.dialect(), state.fields(), columns);
-        List<Version> found = sql.queryWhile(
-                codec::decode,
-                fits,
-                query(codec, VISIBLE),
-                range.from(),
-                range.to(),
-                range.revision(),
-                range.revision());
-        // The position that did not fit is left to the next page, which will see whether it has further versions.
-        long last = found.isEmpty() ? range.from() : found.get(found.size() - 1).position();
-        boolean full = bytesLeft.get() < 0 && last > range.from();
-        LaneRange covered = full ? range.upTo(last) : range;
-        List<Version> versions = full
-                ? found.stream().filter(version -> version.position() != last).toList()
-                : found;
-        SortedMap<Long, String> damage = damage(covered, versions);
+        Stretch first = firstOf(range, columns);
+        SortedMap<Long, String> damage = damage(first.range(), first.versions());
         if (!damage.isEmpty()) {
             throw damaged(range, damage.firstKey(), damage.get(damage.firstKey()));
         }
-        return new PagedReader.Page(rows(versions), covered.to());
+        return new PagedReader.Page(rows(first.versions()), first.range().to());
     }
 
-    /** The rows of a short range that are neither missing nor damaged. */
+    /** As {@link #read}, but it leaves out the rows that are missing or damaged. */
     PagedReader.Page readSound(LaneRange range, Projection columns) throws SQLException {
-        List<Version> versions = visible(range, columns, Map.of());
-        Set<Long> damaged = damage(range, versions).keySet();
+        Stretch first = firstOf(range, columns);
+        Set<Long> damaged = damage(first.range(), first.versions()).keySet();
         return new PagedReader.Page(
-                rows(versions.stream()
+                rows(first.versions().stream()
                         .filter(version -> !damaged.contains(version.position()))
                         .toList()),
-                range.to());
+                first.range().to());
+    }
+
+    /** The rows at the first of some positions, which are few and in order. It gives as many as fit a page, and at least one. */
+    List<StoredRow> readAt(int lane, List<Long> positions, long revision, Projection columns) throws SQLException {
+        LaneRange range = new LaneRange(lane, positions.get(0), positions.get(positions.size() - 1) + 1, revision);
+        String condition = "%s AND fedcat_position IN (%s)"
+                .formatted(VISIBLE, positions.stream().map(String::valueOf).collect(Collectors.joining(", ")));
+        AtomicLong bytesLeft = new AtomicLong(PagedReader.PAGE_BYTES);
+        List<Version> found = stream(
+                columns,
+                version -> version,
+                version -> bytesLeft.addAndGet(-bytesOf(version)) >= 0,
+                condition,
+                boundsOf(range));
+        for (int i = 0; i < Math.max(1, found.size()); i++) {
+            Version version = i < found.size() ? found.get(i) : null;
+            if (version == null || i >= positions.size() || version.position() != positions.get(i)) {
+                throw damaged(range, positions.get(Math.min(i, positions.size() - 1)), "is missing, or there twice");
+            }
+            if (version.row() == null) {
+                throw damaged(range, version.position(), Objects.requireNonNullElse(version.damage(), "is deleted"));
+            }
+        }
+        return rows(found);
+    }
+
+    /** The start of a range, with all its versions. */
+    private record Stretch(LaneRange range, List<Version> versions) {}
+
+    private Stretch firstOf(LaneRange range, Projection columns) throws SQLException {
+        AtomicLong bytesLeft = new AtomicLong(PagedReader.PAGE_BYTES);
+        Predicate<Version> fits =
+                version -> bytesLeft.addAndGet(-bytesOf(version)) >= 0 || version.position() <= range.from();
+        List<Version> found = stream(columns, version -> version, fits, VISIBLE, boundsOf(range));
+        // The position that did not fit is left to the next page, which will see whether it has further versions.
+        long last = found.isEmpty() ? range.from() : found.get(found.size() - 1).position();
+        return bytesLeft.get() < 0 && last > range.from()
+                ? new Stretch(
+                        range.upTo(last),
+                        found.stream()
+                                .filter(version -> version.position() != last)
+                                .toList())
+                : new Stretch(range, found);
     }
 
     /** See {@link io.fedcat.stores.RowStore#requireHeld}. */
@@ -146,17 +173,18 @@ final class Versions {
         SortedMap<Long, String> damage = new TreeMap<>();
         for (long from = range.from(); from < range.to(); from += PagedReader.PAGE_POSITIONS) {
             LaneRange page = range.onFrom(from).upTo(from + PagedReader.PAGE_POSITIONS);
-            damage.putAll(damage(page, visible(page, columns, Map.of())));
+            damage.putAll(damage(page, check(columns, VISIBLE, boundsOf(page))));
         }
         return damage;
     }
 
-    /** The versions with which a revision replaced earlier ones. */
+    /** The versions with which a revision replaced earlier ones, without their rows. */
     List<Version> replacements(long revision, Projection columns) throws SQLException {
-        return select(
+        return check(
                 columns,
                 "fedcat_since = ? AND fedcat_position IN (SELECT fedcat_position FROM versions WHERE fedcat_until = ?)",
-                List.of(revision, revision));
+                revision,
+                revision);
     }
 
     /** See {@link io.fedcat.stores.RowStore#differences}. */
@@ -258,12 +286,61 @@ final class Versions {
             condition.append(" AND ").append(state.fields().expression(field)).append(" = ?");
             parameters.add(value);
         });
-        return select(columns, condition.toString(), parameters);
+        RowCodec codec = new RowCodec(sql.dialect(), state.fields(), columns);
+        return sql.query(codec::decode, query(codec, condition.toString()), parameters.toArray());
     }
 
-    private List<Version> select(Projection columns, String condition, List<Object> parameters) throws SQLException {
+    /** Reads versions only to see whether they are damaged, and keeps none of their rows. */
+    private List<Version> check(Projection columns, String condition, Object... parameters) throws SQLException {
+        return stream(
+                columns,
+                version -> new Version(version.position(), null, version.damage()),
+                any -> true,
+                condition,
+                parameters);
+    }
+
+    private List<Version> stream(
+            Projection columns,
+            UnaryOperator<Version> keep,
+            Predicate<Version> goesOnAfter,
+            String condition,
+            Object... parameters)
+            throws SQLException {
         RowCodec codec = new RowCodec(sql.dialect(), state.fields(), columns);
-        return sql.query(codec::decode, query(codec, condition), parameters.toArray());
+        int fetchRows = rowsInAFetch(columns, condition, parameters);
+        return sql.queryWhile(
+                row -> keep.apply(codec.decode(row)), goesOnAfter, fetchRows, query(codec, condition), parameters);
+    }
+
+    /** A driver counts a fetch in rows, so the largest of them decides how many fit a page. */
+    private int rowsInAFetch(Projection columns, String condition, Object... parameters) throws SQLException {
+        String lengths = IntStream.range(0, columns.size())
+                .mapToObj(i -> sql.dialect()
+                        .bytesOf(
+                                state.fields().expression(columns.fields().get(i)),
+                                columns.columns().get(i).type()))
+                .flatMap(Optional::stream)
+                .collect(Collectors.joining(" + "));
+        long bytes = HeapSize.ofRow(Collections.nCopies(columns.size(), null));
+        if (!lengths.isEmpty()) {
+            bytes += sql.query(
+                            row -> row.getLong(1),
+                            "SELECT max(%s) FROM versions WHERE %s".formatted(lengths, condition),
+                            parameters)
+                    .get(0);
+        }
+        return (int) Math.max(1, PagedReader.PAGE_BYTES / bytes);
+    }
+
+    private static long bytesOf(Version version) {
+        StoredRow row = version.row();
+        return row == null ? 0 : HeapSize.ofRow(row.values());
+    }
+
+    /** The parameters of {@link #VISIBLE}. */
+    private static Object[] boundsOf(LaneRange range) {
+        return new Object[] {range.from(), range.to(), range.revision(), range.revision()};
     }
 
     private static String query(RowCodec codec, String condition) {

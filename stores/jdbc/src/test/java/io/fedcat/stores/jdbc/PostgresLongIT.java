@@ -1,9 +1,12 @@
 package io.fedcat.stores.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import com.sun.management.ThreadMXBean;
 import io.fedcat.local.stores.PostgresServer;
 import io.fedcat.local.stores.StoreServers;
 import io.fedcat.model.change.LaneRange;
@@ -16,18 +19,23 @@ import io.fedcat.stores.contract.ChildProcess;
 import io.fedcat.stores.contract.Fixture;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Row;
+import io.fedcat.stores.row.RowReader;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -102,6 +110,23 @@ class PostgresLongIT extends SqlStoreContract {
     }
 
     @Test
+    void theDriverFetchesNoMoreLargeRowsThanFitAPage() {
+        RowStore store = open();
+        // Small rows come first, so their size says nothing about the rest.
+        List<Row> rows = new ArrayList<>(rows(0, 3, "small"));
+        rows.addAll(rows(3, 100, "x".repeat(1 << 20)));
+        store.stage(new Revision(1, 0, 0, 0, rows, List.of()), events.all());
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+        long before = threads.getCurrentThreadAllocatedBytes();
+        try (RowReader reader = store.read(new LaneRange(0, 0, 100, 1), events.all())) {
+            assertThat(reader.next()).isEqualTo(rows.get(0));
+        }
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(48 << 20);
+    }
+
+    @Test
     void aCallOutlastsACrashOfTheServerWhichLosesNothing() {
         RowStore store = open();
         store.stage(new Revision(1, 0, 0, 0, rows(0, 3, "kept"), List.of()), events.all());
@@ -112,6 +137,23 @@ class PostgresLongIT extends SqlStoreContract {
         server.start();
 
         assertThat(read.join()).isEqualTo(rows(0, 3, "kept"));
+    }
+
+    @Test
+    void aPasswordThatWasMendedIsTakenUp(@TempDir Path own) throws IOException {
+        Path file = Files.writeString(
+                own.resolve("stores.json"),
+                "{\"%s\": {\"user\": \"fedcat\", \"password\": \"old\"}}".formatted(server.location()));
+        try (Stores stores = new Stores(StoreSettings.read(file))) {
+            ThrowingCallable use =
+                    () -> stores.rows(events.table(), events.source()).kept();
+            assertThatThrownBy(use).hasMessageContaining("password authentication failed");
+
+            Files.write(file, Files.readAllBytes(settingsFile));
+
+            await().atMost(Duration.ofMinutes(1))
+                    .untilAsserted(() -> assertThatCode(use).doesNotThrowAnyException());
+        }
     }
 
     @Test

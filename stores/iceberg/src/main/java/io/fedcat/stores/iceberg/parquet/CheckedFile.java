@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.zip.CRC32C;
 import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.io.IOUtil;
 import org.apache.iceberg.io.InputFile;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 public final class CheckedFile implements FileBytes {
     /** A query that selects one large file waits for its check, so each stretch of this length is checked by a thread of its own. */
     private static final long STRETCH_BYTES = 8 << 20;
+
+    /** Many threads may check at once. */
+    private static final int CHECK_BUFFER_BYTES = 256 << 10;
 
     private static final String DAMAGED =
             "expected %s to match its checksums; found it damaged. Restore it from a copy";
@@ -86,12 +90,12 @@ public final class CheckedFile implements FileBytes {
                     .collect(Collectors.groupingBy(part -> part.start() / STRETCH_BYTES))
                     .values());
             if (stretches.size() == 1) {
-                stretches.get(0).forEach(file::load);
+                stretches.get(0).forEach(file::checkInPieces);
                 return;
             }
             stretches.parallelStream().forEach(stretch -> {
                 try (CheckedFile own = withoutParts(input)) {
-                    stretch.forEach(own::load);
+                    stretch.forEach(own::checkInPieces);
                 }
             });
         }
@@ -148,6 +152,10 @@ public final class CheckedFile implements FileBytes {
         int done = 0;
         while (done < count) {
             Part part = requireNonNull(parts.floorEntry(position + done)).getValue();
+            if (part.length() > Checksums.MAX_PART_BYTES) {
+                checkInPieces(part).forEach(piece -> parts.put(piece.start(), piece));
+                continue;
+            }
             load(part);
             int skipped = (int) (position + done - part.start());
             int step = Math.min(count - done, part.length() - skipped);
@@ -194,6 +202,32 @@ public final class CheckedFile implements FileBytes {
         load(tail);
         Checksums.partsIn(buffer).forEach(part -> parts.put(part.start(), part));
         parts.put(tail.start(), tail);
+    }
+
+    /**
+     * Checks a part without holding it, since earlier releases wrote parts of any length. The pieces that it returns vouch for the
+     * same bytes, and each is short enough to load.
+     */
+    private List<Part> checkInPieces(Part part) {
+        List<Part> pieces = new ArrayList<>();
+        byte[] bytes = new byte[Math.min(CHECK_BUFFER_BYTES, part.length())];
+        CRC32C whole = new CRC32C();
+        long end = part.start() + part.length();
+        for (long start = part.start(); start < end; start += Checksums.MAX_PART_BYTES) {
+            int pieceLength = (int) Math.min(Checksums.MAX_PART_BYTES, end - start);
+            CRC32C piece = new CRC32C();
+            for (int done = 0; done < pieceLength; done += bytes.length) {
+                int count = Math.min(bytes.length, pieceLength - done);
+                readUnchecked(start + done, bytes, 0, count);
+                whole.update(bytes, 0, count);
+                piece.update(bytes, 0, count);
+            }
+            pieces.add(new Part(part.field(), start, pieceLength, (int) piece.getValue()));
+        }
+        if ((int) whole.getValue() != part.checksum()) {
+            throw new MissingDataException(DAMAGED.formatted(path));
+        }
+        return pieces;
     }
 
     private void load(Part part) {

@@ -34,7 +34,10 @@ final class Checksums {
 
     private static final int BYTES_PER_PART = 3 * Integer.BYTES;
 
-    /** A column chunk, a Bloom filter, what lies between them, or the tail. Each begins where the one before it ends. */
+    /** A reader holds a whole part in the heap, so a longer column chunk is divided. */
+    static final int MAX_PART_BYTES = 4 << 20;
+
+    /** A column chunk or a piece of one, a Bloom filter, what lies between them, or the tail. Each begins where the one before it ends. */
     record Part(int field, long start, int length, int checksum) {
         boolean mattersTo(Set<Integer> fields) {
             return field == EVERY_FIELD || fields.contains(field);
@@ -127,11 +130,10 @@ final class Checksums {
         return parts;
     }
 
-    /** Reads on to {@code end}, and makes a part of what it has passed. */
+    /** Reads on to {@code end}, and makes parts of what it has passed. */
     private static void sumUpTo(long end, int field, RandomAccessFile file, List<Part> parts) throws IOException {
-        long start = file.getFilePointer();
-        byte[] bytes = new byte[Math.toIntExact(end - start)];
-        if (bytes.length > 0) {
+        for (long start = file.getFilePointer(); start < end; start = file.getFilePointer()) {
+            byte[] bytes = new byte[(int) Math.min(MAX_PART_BYTES, end - start)];
             file.readFully(bytes);
             parts.add(partOf(field, start, bytes));
         }

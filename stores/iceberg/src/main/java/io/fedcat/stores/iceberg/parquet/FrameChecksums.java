@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
+import java.io.SequenceInputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -107,23 +108,56 @@ final class FrameChecksums {
         chunk.setTotal_compressed_size(written - start);
     }
 
+    /** A page is streamed, since one of long strings can hold 100 MB. */
     private PageType copyPage() throws IOException {
         PageHeader header = Util.readPageHeader(in);
-        byte[] frame = new byte[header.getCompressed_page_size()];
-        in.readFully(frame);
-        read += encode(header).length + frame.length;
-        byte[] checksum = (frame[DESCRIPTOR] & HAS_CHECKSUM) == 0 ? checksumOfContent(frame) : new byte[0];
-        frame[DESCRIPTOR] |= HAS_CHECKSUM;
-        write(encode(header.setCompressed_page_size(frame.length + checksum.length)));
-        write(frame);
+        int length = header.getCompressed_page_size();
+        read += encode(header).length + length;
+        byte[] head = in.readNBytes(DESCRIPTOR + 1);
+        boolean lacksChecksum = (head[DESCRIPTOR] & HAS_CHECKSUM) == 0;
+        write(encode(header.setCompressed_page_size(length + (lacksChecksum ? Integer.BYTES : 0))));
+        byte[] announcing = head.clone();
+        announcing[DESCRIPTOR] |= HAS_CHECKSUM;
+        write(announcing);
+        InputStream rest = new CopiedBytes(length - head.length);
+        byte[] checksum = lacksChecksum
+                ? checksumOfContent(new SequenceInputStream(new ByteArrayInputStream(head), rest))
+                : new byte[0];
+        rest.transferTo(OutputStream.nullOutputStream());
         write(checksum);
         return header.getType();
     }
 
-    /** The content is streamed, since a page of long strings can hold 100 MB. */
-    private byte[] checksumOfContent(byte[] frame) throws IOException {
-        try (InputStream content =
-                        new ZstdInputStreamNoFinalizer(new ByteArrayInputStream(frame), RecyclingBufferPool.INSTANCE);
+    /** The next bytes of the input, which also go to the output as they are read. */
+    private final class CopiedBytes extends InputStream {
+        private int left;
+
+        CopiedBytes(int length) {
+            this.left = length;
+        }
+
+        @Override
+        public int read() throws IOException {
+            byte[] one = new byte[1];
+            return read(one, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(one[0]);
+        }
+
+        @Override
+        public int read(byte[] into, int offset, int most) throws IOException {
+            if (left == 0) {
+                return -1;
+            }
+            int count = Math.min(most, left);
+            in.readFully(into, offset, count);
+            out.write(into, offset, count);
+            written += count;
+            left -= count;
+            return count;
+        }
+    }
+
+    private byte[] checksumOfContent(InputStream frame) throws IOException {
+        try (InputStream content = new ZstdInputStreamNoFinalizer(frame, RecyclingBufferPool.INSTANCE);
                 StreamingXXHash64 hash = XXHashFactory.safeInstance().newStreamingHash64(0)) {
             for (int count = content.read(buffer); count >= 0; count = content.read(buffer)) {
                 hash.update(buffer, 0, count);

@@ -38,8 +38,6 @@ public final class QuickWriter {
     private static final long MAX_HEAP_BYTES =
             Math.min(512 << 20, Runtime.getRuntime().maxMemory() / 32);
 
-    private static final int CHECK_HEAP_EVERY_ROWS = 16;
-
     /** Fresh ranges are read and decoded in this many parts at once. Reading the newest rows of many lanes is partly waiting. */
     private static final int SLICES = 16;
 
@@ -164,7 +162,7 @@ public final class QuickWriter {
             try (RowReader rows = read.apply(range)) {
                 for (Row row = rows.next(); row != null; row = rows.next()) {
                     add(range.lane(), row, columns);
-                    if (columns.get(0).size() % CHECK_HEAP_EVERY_ROWS == 0 && heapBytes(columns) > maxBytes) {
+                    if (heapBytes(columns) > maxBytes) {
                         return Optional.empty();
                     }
                 }

@@ -4,6 +4,7 @@ import io.fedcat.model.schema.ColumnType;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.jdbc.sql.Dialect;
 import java.nio.charset.StandardCharsets;
+import java.util.Optional;
 
 /** PostgreSQL's ways. Its text cannot hold the character 0, so 0 is kept as 1 2, and 1 as 1 3. */
 public final class PostgresDialect implements Dialect {
@@ -34,6 +35,17 @@ public final class PostgresDialect implements Dialect {
     @Override
     public String clockMs() {
         return "(extract(epoch FROM clock_timestamp()) * 1000)::bigint";
+    }
+
+    @Override
+    public Optional<String> bytesOf(String expression, ColumnType type) {
+        // The server knows the length of a large value without reading it.
+        return switch (type.kind()) {
+            case STRING -> Optional.of("coalesce(octet_length(%s::text), 0)::bigint".formatted(expression));
+            // Each byte is sent as two digits.
+            case BINARY -> Optional.of("2 * coalesce(octet_length(%s), 0)::bigint".formatted(expression));
+            default -> Optional.empty();
+        };
     }
 
     @Override

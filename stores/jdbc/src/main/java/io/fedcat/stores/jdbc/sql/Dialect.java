@@ -1,6 +1,7 @@
 package io.fedcat.stores.jdbc.sql;
 
 import io.fedcat.model.schema.ColumnType;
+import java.util.Optional;
 
 /** What differs between databases. All of them hold four kinds of value: whole numbers, doubles, text and bytes. */
 public interface Dialect {
@@ -12,6 +13,12 @@ public interface Dialect {
 
     /** The SQL for the server's time in milliseconds. It is 0 if there is no server, since a writer's clock proves nothing. */
     String clockMs();
+
+    /**
+     * The SQL for the bytes of a text or binary value, by which the rows of one fetch are bounded. It is empty if the driver holds
+     * only one row at a time.
+     */
+    Optional<String> bytesOf(String expression, ColumnType type);
 
     /** What to store for a value that the database cannot keep as it is. */
     Object encode(Object value);

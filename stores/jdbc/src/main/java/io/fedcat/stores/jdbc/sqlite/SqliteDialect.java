@@ -2,6 +2,7 @@ package io.fedcat.stores.jdbc.sqlite;
 
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.stores.jdbc.sql.Dialect;
+import java.util.Optional;
 
 /** SQLite's ways. */
 public final class SqliteDialect implements Dialect {
@@ -22,6 +23,11 @@ public final class SqliteDialect implements Dialect {
     }
 
     /** SQLite would make NaN null. Its text fits a column just as well, so there is nothing to decode. */
+    @Override
+    public Optional<String> bytesOf(String expression, ColumnType type) {
+        return Optional.empty();
+    }
+
     @Override
     public Object encode(Object value) {
         return value instanceof Double number && number.isNaN() ? "NaN" : value;

@@ -1,0 +1,57 @@
+package io.fedcat.stores;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** What has been opened for each tenancy. It is opened anew once the settings of its location have changed. */
+final class Opened<T> {
+    /** @param all the {@link StoreSettings#all} that {@code own} was last compared with */
+    private record Entry<T>(T value, Map<String, String> own, Object all) {}
+
+    private final StoreSettings settings;
+    private final Map<Tenancy, Entry<T>> entries = new ConcurrentHashMap<>();
+
+    /** A query may still be reading through one of these, so they stay open. */
+    private final Queue<T> replaced = new ConcurrentLinkedQueue<>();
+
+    Opened(StoreSettings settings) {
+        this.settings = settings;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // It only spares the comparison of the settings themselves.
+    T get(Tenancy tenancy, Function<Tenancy, T> open) {
+        Object all = settings.all();
+        Entry<T> known = entries.get(tenancy);
+        if (known != null && known.all() == all) {
+            return known.value();
+        }
+        return entries.compute(tenancy, (key, old) -> {
+                    Map<String, String> own = settings.at(key.location());
+                    if (old != null && old.own().equals(own)) {
+                        return new Entry<>(old.value(), own, all);
+                    }
+                    Entry<T> fresh = new Entry<>(open.apply(key), own, all);
+                    if (old != null) {
+                        replaced.add(old.value());
+                    }
+                    return fresh;
+                })
+                .value();
+    }
+
+    /** With those that were replaced. */
+    List<T> all() {
+        return Stream.concat(replaced.stream(), entries.values().stream().map(Entry::value))
+                .toList();
+    }
+
+    void clear() {
+        entries.clear();
+        replaced.clear();
+    }
+}
