@@ -131,7 +131,8 @@ class WorkerPoolIT extends OnOneNode {
 
     private static void correctAll(Path file, String state) throws IOException {
         List<String> lines = IntStream.range(0, 1500)
-                .mapToObj(id -> "{\"key\": {\"id\": %s}, \"set\": {\"state\": \"%s\"}}".formatted(id, state)).toList();
+                .mapToObj(id -> "{\"key\": {\"id\": %s}, \"set\": {\"state\": \"%s\"}}".formatted(id, state))
+                .toList();
         Files.createDirectories(file.getParent());
         Files.move(Files.write(dir.resolve("corrections"), lines), file);
     }
