@@ -8,7 +8,7 @@ Bug E10. Found by an independent test of security.
 **Cause.** Kafka's clients allocate the length that the first four bytes of a reply give. `HTTP` is 1.2 GB.
 
 **Fix.** Before `Clients` makes a client, `BrokerProbe` asks each host for its versions, without SASL, and takes at most 1 MiB in reply. The client gets
-only the hosts that answered. Once all have, none is asked again. A listed broker that answers rightly, and later with garbage, can still end a pool.
+only the hosts that answered. Once all have, none is asked again. [A later fix](a-garbled-reply-from-a-broker-could-end-a-pool.md) limits the replies that follow.
 
 **Test.** `BrokerProbeTest.noClientOfKafkasIsMadeForAWebServer`.
 

@@ -85,6 +85,17 @@ class TopicChangesLongIT extends OnALog {
     }
 
     @Test
+    void noLaneIsAddedWithoutAPartitionAndOneThatIsThereStopsNothing() {
+        kafka.topics().create(name, 1, Map.of());
+        create(topic, "lanes: 2, start: [0, 0]");
+
+        run("table add-lanes @ log 1").assertFailed(ExitCode.USAGE, "Add partitions to the topic");
+
+        ingest("log", 0, 10).text();
+        assertThat(ids()).isEqualTo(range(0, 10));
+    }
+
+    @Test
     void theHoldsAreAsWellReplicatedAsTheLogOrNothingIsTrimmed() throws Exception {
         kafka.topics().create(name, 1, Map.of());
         create(topic, "lanes: 1");

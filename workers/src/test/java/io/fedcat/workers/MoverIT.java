@@ -7,6 +7,7 @@ import static io.fedcat.workers.fixture.Shipments.route;
 import static io.fedcat.workers.fixture.Shipments.setStatus;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.fedcat.model.change.AddLanes;
 import io.fedcat.model.change.SchemaEdit;
@@ -15,6 +16,7 @@ import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.workers.correct.Correction;
 import io.fedcat.workers.event.Event;
 import io.fedcat.workers.event.Listener;
@@ -25,6 +27,9 @@ import io.fedcat.workers.fold.Folder;
 import io.fedcat.workers.move.Mover;
 import io.fedcat.workers.move.Route;
 import io.fedcat.workers.publish.Publisher;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -111,6 +116,37 @@ class MoverIT extends OnOneTable {
         assertThat(shipments.scan(shipments.table()))
                 .hasSize(201)
                 .containsEntry(-1L, Map.of("id", -1L, "weight", 5_000_000_000L));
+    }
+
+    @Test
+    void aDamagedRecordStopsItsLaneAloneAndOnlyUntilItIsMended() throws IOException {
+        shipments.ingest(LOG, 100);
+        long position = shipments.table().source(LOG).lanes().end().get(2);
+        Path segment = dir.resolve(LOG).resolve("lane-2").resolve("0".repeat(19) + ".segment");
+        long firstFrames = Files.size(segment);
+        shipments.ingest(LOG, 100);
+        shipments.ingest(LOG, 100);
+        byte[] sound = Files.readAllBytes(segment);
+        byte[] damaged = sound.clone();
+        damaged[(int) firstFrames + 100] ^= 1;
+        Files.write(segment, damaged);
+        Mover mover = new Mover(shipments.context("mover"), route(LOG, FILES));
+
+        eventually(() -> catchThrowable(mover::drain) instanceof MissingDataException);
+        eventually(() -> {
+            mover.drain();
+            LaneBounds log = shipments.table().source(LOG).lanes();
+            return log.start().equals(log.end().with(2, position));
+        });
+        assertThat(mover.obstacle()).get().asString().contains("position " + position);
+
+        Files.write(segment, sound);
+        eventually(() -> {
+            mover.drain();
+            return shipments.positionsIn(LOG) == 0;
+        });
+        assertThat(mover.obstacle()).isEmpty();
+        shipments.assertExact();
     }
 
     @ParameterizedTest

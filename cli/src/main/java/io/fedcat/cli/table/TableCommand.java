@@ -1,5 +1,7 @@
 package io.fedcat.cli.table;
 
+import io.fedcat.model.table.Source;
+import io.fedcat.stores.Location;
 import static java.util.Objects.requireNonNullElse;
 
 import io.fedcat.cli.support.CatalogCommand;
@@ -279,13 +281,25 @@ public final class TableCommand extends CatalogCommand {
         Limits.between("the number of new lanes", count, 1, Limits.LANES_PER_SOURCE);
         edit(
                 name,
-                table -> new AddLanes(
-                        name,
-                        table.schema().id(),
-                        source,
-                        table.source(source).lanes().count(),
-                        LaneVector.zeros(count)),
+                table -> {
+                    int lanes = table.source(source).lanes().count();
+                    requireWritable(table, table.source(source), lanes + count);
+                    return new AddLanes(name, table.schema().id(), source, lanes, LaneVector.zeros(count));
+                },
                 "Added " + Text.count(count, "lane") + " to " + source);
+    }
+
+    private static void requireWritable(Table table, Source source, int lanes) {
+        if (source.kind() != SourceKind.LOG || new Location(source.location()).isLocal()) {
+            return;
+        }
+        try (Stores stores = new Stores()) {
+            int partitions = stores.log(table, source).writableLanes(lanes);
+            if (partitions < lanes) {
+                throw ExitCode.USAGE.failure("expected a partition for each of " + lanes + " lanes; found " + partitions
+                        + ". Add partitions to the topic instead. A publisher then adds their lanes by itself");
+            }
+        }
     }
 
     @Command(description = "Show who changed a table last, and under which token.")

@@ -16,6 +16,7 @@ public record Location(String text) {
     /** The scheme of the stores on the local disk. */
     public static final String LOCAL = "file";
 
+    private static final char LAST_ASCII = 0x7f;
     private static final Pattern SCHEME = Pattern.compile("([a-z][a-z0-9+.-]+):");
 
     public String scheme() {
@@ -34,6 +35,24 @@ public record Location(String text) {
 
     /** The path of a local location. */
     public Path path() {
+        requireSameNameInEveryProcess();
+        return normalized();
+    }
+
+    /** Java encodes a path by the locale. Under another encoding than UTF-8, this process would use a directory that no other sees. */
+    void requireSameNameInEveryProcess() {
+        if (isLocal() && text.chars().anyMatch(letter -> letter > LAST_ASCII)) {
+            String encoding = System.getProperty("sun.jnu.encoding", "UTF-8");
+            if (!encoding.matches("(?i)UTF-?8")) {
+                throw new StoreException(
+                        ("expected a locale with UTF-8, since the location '%s' has letters outside ASCII; found %s, in which it"
+                                        + " names another directory. Start this process with LC_ALL=C.UTF-8")
+                                .formatted(text, encoding));
+            }
+        }
+    }
+
+    private Path normalized() {
         Path path = asWritten();
         if (!path.isAbsolute()) {
             throw new StoreException("expected a location that is an absolute path; found '%s'".formatted(text));
@@ -74,7 +93,7 @@ public record Location(String text) {
 
     private File canonical() {
         try {
-            return path().toFile().getCanonicalFile();
+            return normalized().toFile().getCanonicalFile();
         } catch (IOException e) {
             throw new StoreException("could not resolve " + text, e);
         }

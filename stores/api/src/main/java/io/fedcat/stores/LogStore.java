@@ -87,6 +87,11 @@ public interface LogStore extends LaneStore {
      */
     LaneVector fence(UUID writer, int lanes);
 
+    /** How many of a table's lanes can take records. A lane for which a topic has no partition yet stays empty. */
+    default int writableLanes(int lanes) {
+        return lanes;
+    }
+
     /** The notes that are kept beside the log, and that outlive a restore of the catalog. */
     Board board();
 

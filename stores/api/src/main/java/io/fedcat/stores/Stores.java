@@ -12,6 +12,7 @@ import io.fedcat.model.table.TableName;
 import io.fedcat.stores.attach.ExistingTable;
 import io.fedcat.stores.cache.TableCache;
 import io.fedcat.stores.disk.Disk;
+import io.fedcat.stores.disk.Reserve;
 import io.fedcat.stores.error.StoreException;
 import java.util.Optional;
 import java.util.ServiceLoader;
@@ -135,6 +136,17 @@ public final class Stores implements AutoCloseable {
         }
     }
 
+    /** Gives a collector the {@link Reserve} of a source whose disk is full. */
+    public void makeRoomToCollect(Table table, Source source) {
+        // Opening refuses a location that this process may not use.
+        open(table, source);
+        reserveAt(source.location()).ifPresent(Reserve::releaseIfFull);
+    }
+
+    private static Optional<Reserve> reserveAt(String address) {
+        return Optional.of(new Location(address)).filter(Location::isLocal).map(local -> new Reserve(local.path()));
+    }
+
     /** The store of a source that has departed. */
     public Store open(CatalogId catalogId, TableName table, Retention.Departed source) {
         return opened.get(Tenancy.of(catalogId, table, source), this::open);
@@ -158,6 +170,8 @@ public final class Stores implements AutoCloseable {
      */
     public Store openToVacate(CatalogId catalogId, TableName table, Retention.Departed source, long restoredAt) {
         Store store = open(catalogId, table, source);
+        // Any other source at the location makes it again.
+        reserveAt(source.location()).ifPresent(Reserve::release);
         if (source.tableId() < restoredAt
                 && restoredAt < source.version()
                 && store.traces(restoredAt).lastOlderWrite().isPresent()) {
@@ -278,6 +292,7 @@ public final class Stores implements AutoCloseable {
     }
 
     private static <P extends StoreProvider<?>> P provider(Class<P> type, SourceKind kind, Location location) {
+        location.requireSameNameInEveryProcess();
         return find(type, location)
                 .orElseThrow(() -> new StoreException(
                         "no store of kind %s on the class path opens '%s'; check the location's scheme"

@@ -29,6 +29,8 @@ record Survey(WorkerContext context, Table table, long lastToken, Map<String, Lo
         // A catalog that went back would otherwise blame a trimmed log, and the way out of that error loses rows.
         List<Source> files = ConfirmedRows.ownFileStores(table);
         boolean passed = passesEach(
+                        context, table.sources(), source -> context.stores().makeRoomToCollect(table, source))
+                && passesEach(
                         context, table.sources(), source -> context.stores().takeOverIfRestored(table, source))
                 && passesEach(context, files, source -> {
                     ConfirmedRows.requireShown(context, table, source, lastToken);

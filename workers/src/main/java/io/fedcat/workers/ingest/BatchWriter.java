@@ -89,7 +89,7 @@ final class BatchWriter implements AutoCloseable {
     private long append(Batch batch, Digests digests, Table table) {
         Source target = table.source(source);
         Pending earlier = held.says().pending();
-        int laneCount = earlier == null ? target.lanes().count() : earlier.laneCount();
+        int laneCount = earlier == null ? log.writableLanes(table) : earlier.laneCount();
         List<Integer> found = earlier == null ? List.of() : earlier.found();
         Map<Integer, List<List<@Nullable Object>>> rowsByLane = batch.byLane(table.schema(), laneCount);
         long dealing = batch.dealing(table.schema(), laneCount);

@@ -4,6 +4,7 @@ import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.LogStore;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.correct.Inbox;
 import io.fedcat.workers.progress.Note;
@@ -38,9 +39,9 @@ record Forgetting(WorkerContext context, String source) {
                 Set<UUID> writers = new HashSet<>();
                 posted.forEach(copy -> writers.add(copy.writer()));
                 held.map(found -> found.says().unsettled()).ifPresent(pending -> writers.add(pending.writer()));
-                writers.forEach(writer -> context.stores()
-                        .log(table, log)
-                        .fence(writer, log.lanes().count()));
+                LogStore store = context.stores().log(table, log);
+                writers.forEach(writer ->
+                        store.fence(writer, store.writableLanes(log.lanes().count())));
                 copies.remove(posted);
             }
         }

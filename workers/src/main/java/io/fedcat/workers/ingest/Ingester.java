@@ -84,7 +84,7 @@ public final class Ingester {
         UUID id = UUID.randomUUID();
         LogStore store = log.checked(table);
         Map<Integer, List<byte[]>> records =
-                log.encode(batch.byLane(table.schema(), target.lanes().count()), table, id);
+                log.encode(batch.byLane(table.schema(), log.writableLanes(table)), table, id);
         Map<Integer, Long> ends = new HashMap<>();
         try {
             records.forEach((lane, own) -> ends.put(lane, store.append(lane, own)));

@@ -124,8 +124,8 @@ final class Start {
             // A run that succeeded after the backup has left no copy, but its records must be published all the same.
             Set<UUID> writers = new HashSet<>(Set.of(pending == null ? UUID.randomUUID() : pending.writer()));
             new Copies(context.stores(), table, log).of(id).forEach(copy -> writers.add(copy.writer()));
-            writers.forEach(writer -> new TableLog(context, target)
-                    .fenceAndPublish(writer, log.lanes().count()));
+            TableLog targetLog = new TableLog(context, target);
+            writers.forEach(writer -> targetLog.fenceAndPublish(writer, targetLog.writableLanes(table)));
         });
     }
 

@@ -58,6 +58,12 @@ final class TableLog {
         return store;
     }
 
+    /** Over how many lanes a batch may be dealt. */
+    int writableLanes(Table table) {
+        Source log = table.source(source);
+        return context.stores().log(table, log).writableLanes(log.lanes().count());
+    }
+
     /** Turns rows into records that are stamped with their batch. */
     Map<Integer, List<byte[]>> encode(Map<Integer, List<List<@Nullable Object>>> rowsByLane, Table table, UUID batch) {
         JsonRecords format = new JsonRecords(Projection.all(table, table.source(source)));

@@ -9,7 +9,10 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.LaneStore;
 import io.fedcat.stores.error.MisfitException;
+import io.fedcat.stores.error.RecordFailure;
+import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.HeapSize;
+import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
@@ -19,7 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +36,7 @@ final class Copy {
     private final LaneStore store;
     private final Projection columns;
     private final List<LaneRange> planned;
-    private final Consumer<MisfitException> onMisfit;
+    private final BiConsumer<RecordFailure, StoreException> onStop;
 
     private final List<LaneRange> copied = new ArrayList<>();
     private long rows;
@@ -45,13 +48,13 @@ final class Copy {
             Source source,
             LaneStore store,
             List<LaneRange> planned,
-            Consumer<MisfitException> onMisfit) {
+            BiConsumer<RecordFailure, StoreException> onStop) {
         this.turn = turn;
         this.table = table;
         this.store = store;
         this.columns = Projection.all(table, source);
         this.planned = planned;
-        this.onMisfit = onMisfit;
+        this.onStop = onStop;
     }
 
     /** The table that the copy is made under. */
@@ -63,7 +66,7 @@ final class Copy {
         return planned;
     }
 
-    /** Reads one of the planned ranges. It ends early at a row that does not fit. */
+    /** Reads one of the planned ranges. It ends early at a row that does not fit or cannot be read. */
     RowReader read(LaneRange range) {
         return read(range, row -> true);
     }
@@ -79,7 +82,14 @@ final class Copy {
                 .toList();
     }
 
-    /** Whether rows were left behind for want of memory. */
+    /** Gives the copy up, because its destination cannot hold a row that was read. The next one ends before that row. */
+    void abandonAt(Origin row, String reason) {
+        MisfitException misfit = columns.misfit(row.lane(), row.position(), reason);
+        cutShort = true;
+        onStop.accept(misfit, misfit);
+    }
+
+    /** Whether rows were left behind that the next copy can take. */
     boolean wasCutShort() {
         return cutShort;
     }
@@ -106,9 +116,12 @@ final class Copy {
                         end(row.position() + 1);
                     }
                     return row;
-                } catch (MisfitException e) {
-                    end(e.position());
-                    onMisfit.accept(e);
+                } catch (StoreException e) {
+                    if (!(e instanceof RecordFailure failure)) {
+                        throw e;
+                    }
+                    end(failure.position());
+                    onStop.accept(failure, e);
                     return null;
                 }
             }

@@ -1,9 +1,12 @@
 package io.fedcat.workers.move;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fedcat.model.change.Destination;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.error.Problem;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.error.MisfitException;
 import io.fedcat.stores.row.HeapSize;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
@@ -49,7 +52,17 @@ final class IntoRows implements Target {
         Projection columns = Projection.all(copy.table(), copy.table().source(route.to()));
         try (RowWriter writer = RowWriter.await(context, copy.table(), route.to(), rowsByLane.keySet())) {
             List<LaneRange> staged = new ArrayList<>();
-            rowsByLane.forEach((lane, rows) -> staged.add(writer.append(lane, rows, columns)));
+            try {
+                rowsByLane.forEach((lane, rows) -> staged.add(writer.append(lane, rows, columns)));
+            } catch (MisfitException e) {
+                long index = e.position() - writer.source().lanes().end().get(e.lane());
+                copy.abandonAt(
+                        requireNonNull(rowsByLane.get(e.lane()))
+                                .get((int) index)
+                                .origin(),
+                        e.reason());
+                return Optional.empty();
+            }
             Optional<Problem> refusal =
                     copy.commit(new Destination.ToRows(route.to(), writer.turn().token(), staged), route.to());
             if (refusal.isEmpty()) {

@@ -40,6 +40,7 @@ public final class Mover extends Worker {
     private final TableClient catalog;
     private final Route route;
     private final InstantSource clock;
+    private final StoppedLanes stoppedLanes = new StoppedLanes();
     private final Schedule schedule;
     private Optional<String> stopped = Optional.empty();
     private Optional<String> retentionRisk = Optional.empty();
@@ -60,7 +61,7 @@ public final class Mover extends Worker {
         this.catalog = new TableClient(context);
         this.route = route;
         this.clock = clock;
-        this.schedule = new Schedule(route, context.stores(), clock, paced);
+        this.schedule = new Schedule(route, context.stores(), clock, paced, stoppedLanes);
     }
 
     /**
@@ -75,9 +76,11 @@ public final class Mover extends Worker {
     public boolean round() {
         Table table = catalog.table();
         Target target = Target.of(context, table, route);
-        stopped = schedule.whyStopped(table);
+        stopped = stoppedLanes.advice(table, table.source(route.from()));
+        stoppedLanes.wakeRested();
         Optional<LaneSet> block = freeAndDue(table);
         if (block.isEmpty()) {
+            stoppedLanes.throwNewFailure();
             checkIdleLog(table);
             return false;
         }
@@ -97,9 +100,7 @@ public final class Mover extends Worker {
 
     @Override
     public Optional<String> obstacle() {
-        return stopped.map(why ->
-                        "a lane has stopped: " + why + ". Widen, remap or drop the column, or discard the record")
-                .or(() -> retentionRisk);
+        return stopped.map(why -> "a lane has stopped: " + why).or(() -> retentionRisk);
     }
 
     /**
@@ -149,10 +150,12 @@ public final class Mover extends Worker {
         Instant began = clock.instant();
         long limit = leavesRowStore(table) ? MAX_SEALED : target.mostPositions();
         List<LaneRange> ranges = schedule.ranges(table, turn.lanes(), limit);
+        boolean retries = ranges.stream().anyMatch(range -> stoppedLanes.isRetry(table, range));
         Optional<Problem> refusal =
                 leavesRowStore(table) ? sealAndHandOff(turn, ranges, target) : handOff(turn, table, ranges, target);
         if (refusal.isEmpty()
                 && !cutShort
+                && !retries
                 && ranges.stream().mapToLong(LaneRange::length).sum() < limit) {
             schedule.noteCleared(turn.lanes(), began);
         }
@@ -178,9 +181,10 @@ public final class Mover extends Worker {
     private Optional<Problem> handOff(Turn turn, Table table, List<LaneRange> ranges, Target target) {
         Source source = table.source(route.from());
         LaneStore store = context.stores().lanes(table, source);
-        Copy copy = new Copy(turn, table, source, store, ranges, misfit -> {
-            schedule.stop(table, misfit);
-            turn.report(Step.LANE_STOPPED, 0, String.valueOf(misfit.getMessage()), misfit);
+        Copy copy = new Copy(turn, table, source, store, ranges, (at, why) -> {
+            if (stoppedLanes.add(table, at, why)) {
+                turn.report(Step.LANE_STOPPED, 0, String.valueOf(why.getMessage()), why);
+            }
         });
         Optional<Problem> refusal = target.receive(turn, copy);
         cutShort = copy.wasCutShort();

@@ -7,7 +7,6 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.LaneStore;
 import io.fedcat.stores.Stores;
-import io.fedcat.stores.error.MisfitException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -16,7 +15,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 
@@ -25,14 +23,10 @@ import java.util.stream.Stream;
  * interval. That follows from the bounds and the store alone, so all movers agree on it without talking.
  */
 final class Schedule {
-    /** Where a lane's first row does not fit. Another schema may fit it, so the lane is then tried again. */
-    private record Stop(long position, long schemaId) {}
-
     private final Route route;
     private final Stores stores;
     private final InstantSource clock;
-    private final Map<Integer, Stop> stops = new HashMap<>();
-    private final Map<Integer, String> reasons = new HashMap<>();
+    private final StoppedLanes stopped;
 
     /** See {@link Mover#paced}. */
     private final boolean paced;
@@ -43,7 +37,8 @@ final class Schedule {
     /** When a paced mover began the last hand-off that took all of a block's old rows. */
     private final Map<LaneSet, Instant> clearedAt = new HashMap<>();
 
-    Schedule(Route route, Stores stores, InstantSource clock, boolean paced) {
+    Schedule(Route route, Stores stores, InstantSource clock, boolean paced, StoppedLanes stopped) {
+        this.stopped = stopped;
         this.paced = paced;
         this.firstInterval = paced
                 ? Duration.ofMillis(
@@ -100,20 +95,6 @@ final class Schedule {
         }
     }
 
-    void stop(Table table, MisfitException misfit) {
-        stops.put(misfit.lane(), new Stop(misfit.position(), table.schema().id()));
-        reasons.put(misfit.lane(), String.valueOf(misfit.getMessage()));
-    }
-
-    /** Why a lane of this table is stopped, if any is. */
-    Optional<String> whyStopped(Table table) {
-        Source source = table.source(route.from());
-        return stops.keySet().stream()
-                .filter(lane -> lane < source.lanes().count() && isStopped(table, LaneRange.shownBy(source, lane)))
-                .findFirst()
-                .map(reasons::get);
-    }
-
     /** Whether no row that came after a block was cleared can be due yet, by the policy or by the store's own retention. */
     private boolean mayRest(Table table, Duration rested) {
         return rested.compareTo(route.every()) < 0
@@ -128,12 +109,9 @@ final class Schedule {
         LaneStore store = stores.lanes(table, source);
         return block.stream()
                 .mapToObj(lane -> LaneRange.shownBy(source, lane))
-                .filter(range -> range.length() > 0 && !isStopped(table, range))
+                .map(range -> stopped.limit(table, range))
+                .filter(range -> range.length() > 0)
                 .map(range -> range.upTo(store.positionAt(range, time)))
                 .filter(range -> range.length() > 0);
-    }
-
-    private boolean isStopped(Table table, LaneRange range) {
-        return new Stop(range.from(), table.schema().id()).equals(stops.get(range.lane()));
     }
 }

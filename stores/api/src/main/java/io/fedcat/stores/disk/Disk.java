@@ -1,6 +1,7 @@
 package io.fedcat.stores.disk;
 
 import io.fedcat.stores.error.StoreException;
+import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryIteratorException;
@@ -158,6 +159,13 @@ public final class Disk {
         } catch (IOException none) {
             return 0;
         }
+    }
+
+    /** How much may still be written to the disk of a path, which need not exist. A file system that does not say has no limit. */
+    public static long freeBytes(Path path) {
+        File existing = nearestExisting(path).toFile();
+        long free = existing.getUsableSpace();
+        return free == 0 && existing.getTotalSpace() == 0 ? Long.MAX_VALUE : free;
     }
 
     /** Deletes what is still there of a directory and all in it, and returns the size of its files. */

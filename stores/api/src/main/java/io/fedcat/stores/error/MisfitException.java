@@ -1,21 +1,29 @@
 package io.fedcat.stores.error;
 
 /** A row does not fit the schema. Trying again cannot help until the schema or the mapping changes. */
-public final class MisfitException extends StoreException {
+public final class MisfitException extends StoreException implements RecordFailure {
     private final int lane;
     private final long position;
+    private final String reason;
 
     public MisfitException(String source, int lane, long position, String reason) {
         super("the row at position %d of lane %d of '%s' does not fit the schema: %s"
                 .formatted(position, lane, source, reason));
         this.lane = lane;
         this.position = position;
+        this.reason = reason;
     }
 
+    public String reason() {
+        return reason;
+    }
+
+    @Override
     public int lane() {
         return lane;
     }
 
+    @Override
     public long position() {
         return position;
     }

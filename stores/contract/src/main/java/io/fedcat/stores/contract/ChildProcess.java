@@ -15,7 +15,13 @@ public final class ChildProcess implements AutoCloseable {
 
     /** @param scratch for the temporary files that a killed JVM leaves */
     public ChildProcess(Path scratch, Class<?> main, String... arguments) throws IOException {
-        List<String> command = new ArrayList<>(List.of(
+        this(List.of(), scratch, main, arguments);
+    }
+
+    /** @param wrapper a command that is given the JVM's as its last arguments */
+    public ChildProcess(List<String> wrapper, Path scratch, Class<?> main, String... arguments) throws IOException {
+        List<String> command = new ArrayList<>(wrapper);
+        command.addAll(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-XX:+UseSerialGC",
                 "-XX:-UsePerfData",

@@ -13,6 +13,7 @@ import io.fedcat.stores.SpareSnapshot;
 import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.Traces;
 import io.fedcat.stores.cache.CacheDirectory;
+import io.fedcat.stores.disk.Reserve;
 import io.fedcat.stores.error.FencedException;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
@@ -76,6 +77,9 @@ final class IcebergStore implements FileStore {
     @Override
     public Optional<Manifest> write(long token, Projection columns, RowReader rows) {
         admit(token);
+        if (tenancy.location().isLocal()) {
+            new Reserve(tenancy.location().path()).setAside();
+        }
         List<DataFile> files = writer(token, columns).write(rows);
         if (files.isEmpty()) {
             return Optional.empty();

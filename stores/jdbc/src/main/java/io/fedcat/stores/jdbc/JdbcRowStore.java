@@ -11,6 +11,7 @@ import io.fedcat.stores.RowStore;
 import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.Traces;
 import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.error.NoRoomException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.jdbc.sql.Database;
 import io.fedcat.stores.jdbc.sql.Dialect;
@@ -30,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -37,6 +39,11 @@ import java.util.stream.IntStream;
 
 /** A row store in a SQL database. */
 final class JdbcRowStore implements RowStore {
+    /** How many versions of rows to delete at a time on a full disk. */
+    private static final long FIRST_SLICE = 64;
+
+    private static final long LARGEST_SLICE = 1 << 16;
+
     private final Tenancy tenancy;
     private final Dialect dialect;
     private final Database database;
@@ -62,8 +69,20 @@ final class JdbcRowStore implements RowStore {
         }
         LaneRange base = new LaneRange(revision.lane(), 0, revision.end(), revision.base());
         long attempt = LaneState.newAttempt();
-        database.write(
-                revision.lane(), connection -> stagings(base, connection).stage(revision, attempt, rows, columns));
+        database.requireRoom();
+        try {
+            database.write(
+                    revision.lane(),
+                    connection -> stagings(base, connection).stage(revision, attempt, rows, columns, false));
+        } catch (StoreException e) {
+            if (!(e.getCause() instanceof SQLException failure && dialect.isTooLarge(failure))) {
+                throw e;
+            }
+            // Only the database can tell which row it was, since it compresses values first.
+            database.write(
+                    revision.lane(),
+                    connection -> stagings(base, connection).stage(revision, attempt, rows, columns, true));
+        }
     }
 
     @Override
@@ -263,7 +282,9 @@ final class JdbcRowStore implements RowStore {
         if (range.length() <= 0) {
             return range.to();
         }
-        return read(range, versions -> versions.positionAt(range, time.toEpochMilli()));
+        return read(
+                range,
+                versions -> versions.positionAt(range, time.toEpochMilli(), database.modifiedAtMs(range.lane())));
     }
 
     @Override
@@ -273,14 +294,22 @@ final class JdbcRowStore implements RowStore {
         Set<String> fields = tenancy.retainedBy(retention).stream()
                 .flatMap(store -> store.fields().stream())
                 .collect(Collectors.toSet());
-        return IntStream.range(0, start.size())
-                .filter(database::exists)
-                .mapToLong(lane -> {
-                    Versions.Kept kept =
-                            new Versions.Kept(retention.version(), start.get(lane), revision.get(lane), fields);
-                    return database.reclaim(lane, () -> collect(lane, kept));
-                })
-                .sum();
+        long freed = 0;
+        NoRoomException full = null;
+        for (int lane :
+                IntStream.range(0, start.size()).filter(database::exists).toArray()) {
+            Versions.Kept kept = new Versions.Kept(retention.version(), start.get(lane), revision.get(lane), fields);
+            try {
+                freed += collectEvenIfFull(lane, kept);
+            } catch (NoRoomException e) {
+                // The other lanes may free the room that this one needs.
+                full = e;
+            }
+        }
+        if (full != null) {
+            throw full;
+        }
+        return freed;
     }
 
     @Override
@@ -294,6 +323,41 @@ final class JdbcRowStore implements RowStore {
     @Override
     public void close() {
         database.close();
+    }
+
+    /** A deletion needs room in the database's log until it has been committed, so a full disk takes only small ones. */
+    private long collectEvenIfFull(int lane, Versions.Kept kept) {
+        try {
+            return database.reclaim(lane, () -> collect(lane, kept));
+        } catch (NoRoomException tooLarge) {
+            return database.reclaim(lane, () -> 0)
+                    + collectInSlices(lane, kept)
+                    + database.reclaim(lane, () -> collect(lane, kept));
+        }
+    }
+
+    private long collectInSlices(int lane, Versions.Kept kept) {
+        long freed = 0;
+        AtomicBoolean more = new AtomicBoolean(true);
+        for (long slice = FIRST_SLICE; more.get(); ) {
+            long most = slice;
+            try {
+                freed += database.reclaim(lane, () -> {
+                    database.write(
+                            lane,
+                            connection -> more.set(versions(lane, connection).collectSlice(kept, most)));
+                    return most;
+                });
+                slice = Math.min(2 * slice, LARGEST_SLICE);
+            } catch (NoRoomException e) {
+                if (slice == 1) {
+                    throw e;
+                }
+                more.set(true);
+                slice /= 2;
+            }
+        }
+        return freed;
     }
 
     private long collect(int lane, Versions.Kept kept) {

@@ -15,6 +15,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -40,7 +41,9 @@ final class Stagings {
         this.kept = new KeptVersions(sql, state);
     }
 
-    void stage(Revision next, long attempt, List<StoredRow> rows, Projection columns) throws SQLException {
+    /** @param singly whether to insert each row on its own, which is slow, but names one that is too large */
+    void stage(Revision next, long attempt, List<StoredRow> rows, Projection columns, boolean singly)
+            throws SQLException {
         boolean afterRepair = state.attempt() <= LaneState.REPAIR;
         state.requireNotSucceeded(next.token());
         if (state.isPending()) {
@@ -57,7 +60,13 @@ final class Stagings {
         long newEnd = next.newEnd();
         int replaced = supersede(next);
         List<@Nullable Object[]> added = new ArrayList<>();
-        rows.forEach(row -> added.add(codec.encode(row, revision)));
+        for (StoredRow row : rows) {
+            if (singly) {
+                insertSingly(codec, row, next, columns);
+            } else {
+                added.add(codec.encode(row, revision));
+            }
+        }
         next.deleted().forEach(position -> added.add(codec.encodeDeleted(position, revision)));
         Set<Long> given = rows.stream().map(StoredRow::position).collect(Collectors.toSet());
         LongStream.range(next.end(), newEnd)
@@ -227,6 +236,24 @@ final class Stagings {
             }
         }
         return positions.size();
+    }
+
+    private void insertSingly(RowCodec codec, StoredRow row, Revision next, Projection columns) throws SQLException {
+        try {
+            insert(codec, Collections.singletonList(codec.encode(row, next.number())));
+        } catch (SQLException e) {
+            if (!sql.dialect().isTooLarge(e)) {
+                throw e;
+            }
+            // The message of a batch has the row's values in it.
+            String why = String.valueOf(
+                    Objects.requireNonNullElse(e.getNextException(), e).getMessage());
+            throw columns.misfit(
+                    next.lane(),
+                    row.position(),
+                    "it or its key is too large for the row store (%s)"
+                            .formatted(why.lines().findFirst().orElse("")));
+        }
     }
 
     /** It holds a page of rows at a time, however many and large they are. */

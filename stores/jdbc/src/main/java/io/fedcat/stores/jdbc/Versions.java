@@ -2,10 +2,12 @@ package io.fedcat.stores.jdbc;
 
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.Field;
+import io.fedcat.stores.LaneStore;
 import io.fedcat.stores.jdbc.RowCodec.Version;
 import io.fedcat.stores.row.HeapSize;
 import io.fedcat.stores.row.Projection;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -223,13 +225,25 @@ final class Versions {
                         .get(0);
     }
 
-    long positionAt(LaneRange range, long timeMs) throws SQLException {
+    /**
+     * A row from the future counts as old. The store's own clock must agree that it is from the future, or a mover whose clock is
+     * slow would move rows that may still be corrected.
+     *
+     * @param modifiedAtMs see {@link io.fedcat.stores.jdbc.sql.Database#modifiedAtMs}
+     */
+    long positionAt(LaneRange range, long timeMs, long modifiedAtMs) throws SQLException {
         state.requireRevision(range.revision());
+        long serverMs = sql.query(
+                        row -> row.getLong(1), "SELECT " + sql.dialect().clockMs())
+                .get(0);
+        long latestMs =
+                LaneStore.latestPlausibleMs(Instant.ofEpochMilli(Math.max(timeMs, Math.max(serverMs, modifiedAtMs))));
         List<Long> first = sql.query(
                 row -> row.getLong(1),
-                "SELECT first_position FROM arrivals WHERE end_position > ? AND time_ms >= ? ORDER BY end_position LIMIT 1",
+                "SELECT first_position FROM arrivals WHERE end_position > ? AND time_ms BETWEEN ? AND ? ORDER BY end_position LIMIT 1",
                 range.from(),
-                timeMs);
+                timeMs,
+                latestMs);
         return first.isEmpty() ? range.to() : Math.max(range.from(), Math.min(first.get(0), range.to()));
     }
 
@@ -249,6 +263,34 @@ final class Versions {
 
     /** Whether {@link #collect} would do anything. */
     boolean hasGarbage(Kept kept) throws SQLException {
+        return mayCollect(kept)
+                && (kept.start() > state.keptPosition()
+                        || kept.revision() > state.keptRevision()
+                        || !state.fields().unused(kept.fields()).isEmpty());
+    }
+
+    /**
+     * Does a part of {@link #collect}: about so many rows, and no field. Old versions that an interrupted run leaves go with the
+     * next collection.
+     *
+     * @return whether more may be left
+     */
+    boolean collectSlice(Kept kept, long most) throws SQLException {
+        if (!mayCollect(kept)) {
+            return false;
+        }
+        long start = Math.min(kept.start(), state.keptPosition() + most);
+        state.keepFrom(start, kept.revision());
+        sql.execute("DELETE FROM versions WHERE fedcat_position < ?", start);
+        sql.execute("DELETE FROM arrivals WHERE end_position <= ?", start);
+        int superseded = sql.execute("""
+                DELETE FROM versions WHERE (fedcat_position, fedcat_since) IN (
+                    SELECT fedcat_position, fedcat_since FROM versions WHERE fedcat_until <= ? LIMIT ?)""", kept.revision(), most);
+        state.save();
+        return start < kept.start() || superseded == most;
+    }
+
+    private boolean mayCollect(Kept kept) throws SQLException {
         state.requireNotSucceeded(kept.version());
         // A retention from before the lane's schema may lack a new field, or be of a dropped table of the same name.
         if (kept.version() < state.schemaId() || state.isPending()) {
@@ -257,9 +299,7 @@ final class Versions {
         if (kept.revision() > state.newestUpTo(Long.MAX_VALUE).revision()) {
             state.requireRevision(kept.revision());
         }
-        return kept.start() > state.keptPosition()
-                || kept.revision() > state.keptRevision()
-                || !state.fields().unused(kept.fields()).isEmpty();
+        return true;
     }
 
     /** Returns how many versions of rows it deleted. */

@@ -10,8 +10,11 @@ import io.fedcat.model.change.LaneRange;
 import io.fedcat.stores.Location;
 import io.fedcat.stores.Revision;
 import io.fedcat.stores.StoreSettings;
+import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.contract.Fixture;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.jdbc.postgres.PostgresDatabase;
+import io.fedcat.stores.jdbc.sql.Database;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Row;
 import java.io.IOException;
@@ -21,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -106,6 +110,26 @@ class HostilePostgresLongIT extends SqlStoreContract {
                 "IF current_setting('synchronous_commit') <> 'on' THEN RAISE 'not synced'; END IF; PERFORM pg_sleep(1.1)");
 
         append();
+    }
+
+    @Test
+    void aFrozenReaderOfAnotherRoleKeepsNoColumnFromBeingAddedAndThenReadsAgain() {
+        fill();
+        Fixture wider = events().add(3, "weight", "long");
+        StoreSettings otherRole = new StoreSettings(Map.of(server.location(), server.settings()));
+        AtomicInteger runs = new AtomicInteger();
+
+        try (Database reader =
+                new PostgresDatabase(Tenancy.of(events().table(), events().source()), otherRole, none -> {})) {
+            reader.read(0, connection -> {
+                if (runs.incrementAndGet() == 1) {
+                    open().stage(new Revision(3, 0, 5, 2, List.of(), List.of()), wider.all());
+                }
+                return true;
+            });
+        }
+
+        assertThat(runs).hasValueGreaterThan(1);
     }
 
     @Test

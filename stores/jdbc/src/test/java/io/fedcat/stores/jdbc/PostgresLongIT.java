@@ -10,6 +10,7 @@ import com.sun.management.ThreadMXBean;
 import io.fedcat.local.stores.PostgresServer;
 import io.fedcat.local.stores.StoreServers;
 import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.stores.Revision;
 import io.fedcat.stores.RowStore;
@@ -17,7 +18,9 @@ import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.contract.ChildProcess;
 import io.fedcat.stores.contract.Fixture;
+import io.fedcat.stores.error.MisfitException;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
 import java.io.IOException;
@@ -36,6 +39,8 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -98,6 +103,36 @@ class PostgresLongIT extends SqlStoreContract {
         assertThatThrownBy(() -> scan(SHOWN)).hasMessageContaining("lost committed writes");
         assertThatThrownBy(() -> open().stage(new Revision(3, 0, 5, 2, List.of(), List.of()), events.all()))
                 .hasMessageContaining("lost committed writes");
+    }
+
+    @Test
+    void namesTheRowWhoseKeyIsTooLong() {
+        Fixture named = events.change("id", "id", "string");
+        String key =
+                Stream.generate(() -> UUID.randomUUID().toString()).limit(150).collect(Collectors.joining());
+        List<Row> rows = List.of(
+                Row.of(new Origin("log", 0, 0), 0, "short", ""),
+                Row.of(new Origin("log", 0, 1), 1, "x".repeat(4000), "it compresses"),
+                Row.of(new Origin("log", 0, 2), 2, key, ""));
+
+        assertThatExceptionOfType(MisfitException.class)
+                .isThrownBy(() -> open().stage(new Revision(1, 0, 0, 0, rows, List.of()), named.all()))
+                .matches(misfit -> misfit.position() == 2)
+                .withMessageNotContaining(key);
+        open().stage(new Revision(2, 0, 0, 0, rows.subList(0, 2), List.of()), named.all());
+    }
+
+    @Test
+    void aPublicationOfAllTablesStopsNoWriteEvenToALaneOfAnEarlierRelease() {
+        fill();
+        tamper("ALTER TABLE lane REPLICA IDENTITY DEFAULT");
+        Psql.run(server, database, "CREATE PUBLICATION changes FOR ALL TABLES");
+
+        open().stage(new Revision(3, 0, 5, 2, rows(4, 6, "later"), List.of()), events.all());
+        open().stage(new Revision(3, 1, 0, 0, rows(0, 1, "new lane"), List.of()), events.all());
+        open().collect(events.retaining(LaneVector.of(4, 0), LaneVector.of(3, 3)));
+
+        assertThat(scan(new LaneRange(0, 4, 6, 3))).isEqualTo(rows(4, 6, "later"));
     }
 
     @Test

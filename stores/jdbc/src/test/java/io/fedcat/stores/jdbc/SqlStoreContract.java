@@ -19,6 +19,8 @@ import io.fedcat.stores.jdbc.sqlite.SqliteDialect;
 import io.fedcat.stores.row.Row;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.LongStream;
@@ -79,6 +81,16 @@ abstract class SqlStoreContract extends RowStoreContract {
 
         assertThat(open().salvage(3, SHOWN, false, events().all())).isEqualTo(2);
         assertThat(scan(new LaneRange(0, 0, 5, 3))).isEqualTo(sound.subList(1, 3));
+    }
+
+    @Test
+    void rowsFromTheFutureCountAsOld() throws SQLException, IOException {
+        fill();
+        tamper("UPDATE arrivals SET time_ms = time_ms + " + Duration.ofDays(365).toMillis());
+        open().stage(new Revision(3, 0, 5, 2, rows(5, 8, "young"), List.of()), events().all());
+
+        assertThat(open().positionAt(new LaneRange(0, 0, 8, 3), Instant.now().minus(Duration.ofHours(1))))
+                .isEqualTo(5);
     }
 
     @Test

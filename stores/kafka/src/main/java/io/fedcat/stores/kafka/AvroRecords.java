@@ -2,6 +2,8 @@ package io.fedcat.stores.kafka;
 
 import io.fedcat.model.codec.Utf8;
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.error.UnreadableRecordException;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
@@ -12,6 +14,7 @@ import java.nio.ByteOrder;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import org.apache.avro.Conversions;
 import org.apache.avro.LogicalType;
@@ -55,12 +58,12 @@ final class AvroRecords {
 
     Row decode(int lane, long position, byte[] value) {
         boolean byId = value[0] == BY_ID;
-        Schema schema = (byId
-                        ? schemas.withId(ByteBuffer.wrap(value).getInt(1))
-                        : schemas.withFingerprint(ByteBuffer.wrap(value)
-                                .order(ByteOrder.LITTLE_ENDIAN)
-                                .getLong(2)))
-                .orElseThrow(() -> columns.misfit(lane, position, "expected Avro under a known schema; found another"));
+        Schema schema = schemaOf(lane, position, value)
+                .orElseThrow(() -> columns.misfit(
+                        lane,
+                        position,
+                        "expected Avro under a known schema; found another. If it is a producer's new one, add it to the registry"
+                                + " or the directory"));
         int header = byId ? BY_ID_BYTES : BY_FINGERPRINT_BYTES;
         BinaryDecoder bytes = DecoderFactory.get().binaryDecoder(value, header, value.length - header, null);
         @Nullable Object[] values = new Object[columns.size()];
@@ -79,6 +82,19 @@ final class AvroRecords {
         }
         columns.fit(lane, position, values);
         return Row.of(new Origin(columns.source(), lane, position), position, values);
+    }
+
+    private Optional<Schema> schemaOf(int lane, long position, byte[] value) {
+        ByteBuffer header = ByteBuffer.wrap(value);
+        try {
+            return value[0] == BY_ID
+                    ? schemas.withId(header.getInt(1))
+                    : schemas.withFingerprint(
+                            header.order(ByteOrder.LITTLE_ENDIAN).getLong(2));
+        } catch (StoreException e) {
+            // Any stray record may begin as Avro does, so this must not fail the records around it.
+            throw new UnreadableRecordException(lane, position, e);
+        }
     }
 
     /** A map's keys may hold dots themselves, so the whole path is tried first, and then each way to split it. */

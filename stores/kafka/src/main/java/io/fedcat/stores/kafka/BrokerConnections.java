@@ -31,7 +31,6 @@ import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetFor
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopicCollection;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
 import org.apache.kafka.common.metrics.Metrics;
-import org.apache.kafka.common.network.NetworkReceive;
 import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
@@ -49,7 +48,7 @@ import org.apache.kafka.common.utils.internals.LogContext;
 
 /**
  * Sends requests of Kafka's protocol that its public clients make for themselves but do not offer: where a leader epoch ends,
- * which offsets the stored batches cover, and a fetch that holds only under a given leader epoch. Only it and {@link BrokerProbe} use the client library's internals, so they
+ * which offsets the stored batches cover, and a fetch that holds only under a given leader epoch. Only it, {@link BrokerProbe} and {@link ReplyLimit} use the client library's internals, so they
  * are the ones to look at when that library is upgraded. One thread at a time may use it.
  */
 final class BrokerConnections implements AutoCloseable {
@@ -81,7 +80,7 @@ final class BrokerConnections implements AutoCloseable {
     record Batch(long first, long end, boolean whole, long crc, boolean rewritten) {}
 
     BrokerConnections(AdminClientConfig config) {
-        client = newClient(config, metrics, NetworkReceive.UNLIMITED);
+        client = newClient(config, metrics, ReplyLimit.of(config.originals()).bytes());
     }
 
     /** It drops a connection on which a reply announces more than the given size. */
@@ -92,7 +91,7 @@ final class BrokerConnections implements AutoCloseable {
                         maxReplyBytes,
                         IDLE_MS,
                         metrics,
-                        Time.SYSTEM,
+                        SteadyTime.INSTANCE,
                         "fedcat",
                         Map.of(),
                         false,
@@ -108,7 +107,7 @@ final class BrokerConnections implements AutoCloseable {
                 TIMEOUT_MS,
                 TIMEOUT_MS,
                 TIMEOUT_MS,
-                Time.SYSTEM,
+                SteadyTime.INSTANCE,
                 true,
                 new ApiVersions(),
                 log,
@@ -285,11 +284,12 @@ final class BrokerConnections implements AutoCloseable {
 
     private AbstractResponse send(Node node, AbstractRequest.Builder<?> builder) {
         try {
-            if (!NetworkClientUtils.awaitReady(client, node, Time.SYSTEM, TIMEOUT_MS)) {
+            if (!NetworkClientUtils.awaitReady(client, node, SteadyTime.INSTANCE, TIMEOUT_MS)) {
                 throw new DisconnectException("no connection to " + node);
             }
-            ClientRequest request = client.newClientRequest(node.idString(), builder, Time.SYSTEM.milliseconds(), true);
-            return NetworkClientUtils.sendAndReceive(client, request, Time.SYSTEM)
+            ClientRequest request =
+                    client.newClientRequest(node.idString(), builder, SteadyTime.INSTANCE.milliseconds(), true);
+            return NetworkClientUtils.sendAndReceive(client, request, SteadyTime.INSTANCE)
                     .responseBody();
         } catch (IOException e) {
             throw new DisconnectException("no answer from " + node, e);

@@ -16,7 +16,6 @@ import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.metrics.Metrics;
-import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.Utils;
 
 /**
@@ -56,7 +55,7 @@ final class BrokerProbe {
                 for (Node node : nodes) {
                     // A host whose TLS fails gets no further with the real client, which then says what is wrong.
                     if (client.authenticationException(node) != null
-                            || client.ready(node, Time.SYSTEM.milliseconds())) {
+                            || client.ready(node, SteadyTime.INSTANCE.milliseconds())) {
                         brokers.add(hosts.get(node.id()));
                         deadline = Math.min(deadline, nowMs() + WAIT_FOR_OTHERS_MS);
                     } else {
@@ -82,7 +81,7 @@ final class BrokerProbe {
             throw new InterruptException(new InterruptedException());
         }
         try {
-            client.poll(POLL_MS, Time.SYSTEM.milliseconds());
+            client.poll(POLL_MS, SteadyTime.INSTANCE.milliseconds());
         } catch (RuntimeException e) {
             throw new KafkaException("a host's answer is not that of a broker: " + e);
         }

@@ -3,6 +3,7 @@ package io.fedcat.stores.kafka;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.error.UnreadableRecordException;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -41,10 +42,11 @@ final class CheckedCursor implements AutoCloseable {
             try {
                 fill();
             } catch (StoreException e) {
+                chunk.clear();
                 failure = e;
             }
         }
-        if (failure != null) {
+        if (failure != null && chunk.isEmpty()) {
             throw failure;
         }
         return chunk.poll();
@@ -58,9 +60,17 @@ final class CheckedCursor implements AutoCloseable {
     private void fill() {
         long gapsFrom = range.to();
         long gapsTo = range.from();
-        for (long bytes = 0; bytes < CHUNK_BYTES && position < range.to(); ) {
-            ConsumerRecord<byte[], byte[]> record = fetch();
-            long offset = record == null ? range.to() : record.offset();
+        for (long bytes = 0; failure == null && bytes < CHUNK_BYTES && position < range.to(); ) {
+            ConsumerRecord<byte[], byte[]> record = null;
+            long offset;
+            try {
+                record = fetch();
+                offset = record == null ? range.to() : record.offset();
+            } catch (UnreadableRecordException e) {
+                // The records before it are checked and given out first.
+                failure = e;
+                offset = e.position();
+            }
             if (offset > position) {
                 gapsFrom = Math.min(gapsFrom, position);
                 gapsTo = offset;

@@ -4,17 +4,22 @@ import io.fedcat.stores.Address;
 import io.fedcat.stores.error.StoreException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -22,11 +27,12 @@ import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
 
-/** Kafka's clients for one cluster, each made when it is first needed. They retry by themselves while a broker is down. */
+/** Kafka's clients for one cluster, each made when it is first needed. They retry by themselves while a broker is down, and are replaced after a {@linkplain ClockSteps step of the clock}. */
 final class Clients implements AutoCloseable {
     private static final int MAX_IDLE_CONSUMERS = 16;
 
@@ -35,6 +41,9 @@ final class Clients implements AutoCloseable {
             "isolation.level", "read_committed",
             // Otherwise a range that was deleted reads as empty.
             "auto.offset.reset", "none",
+            // No group is used, and the other protocol's consumer makes its connections where ReplyLimit cannot reach
+            // them.
+            "group.protocol", "classic",
             "enable.auto.commit", "false",
             "allow.auto.create.topics", "false",
             // A consumer fetches ahead. At a partition's end that would wait for records, and the next range with it.
@@ -46,6 +55,11 @@ final class Clients implements AutoCloseable {
     private final Map<String, String> settings;
     private final Deque<Consumer<byte[], byte[]>> idle = new ArrayDeque<>();
     private final Deque<BrokerConnections> idleConnections = new ArrayDeque<>();
+
+    /** Those that have been lent since the last step of the clock. */
+    private final Set<Consumer<byte[], byte[]>> lent = Collections.newSetFromMap(new WeakHashMap<>());
+
+    private final Runnable onClockStep = this::replaceAll;
     private volatile @Nullable String clusterId;
     private volatile boolean allAreBrokers;
     private boolean closed;
@@ -55,6 +69,7 @@ final class Clients implements AutoCloseable {
     Clients(Address address, Map<String, String> settings) {
         this.address = address;
         this.settings = settings;
+        ClockSteps.add(onClockStep);
     }
 
     Map<String, String> settings() {
@@ -71,17 +86,36 @@ final class Clients implements AutoCloseable {
         synchronized (this) {
             if (admin == null) {
                 requireOpen();
-                admin = make(() -> Admin.create(config));
+                admin = make(() -> limited(Admin.create(config)));
             }
             return admin;
         }
     }
 
+    /** Makes a request that may be repeated, as it is if its client is replaced meanwhile. */
+    <T> T ask(String what, Function<Admin, Future<T>> request) {
+        while (true) {
+            Admin asked = admin();
+            try {
+                return await(what, request.apply(asked));
+            } catch (StoreException e) {
+                if (!wasReplaced(asked)) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality") // A client is equal only to itself.
+    private synchronized boolean wasReplaced(Admin asked) {
+        return admin != asked;
+    }
+
     String clusterId() {
         String id = clusterId;
         if (id == null) {
-            id = String.valueOf(
-                    await("ask for the cluster's id", admin().describeCluster().clusterId()));
+            id = String.valueOf(this.<String>ask(
+                    "ask for the cluster's id", asked -> asked.describeCluster().clusterId()));
             clusterId = id;
         }
         return id;
@@ -110,16 +144,18 @@ final class Clients implements AutoCloseable {
 
     /** Sends records, and returns the offset after the last once every replica in sync has them all. */
     long send(List<ProducerRecord<byte[], byte[]>> records) {
+        Producer<byte[], byte[]> sender = producer();
         try {
             List<Future<RecordMetadata>> sent =
-                    records.stream().map(producer()::send).toList();
-            producer().flush();
+                    records.stream().map(sender::send).toList();
+            sender.flush();
             long end = 0;
             for (Future<RecordMetadata> record : sent) {
                 end = await("append to " + records.get(0).topic(), record).offset() + 1;
             }
             return end;
-        } catch (KafkaException e) {
+        } catch (KafkaException | IllegalStateException e) {
+            // The client throws the second once it has been closed.
             throw failure("append to " + records.get(0).topic(), e);
         }
     }
@@ -132,28 +168,45 @@ final class Clients implements AutoCloseable {
     }
 
     private Producer<byte[], byte[]> producerOf(Map<String, Object> config) {
-        return make(() -> new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer()));
+        return make(() -> limited(new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer())));
     }
 
-    /** A consumer for this thread alone, until it is given back. */
+    /** A consumer for this thread alone, until it is given back. If it throws a {@code WakeupException}, discard it and borrow another. */
     Consumer<byte[], byte[]> borrow() {
         synchronized (this) {
             if (!idle.isEmpty()) {
-                return idle.pop();
+                return lend(idle.pop());
             }
         }
-        return make(
-                () -> new KafkaConsumer<>(config(CONSUMER), new ByteArrayDeserializer(), new ByteArrayDeserializer()));
+        return lend(make(() -> limited(
+                new KafkaConsumer<>(config(CONSUMER), new ByteArrayDeserializer(), new ByteArrayDeserializer()))));
+    }
+
+    private synchronized Consumer<byte[], byte[]> lend(Consumer<byte[], byte[]> consumer) {
+        lent.add(consumer);
+        return consumer;
     }
 
     void giveBack(Consumer<byte[], byte[]> consumer) {
         synchronized (this) {
-            if (idle.size() < MAX_IDLE_CONSUMERS) {
+            if (lent.remove(consumer) && idle.size() < MAX_IDLE_CONSUMERS) {
                 idle.push(consumer);
                 return;
             }
         }
-        consumer.close();
+        discard(consumer);
+    }
+
+    /** Closes a consumer that was borrowed. It is in no group, so there is nothing to wait for. */
+    void discard(Consumer<byte[], byte[]> consumer) {
+        synchronized (this) {
+            lent.remove(consumer);
+        }
+        try {
+            consumer.close(CloseOptions.timeout(Duration.ZERO));
+        } catch (InterruptException closedAllTheSame) {
+            // The thread stays interrupted, for its caller to see.
+        }
     }
 
     /** @param what finishes the sentence "could not ..." */
@@ -175,6 +228,7 @@ final class Clients implements AutoCloseable {
     @Override
     public synchronized void close() {
         closed = true;
+        ClockSteps.remove(onClockStep);
         idle.forEach(Consumer::close);
         idle.clear();
         idleConnections.forEach(BrokerConnections::close);
@@ -185,6 +239,36 @@ final class Clients implements AutoCloseable {
         if (admin != null) {
             admin.close(Duration.ZERO);
         }
+    }
+
+    /** Calls that are under way go on with new clients, except sends, for the reason in {@link SendGuard}. */
+    private void replaceAll() {
+        List<Runnable> closings = new ArrayList<>();
+        synchronized (this) {
+            if (closed) {
+                return;
+            }
+            lent.forEach(Consumer::wakeup);
+            lent.clear();
+            Admin oldAdmin = admin;
+            if (oldAdmin != null) {
+                closings.add(() -> oldAdmin.close(Duration.ZERO));
+            }
+            idle.forEach(consumer -> closings.add(() -> discard(consumer)));
+            Producer<byte[], byte[]> oldProducer = producer;
+            if (oldProducer != null) {
+                closings.add(() -> SendGuard.closeAfterGrace(oldProducer));
+            }
+            idle.clear();
+            admin = null;
+            producer = null;
+        }
+        closings.forEach(Runnable::run);
+    }
+
+    private <C> C limited(C client) {
+        ReplyLimit.of(settings).imposeOn(client);
+        return client;
     }
 
     private Producer<byte[], byte[]> producer() {

@@ -1,17 +1,23 @@
 package io.fedcat.stores.kafka;
 
 import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.error.UnreadableRecordException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.WakeupException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +57,11 @@ final class Cursor implements AutoCloseable {
         } catch (OffsetOutOfRangeException e) {
             throw missing();
         } catch (KafkaException e) {
-            throw topic.clients().failure("read " + partition, e);
+            // A consumer remembers a batch that it could not decode, even after the broker's copy has been mended.
+            discardConsumer();
+            throw isDamage(e)
+                    ? new UnreadableRecordException(partition.partition(), position, e)
+                    : topic.clients().failure("read " + partition, e);
         }
         ConsumerRecord<byte[], byte[]> record = fetched.hasNext() ? fetched.next() : null;
         return record == null || record.offset() >= to ? null : record;
@@ -65,6 +75,24 @@ final class Cursor implements AutoCloseable {
         }
     }
 
+    private void discardConsumer() {
+        if (consumer != null) {
+            topic.clients().discard(consumer);
+            consumer = null;
+        }
+    }
+
+    /** Kafka gives a batch that fails its CRC no exception of its own. */
+    private static boolean isDamage(KafkaException failure) {
+        return Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
+                .anyMatch(
+                        cause -> cause instanceof CorruptRecordException
+                                || cause instanceof InvalidRecordException
+                                || String.valueOf(cause.getMessage())
+                                        .matches(
+                                                "(?s)(Record (batch )?for partition|Received exception when fetching the next record|Encountered corrupt message) .*"));
+    }
+
     /** Returns whether the position has moved. */
     private boolean fetch() {
         if (consumer == null) {
@@ -73,9 +101,14 @@ final class Cursor implements AutoCloseable {
             consumer.seek(partition, position);
         }
         long before = position;
-        Iterator<ConsumerRecord<byte[], byte[]>> records = consumer.poll(POLL).iterator();
-        position = consumer.position(partition);
-        fetched = records;
+        try {
+            Iterator<ConsumerRecord<byte[], byte[]>> records =
+                    consumer.poll(POLL).iterator();
+            position = consumer.position(partition);
+            fetched = records;
+        } catch (WakeupException replaced) {
+            discardConsumer();
+        }
         return position > before;
     }
 

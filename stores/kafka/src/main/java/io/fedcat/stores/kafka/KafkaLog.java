@@ -11,6 +11,7 @@ import io.fedcat.stores.LogStore;
 import io.fedcat.stores.LogWriter;
 import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.error.UnreadableRecordException;
 import io.fedcat.stores.hold.Board;
 import io.fedcat.stores.hold.Holds;
 import io.fedcat.stores.hold.TrimLimit;
@@ -28,6 +29,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -54,6 +56,15 @@ final class KafkaLog implements LogStore {
     private final BatchFetch batchFetch;
     private volatile @Nullable KnownPolicy knownPolicy;
 
+    /** By lane, the young record that the last scan found. It spares a mover a fetch in every round. */
+    private final Map<Integer, Timed> lastYoung = new ConcurrentHashMap<>();
+
+    private record Timed(long offset, long timeMs) {
+        boolean isWithin(long fromMs, long toMs) {
+            return timeMs >= fromMs && timeMs <= toMs;
+        }
+    }
+
     private record KnownPolicy(TopicPolicy policy, long readAtNanos) {}
 
     KafkaLog(Tenancy tenancy, String topicName, TopicOptions options, Clients clients) {
@@ -69,7 +80,6 @@ final class KafkaLog implements LogStore {
     @Override
     public LaneVector join(long schemaId, int lanes) {
         TopicDescription description = checks.requireSameTopic();
-        topic.partitionsFor(description, lanes);
         boardOf(description).createIfAbsent(description);
         return rejoin(schemaId, lanes);
     }
@@ -77,27 +87,26 @@ final class KafkaLog implements LogStore {
     @Override
     public LaneVector rejoin(long schemaId, int lanes) {
         TopicDescription description = checks.requireSameTopic();
-        topic.partitionsFor(description, lanes);
         TopicPolicy.of(topic);
-        return orTopicStarts(holds(description).take(tenancy.table(), schemaId, lanes));
+        return orTopicStarts(description, holds(description).take(tenancy.table(), schemaId, lanes));
     }
 
     @Override
     public LaneVector floor(int lanes) {
         TopicDescription description = checks.requireSameTopic();
-        topic.partitionsFor(description, lanes);
-        return orTopicStarts(boardOf(description).exists() ? holds(description).floor(lanes) : LaneVector.zeros(lanes));
+        return orTopicStarts(
+                description, boardOf(description).exists() ? holds(description).floor(lanes) : LaneVector.zeros(lanes));
     }
 
     @Override
     public LaneVector firstPositions(int lanes) {
-        return topic.starts(lanes);
+        return topic.starts(topic.describe(), lanes);
     }
 
     /** Kafka's own retention heeds no hold. */
-    private LaneVector orTopicStarts(LaneVector floor) {
+    private LaneVector orTopicStarts(TopicDescription description, LaneVector floor) {
         int lanes = floor.size();
-        LaneVector starts = topic.starts(lanes);
+        LaneVector starts = topic.starts(description, lanes);
         return LaneVector.of(IntStream.range(0, lanes)
                 .mapToLong(lane -> Math.max(floor.get(lane), starts.get(lane)))
                 .toArray());
@@ -125,13 +134,18 @@ final class KafkaLog implements LogStore {
     }
 
     @Override
+    public int writableLanes(int lanes) {
+        return Math.min(lanes, checks.requireSameTopic().partitions().size());
+    }
+
+    @Override
     public Board board() {
         return new TopicBoard(topic, checks.requireSameTopic().topicId());
     }
 
     @Override
     public LaneVector ends(int lanes) {
-        return topic.ends(topic.partitionsFor(lanes));
+        return Topic.padded(topic.ends(topic.partitions()), lanes);
     }
 
     @Override
@@ -157,7 +171,10 @@ final class KafkaLog implements LogStore {
 
     @Override
     public long wholeFrom(int lane) {
-        return options.ignoresGaps() ? Long.MAX_VALUE : topic.offset(lane, OffsetSpec.earliest());
+        if (options.ignoresGaps()) {
+            return Long.MAX_VALUE;
+        }
+        return lane < topic.partitions() ? topic.offset(lane, OffsetSpec.earliest()) : 0;
     }
 
     @Override
@@ -194,9 +211,12 @@ final class KafkaLog implements LogStore {
         }
         long from = Math.max(range.from(), first.offset());
         long latestMs = LaneStore.latestPlausibleMs(time);
-        // The broker's search always begins at the start of the partition, so it cannot look past a record of the
-        // future.
-        return first.timestamp() <= latestMs
+        // The broker's search always begins at the start of the partition. So it cannot look past a record of the
+        // future, nor past one that has moved already.
+        boolean isYoung = Stream.of(new Timed(first.offset(), first.timestamp()), lastYoung.get(range.lane()))
+                .anyMatch(record ->
+                        record != null && record.offset() == from && record.isWithin(time.toEpochMilli(), latestMs));
+        return isYoung
                 ? from
                 : scanForTime(range.onFrom(from).upTo(from + MAX_SCANNED_POSITIONS), time.toEpochMilli(), latestMs);
     }
@@ -320,10 +340,14 @@ final class KafkaLog implements LogStore {
     private long scanForTime(LaneRange range, long fromMs, long toMs) {
         try (Cursor cursor = new Cursor(topic, range.lane(), range.from(), range.to())) {
             for (ConsumerRecord<byte[], byte[]> record = cursor.next(); record != null; record = cursor.next()) {
-                if (record.timestamp() >= fromMs && record.timestamp() <= toMs) {
+                Timed timed = new Timed(record.offset(), record.timestamp());
+                if (timed.isWithin(fromMs, toMs)) {
+                    lastYoung.put(range.lane(), timed);
                     return record.offset();
                 }
             }
+            return range.to();
+        } catch (UnreadableRecordException forTheCopyToReport) {
             return range.to();
         }
     }
@@ -356,6 +380,8 @@ final class KafkaLog implements LogStore {
             return first == null ? 1 : Math.max(1, first.serializedValueSize());
         } catch (MissingDataException trimmedMeanwhile) {
             return 0;
+        } catch (UnreadableRecordException discarded) {
+            return 1;
         }
     }
 }

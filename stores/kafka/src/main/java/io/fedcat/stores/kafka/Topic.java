@@ -11,8 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
@@ -45,7 +46,7 @@ record Topic(Clients clients, String name, Duration propagation) {
         try {
             return requireNonNull(ask(
                             "describe " + name,
-                            () -> clients.admin().describeTopics(List.of(name)).allTopicNames())
+                            admin -> admin.describeTopics(List.of(name)).allTopicNames())
                     .get(name));
         } catch (StoreException e) {
             throw e.getCause() instanceof UnknownTopicOrPartitionException
@@ -82,12 +83,24 @@ record Topic(Clients clients, String name, Duration propagation) {
         ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, name);
         return requireNonNull(ask(
                         "read the settings of " + name,
-                        () -> clients.admin().describeConfigs(List.of(topic)).all())
+                        admin -> admin.describeConfigs(List.of(topic)).all())
                 .get(topic));
     }
 
     LaneVector starts(int lanes) {
         return LaneVector.of(offsets(0, lanes, OffsetSpec.earliest()));
+    }
+
+    /** A lane for which there is no partition starts at 0. */
+    LaneVector starts(TopicDescription description, int lanes) {
+        return padded(starts(Math.min(lanes, description.partitions().size())), lanes);
+    }
+
+    /** With zeros for the lanes that a table has beyond the topic's partitions. */
+    static LaneVector padded(LaneVector ofPartitions, int lanes) {
+        return LaneVector.of(IntStream.range(0, Math.max(lanes, ofPartitions.size()))
+                .mapToLong(lane -> lane < ofPartitions.size() ? ofPartitions.get(lane) : 0)
+                .toArray());
     }
 
     LaneVector ends(int lanes) {
@@ -110,7 +123,7 @@ record Topic(Clients clients, String name, Duration propagation) {
         Map<TopicPartition, RecordsToDelete> deletions = offsets.entrySet().stream()
                 .collect(
                         toMap(lane -> partition(lane.getKey()), lane -> RecordsToDelete.beforeOffset(lane.getValue())));
-        clients.await("trim " + name, clients.admin().deleteRecords(deletions).all());
+        clients.ask("trim " + name, admin -> admin.deleteRecords(deletions).all());
     }
 
     /** The first record of a partition whose timestamp is at or after a time. Its offset is negative if there is none. */
@@ -139,8 +152,7 @@ record Topic(Clients clients, String name, Duration propagation) {
                 IntStream.range(fromLane, toLane).mapToObj(this::partition).toList();
         Map<TopicPartition, ListOffsetsResultInfo> found = ask(
                 "list the offsets of " + name,
-                () -> clients.admin()
-                        .listOffsets(
+                admin -> admin.listOffsets(
                                 partitions.stream().collect(toMap(partition -> partition, partition -> which)),
                                 new ListOffsetsOptions(isolation))
                         .all());
@@ -149,11 +161,11 @@ record Topic(Clients clients, String name, Duration propagation) {
                 .toList();
     }
 
-    private <T> T ask(String what, Supplier<Future<T>> request) {
+    private <T> T ask(String what, Function<Admin, Future<T>> request) {
         long since = System.nanoTime();
         while (true) {
             try {
-                return clients.await(what, request.get());
+                return clients.ask(what, request);
             } catch (StoreException e) {
                 if (!(e.getCause() instanceof UnknownTopicOrPartitionException)
                         || System.nanoTime() - since > propagation.toNanos()) {

@@ -127,9 +127,9 @@ final class TopicBoard implements Board {
         NewTopic board = new NewTopic(topic.name(), 1, (short) replicasOf(ofLog)).configs(config);
         Clients clients = topic.clients();
         try {
-            clients.await(
+            clients.ask(
                     "create " + topic.name(),
-                    clients.admin().createTopics(List.of(board)).all());
+                    admin -> admin.createTopics(List.of(board)).all());
         } catch (StoreException e) {
             if (!(e.getCause() instanceof TopicExistsException)) {
                 throw e;

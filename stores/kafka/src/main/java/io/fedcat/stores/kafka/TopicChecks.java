@@ -81,11 +81,13 @@ final class TopicChecks {
     LogEnds check(LaneBounds published, boolean idleToo) {
         return retrying(() -> {
             TopicDescription description = requireSameTopic();
-            int partitions = topic.partitionsFor(description, published.count());
+            // A lane that never had a record has lost nothing, and may get its partition later.
+            int partitions = topic.partitionsFor(description, lanesUpToLastUsed(published));
+            int lanes = Math.min(published.count(), partitions);
             TopicPolicy.of(topic);
-            LaneVector first = topic.starts(published.count());
+            LaneVector first = topic.starts(lanes);
             List<ListOffsetsResultInfo> latest = topic.latest(0, partitions);
-            List<LaneRange> shown = IntStream.range(0, published.count())
+            List<LaneRange> shown = IntStream.range(0, lanes)
                     .mapToObj(lane -> new LaneRange(
                             lane, published.start().get(lane), published.end().get(lane), published.revisionOf(lane)))
                     .toList();
@@ -107,8 +109,19 @@ final class TopicChecks {
                     first);
             LaneVector ends = LaneVector.of(
                     latest.stream().mapToLong(ListOffsetsResultInfo::offset).toArray());
-            return new LogEnds(topic.identityOf(description), ends, LaneVector.of(revisions));
+            return new LogEnds(
+                    topic.identityOf(description),
+                    Topic.padded(ends, published.count()),
+                    Topic.padded(LaneVector.of(revisions), published.count()));
         });
+    }
+
+    private static int lanesUpToLastUsed(LaneBounds published) {
+        return IntStream.range(0, published.count())
+                .filter(lane -> published.end().get(lane) > 0 || published.revisionOf(lane) != 0)
+                .map(lane -> lane + 1)
+                .max()
+                .orElse(0);
     }
 
     /** Checks that the records of a range that were fetched before this call are those that were published. */

@@ -50,7 +50,7 @@ final class TopicWriter implements LogWriter {
     @Override
     public Map<Integer, Long> append(Map<Integer, List<byte[]>> records) {
         Map<Integer, Future<RecordMetadata>> last = new HashMap<>();
-        try {
+        try (SendGuard guard = new SendGuard(producer)) {
             producer.beginTransaction();
             records.forEach((lane, values) -> values.forEach(
                     value -> last.put(lane, producer.send(new ProducerRecord<>(topic.name(), lane, null, value)))));

@@ -8,6 +8,7 @@ import io.fedcat.model.codec.Json;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.stores.contract.Fixture;
 import io.fedcat.stores.error.MisfitException;
+import io.fedcat.stores.error.RecordFailure;
 import io.fedcat.stores.error.StoreException;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -115,6 +116,14 @@ class AvroRecordsTest {
         assertThatExceptionOfType(StoreException.class)
                 .isThrownBy(() -> records.decode(0, 0, withId(7)))
                 .satisfies(error -> assertThat(Throwables.getStackTrace(error)).doesNotContain("hunter2"));
+    }
+
+    @Test
+    void aStrayRecordThatBeginsAsAvroDoesIsNamed() {
+        assertThatExceptionOfType(StoreException.class)
+                .isThrownBy(() -> records(Map.of()).decode(2, 50, withId(7)))
+                .matches(failure -> failure instanceof RecordFailure at && at.lane() == 2 && at.position() == 50)
+                .withMessageContaining("schema.registry.url");
     }
 
     @Test

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.fedcat.local.stores.KafkaBroker;
 import io.fedcat.model.change.LaneRange;
@@ -16,25 +17,34 @@ import io.fedcat.stores.Location;
 import io.fedcat.stores.LogEnds;
 import io.fedcat.stores.LogStore;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.contract.ChildProcess;
 import io.fedcat.stores.contract.Fixture;
 import io.fedcat.stores.contract.LogStoreContract;
 import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.error.MisfitException;
 import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.error.RecordFailure;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
@@ -166,7 +176,54 @@ class KafkaLongIT extends LogStoreContract {
 
         assertThat(log.append(2, ids(0, 4))).isEqualTo(4);
         assertThat(log.ends(2)).isEqualTo(LaneVector.of(1, 0, 4));
-        assertThatExceptionOfType(MissingDataException.class).isThrownBy(() -> log.ends(4));
+        LaneBounds withALostPartition =
+                new LaneBounds(LaneVector.zeros(4), LaneVector.of(1, 0, 4, 1), LaneVector.EMPTY);
+        assertThatExceptionOfType(MissingDataException.class).isThrownBy(() -> log.check(withALostPartition));
+    }
+
+    @Test
+    void lanesThatHaveNoPartitionStayEmptyAndStopNoOther() {
+        log.append(1, ids(0, 3));
+
+        assertThat(log.join(1, 4)).isEqualTo(LaneVector.zeros(4));
+        LogEnds ends = log.check(new LaneBounds(LaneVector.zeros(4), LaneVector.zeros(4), LaneVector.EMPTY));
+        assertThat(ends.end()).isEqualTo(LaneVector.of(0, 3, 0, 0)).isEqualTo(log.ends(4));
+        assertThat(log.writableLanes(4)).isEqualTo(2);
+        LaneBounds moved = new LaneBounds(ends.end(), ends.end(), ends.revision());
+        assertThat(log.collect(events.retaining(ends.end(), LaneVector.EMPTY), moved))
+                .isPositive();
+        assertThat(log.firstPositions(4)).isEqualTo(ends.end());
+    }
+
+    @Test
+    void aRecordThatHasMovedDoesNotMakeThoseFromTheFutureYoung() {
+        Instant now = Instant.now();
+        try (Producer<byte[], byte[]> producer = producer(Map.of())) {
+            for (int minutesAhead : new int[] {0, 50, 0}) {
+                long time = now.plus(Duration.ofMinutes(minutesAhead)).toEpochMilli();
+                producer.send(
+                        new ProducerRecord<>(topic, 0, time, null, ids(0, 1).get(0)));
+            }
+        }
+
+        assertThat(log.positionAt(LaneRange.of(0, 1, 3), now)).isEqualTo(2);
+    }
+
+    @Test
+    void theRecordsBeforeABatchThatFailsItsCrcAreGivenOut() throws IOException {
+        log.append(0, ids(0, 3));
+        Path segment = dir.resolve("data").resolve(topic + "-0").resolve("0".repeat(20) + ".log");
+        log.append(0, ids(3, 4));
+        try (FileChannel file = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+            file.write(ByteBuffer.wrap(new byte[] {'!'}), file.size() - 2);
+        }
+
+        try (RowReader rows = log.read(LaneRange.of(0, 0, 4), events.all())) {
+            assertThat(Stream.generate(rows::next).limit(3)).doesNotContainNull();
+            assertThatExceptionOfType(StoreException.class)
+                    .isThrownBy(rows::next)
+                    .matches(failure -> failure instanceof RecordFailure at && at.position() == 3);
+        }
     }
 
     @Test
@@ -323,6 +380,66 @@ class KafkaLongIT extends LogStoreContract {
 
         assertThat(read.join()).hasSize(3);
         assertThat(end.join()).isEqualTo(5);
+    }
+
+    @Test
+    void callsOutlastAStepOfTheClockWhileTheBrokerIsDown(@TempDir Path scratch) throws IOException {
+        Optional<Path> faketime = Stream.of("x86_64", "aarch64")
+                .map(machine -> Path.of("/usr/lib/" + machine + "-linux-gnu/faketime/libfaketimeMT.so.1"))
+                .filter(Files::exists)
+                .findFirst();
+        assumeTrue(faketime.isPresent(), "this needs libfaketime");
+        log.append(0, ids(0, 3));
+        Path clock = Files.writeString(scratch.resolve("clock"), "+0");
+        Path down = scratch.resolve("down");
+        List<String> underClock = List.of(
+                "env",
+                "LD_PRELOAD=" + faketime.orElseThrow(),
+                "FAKETIME_TIMESTAMP_FILE=" + clock,
+                "FAKETIME_CACHE_DURATION=1",
+                "FAKETIME_DONT_FAKE_MONOTONIC=1",
+                "FAKETIME_FORCE_MONOTONIC_FIX=0");
+
+        try (ChildProcess child = new ChildProcess(
+                underClock, scratch, SteppingUser.class, location, clock.toString(), down.toString())) {
+            assertThat(child.readLine()).isEqualTo("connected");
+            broker.kill();
+            try {
+                Files.createFile(down);
+                assertThat(child.readLine()).isEqualTo("stepped");
+            } finally {
+                broker.start();
+            }
+
+            assertThat(child.readLine()).isEqualTo("read 3, appended up to 2");
+        }
+    }
+
+    /** Sets its own clock back while its clients are waiting for the broker. */
+    static final class SteppingUser {
+        private SteppingUser() {}
+
+        public static void main(String[] arguments) throws Exception {
+            Fixture events = Fixture.of(SourceKind.LOG, arguments[0]);
+            LogStore log = new Stores().log(events.table(), events.source());
+            Supplier<Integer> read =
+                    () -> log.read(LaneRange.of(0, 0, 3), events.all()).toList().size();
+            log.append(1, ids(0, 1));
+            System.out.println(read.get() > 0 ? "connected" : "empty");
+            await().atMost(PATIENCE).until(() -> Files.exists(Path.of(arguments[2])));
+            CompletableFuture<Integer> rows = CompletableFuture.supplyAsync(read);
+            // The clients note the time of a connection that fails. The test passes however few have failed by now.
+            Thread.sleep(1000);
+            Instant before = Instant.now();
+            Path clock = Path.of(arguments[1]);
+            Files.move(Files.writeString(clock.resolveSibling("next"), "-3000"), clock, StandardCopyOption.ATOMIC_MOVE);
+            while (!Instant.now().isBefore(before)) {
+                Thread.sleep(20);
+            }
+            System.out.println("stepped");
+            int count = rows.get(3, TimeUnit.MINUTES);
+            System.out.println("read " + count + ", appended up to " + log.append(1, ids(1, 2)));
+        }
     }
 
     /** The bounds that a first publish would record. */

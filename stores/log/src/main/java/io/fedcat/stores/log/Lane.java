@@ -157,8 +157,11 @@ final class Lane {
     }
 
     MissingDataException missing(long position) {
-        return new MissingDataException(
-                "position %d of %s was trimmed, is damaged or was never written".formatted(position, this));
+        return new MissingDataException(whyMissing(position));
+    }
+
+    String whyMissing(long position) {
+        return "position %d of %s was trimmed, is damaged or was never written".formatted(position, this);
     }
 
     /**

@@ -11,6 +11,7 @@ import io.fedcat.stores.LogStore;
 import io.fedcat.stores.LogWriter;
 import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.disk.Disk;
+import io.fedcat.stores.disk.Reserve;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.hold.Board;
 import io.fedcat.stores.hold.Holds;
@@ -147,6 +148,9 @@ final class LocalLog implements LogStore {
 
     long append(int lane, List<byte[]> records, Runnable requireUnfenced) {
         requireSameLog();
+        if (!records.isEmpty()) {
+            new Reserve(directory).setAside();
+        }
         try {
             return records.isEmpty() ? lane(lane).end() : lane(lane).append(records, requireUnfenced);
         } catch (IOException e) {

@@ -1,6 +1,7 @@
 package io.fedcat.stores.log;
 
 import io.fedcat.model.change.LaneRange;
+import io.fedcat.stores.error.DamagedRecordException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.JsonRecords;
 import io.fedcat.stores.row.Row;
@@ -68,7 +69,7 @@ final class RangeReader implements RowReader {
             found = findFrame(frames);
         }
         if (found == null) {
-            throw lane.missing(position);
+            throw new DamagedRecordException(range.lane(), position, lane.whyMissing(position));
         }
         return found;
     }

@@ -29,6 +29,15 @@ public final class PostgresDatabase implements Database {
     /** PostgreSQL cuts a longer name short without an error, which would put two lanes in one schema. */
     private static final int MAX_IDENTIFIER_BYTES = 63;
 
+    /**
+     * A reader's lock keeps a writer from adding a column, and the writer cannot end the session of another role. So the server ends
+     * it, if the reader sends nothing or takes nothing for some seconds. The transaction then runs again.
+     */
+    private static final String BEGIN_READ = """
+            SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY;
+            SET LOCAL idle_in_transaction_session_timeout = '5s'; SET LOCAL tcp_user_timeout = '10s';
+            LOCK versions IN ACCESS SHARE MODE""";
+
     private final Sessions sessions;
     private final WriteChecks checks;
     private final String prefix;
@@ -67,9 +76,7 @@ public final class PostgresDatabase implements Database {
         return sessions.run(prefix + lane, connection -> {
             try {
                 // The snapshot is taken after the lock, so no column that it knows of can have been dropped.
-                Sessions.execute(
-                        connection,
-                        "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY; LOCK versions IN ACCESS SHARE MODE");
+                Sessions.execute(connection, BEGIN_READ);
             } catch (SQLException e) {
                 if (UNDEFINED_TABLE.equals(e.getSQLState())) {
                     throw new MissingDataException("expected the schema " + prefix + lane + "; found none");

@@ -5,11 +5,14 @@ import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.jdbc.sql.Dialect;
 import java.nio.charset.StandardCharsets;
 import java.util.Optional;
+import java.sql.SQLException;
 
 /** PostgreSQL's ways. Its text cannot hold the character 0, so 0 is kept as 1 2, and 1 as 1 3. */
 public final class PostgresDialect implements Dialect {
     /** PostgreSQL cuts a longer name short, so two could become one. */
     static final int MAX_NAME_BYTES = 63;
+
+    private static final String PROGRAM_LIMIT_EXCEEDED = "54000";
 
     @Override
     public String orderedTableOptions() {
@@ -46,6 +49,11 @@ public final class PostgresDialect implements Dialect {
             case BINARY -> Optional.of("2 * coalesce(octet_length(%s), 0)::bigint".formatted(expression));
             default -> Optional.empty();
         };
+    }
+
+    @Override
+    public boolean isTooLarge(SQLException failure) {
+        return PROGRAM_LIMIT_EXCEEDED.equals(failure.getSQLState());
     }
 
     @Override

@@ -27,7 +27,7 @@ import org.postgresql.jdbc.PreferQueryMode;
  *
  * <p>The server's own idle timeout misses a client that froze halfway through sending a batch. So whoever has waited too
  * long for a lock ends the sessions that are in a transaction on that schema and waiting for their client. One that was
- * only slow runs its transaction again.
+ * only slow runs its transaction again. A role can end only its own sessions, so readers also ask the server for timeouts.
  */
 final class Sessions implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofMinutes(1);
@@ -41,8 +41,8 @@ final class Sessions implements AutoCloseable {
     private static final Duration LAST_SILENCE = Duration.ofMinutes(10);
 
     private static final String LOCK_TIMEOUT = "55P03";
-    /** A lost connection, a deadlock, too many connections, a lock's timeout, and a session or server that was stopped. */
-    private static final String PASSING = "08...|40...|53300|55P03|57P0.";
+    /** A lost connection, a deadlock, too many connections, a lock's timeout, and a session or server that was stopped, also for being idle. */
+    private static final String PASSING = "08...|25P03|40...|53300|55P03|57P0.";
 
     /**
      * Sets everything that a transaction depends on, whatever the server, the database or the role has. Nothing is left to
@@ -58,6 +58,7 @@ final class Sessions implements AutoCloseable {
     private static final String EVICT = """
             SELECT pg_terminate_backend(pid) FROM pg_stat_activity
             WHERE datname = current_database() AND application_name = ?
+                AND (pg_has_role(usesysid, 'USAGE') OR pg_has_role('pg_signal_backend', 'USAGE'))
                 AND wait_event_type = 'Client' AND state_change < clock_timestamp() - interval '1s'""";
 
     /** By address and settings. */
@@ -104,6 +105,7 @@ final class Sessions implements AutoCloseable {
     /** @param schema whose tables the work names. It holds no quotes. */
     <T> T run(String schema, Query<T> work) {
         long start = System.nanoTime();
+        boolean hasFailed = false;
         boolean blocked = false;
         Duration silence = FIRST_SILENCE;
         while (true) {
@@ -119,6 +121,11 @@ final class Sessions implements AutoCloseable {
                 connection.commit();
                 return result;
             } catch (SQLException e) {
+                if (!hasFailed) {
+                    // A process that was frozen has lost its session, and deserves another however long it was away.
+                    hasFailed = true;
+                    start = System.nanoTime();
+                }
                 if (limitsSilence && isSilence(e) && silence.compareTo(LAST_SILENCE) < 0) {
                     silence = silence.multipliedBy(4);
                     start = System.nanoTime();

@@ -12,6 +12,9 @@ import java.util.Set;
  * checks run in every transaction that writes, since a reload or a failover can change the answers. Reading stays possible,
  * so that the rows can be moved out.
  *
+ * <p>It also gives the table {@code lane}, which has no primary key, a replica identity. PostgreSQL refuses to update a table without
+ * one while any publication covers it.
+ *
  * @param durableWithoutFsync whether the operator vouches that the server's storage does not need {@code fsync}
  */
 record WriteChecks(boolean durableWithoutFsync) {
@@ -24,7 +27,8 @@ record WriteChecks(boolean durableWithoutFsync) {
             SELECT current_setting('server_encoding'), current_setting('fsync'), (
                 SELECT min(relnamespace::regnamespace || '.' || relname) FROM pg_class
                 WHERE relpersistence <> 'p' AND oid IN (
-                    to_regclass('versions'), to_regclass('revisions'), to_regclass('lane'), to_regclass('fields')))""";
+                    to_regclass('versions'), to_regclass('revisions'), to_regclass('lane'), to_regclass('fields'))), EXISTS (
+                SELECT FROM pg_class WHERE oid = to_regclass('lane') AND relreplident = 'd' AND pg_has_role(relowner, 'USAGE'))""";
 
     void require(Connection connection) throws SQLException {
         try (Statement sql = connection.createStatement();
@@ -45,6 +49,9 @@ record WriteChecks(boolean durableWithoutFsync) {
                 throw new StoreException(
                         "expected logged tables; found %1$s unlogged, so a crash would empty it. Run: ALTER TABLE %1$s SET LOGGED"
                                 .formatted(found.getString(3)));
+            }
+            if (found.getBoolean(4)) {
+                Sessions.execute(connection, "ALTER TABLE lane REPLICA IDENTITY FULL");
             }
         }
     }

@@ -30,6 +30,9 @@ public interface Database extends AutoCloseable {
      */
     <T> T read(int lane, Query<T> query);
 
+    /** To be called before rows are written, in a database that must keep some room for its collector. */
+    default void requireRoom() {}
+
     /** Has the lane to itself, and creates it if need be. */
     void write(int lane, Update update);
 

@@ -2,6 +2,7 @@ package io.fedcat.stores.jdbc.sql;
 
 import io.fedcat.model.schema.ColumnType;
 import java.util.Optional;
+import java.sql.SQLException;
 
 /** What differs between databases. All of them hold four kinds of value: whole numbers, doubles, text and bytes. */
 public interface Dialect {
@@ -19,6 +20,11 @@ public interface Dialect {
      * only one row at a time.
      */
     Optional<String> bytesOf(String expression, ColumnType type);
+
+    /** Whether a statement failed because of the size of one of its rows, or of that row's key. */
+    default boolean isTooLarge(SQLException failure) {
+        return false;
+    }
 
     /** What to store for a value that the database cannot keep as it is. */
     Object encode(Object value);

@@ -103,6 +103,22 @@ final class Generations {
         }
     }
 
+    /** Deletes what is left of a draft that this process made, whether or not it was installed. */
+    void deleteDraft(Path draft) throws IOException {
+        for (String suffix : List.of("", "-wal", "-shm", "-journal")) {
+            DiskFiles.deleteIfExists(Path.of(draft + suffix));
+        }
+    }
+
+    /** Fails all copies that are being made. Their logs are spared, or a draft could be installed without the writes in its log. */
+    void deleteDrafts() throws IOException {
+        for (Path file : ownFiles()) {
+            if (file.toString().endsWith(".draft")) {
+                Disk.delete(file);
+            }
+        }
+    }
+
     /** Makes the newest generation's name durable, which whoever installed it may not have lived to do. */
     void sync() throws IOException {
         Disk.sync(directory);

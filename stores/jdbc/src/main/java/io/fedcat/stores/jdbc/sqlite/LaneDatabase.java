@@ -1,7 +1,8 @@
 package io.fedcat.stores.jdbc.sqlite;
 
-import io.fedcat.stores.disk.DiskFiles;
+import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.error.NoRoomException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.jdbc.sql.Database.Query;
 import io.fedcat.stores.jdbc.sql.Database.Update;
@@ -148,6 +149,8 @@ final class LaneDatabase implements AutoCloseable {
     private void recover(long generation, Exception failure) {
         try {
             if (SqliteFile.wasBlocked(failure) && newest().number() == generation) {
+                // A seal is for good, and the lane takes no write until the copy has been made.
+                requireRoomToCopy(generation, "another process has kept it locked for seconds");
                 generations.seal(generation);
                 replace(generation);
             }
@@ -158,6 +161,9 @@ final class LaneDatabase implements AutoCloseable {
             // The files may have been opened while they were being copied into place. SQLite reads the write-ahead log
             // anew only once nobody has it open.
             close();
+            if (SqliteFile.foundDiskFull(failure)) {
+                throw new NoRoomException("could not use the database in " + directory, failure);
+            }
             throw failure instanceof StoreException known
                     ? known
                     : new StoreException("could not use the database in " + directory, failure);
@@ -170,7 +176,38 @@ final class LaneDatabase implements AutoCloseable {
         if (successor.isEmpty()) {
             return;
         }
+        if (generation > 0) {
+            if (!hasRoomToCopy(generation)) {
+                // A process that died while it made a copy may have left its draft.
+                generations.deleteDrafts();
+            }
+            requireRoomToCopy(generation, "it is sealed");
+        }
         Path draft = generations.newDraft(successor.getAsLong());
+        try {
+            fillAndInstall(draft, generation);
+        } finally {
+            generations.deleteDraft(draft);
+        }
+    }
+
+    private void requireRoomToCopy(long generation, String why) throws IOException {
+        if (!hasRoomToCopy(generation)) {
+            generations.deleteObsolete();
+        }
+        if (!hasRoomToCopy(generation) && newest().number() == generation) {
+            throw new StoreException(
+                    ("expected %d free bytes for a copy of the database in %s, since %s; found fewer. Make that room, or end"
+                                    + " any frozen process that uses the lane, and try again")
+                            .formatted(SqliteFile.bytesToCopy(generations.database(generation)), directory, why));
+        }
+    }
+
+    private boolean hasRoomToCopy(long generation) {
+        return Disk.freeBytes(directory) >= SqliteFile.bytesToCopy(generations.database(generation));
+    }
+
+    private void fillAndInstall(Path draft, long generation) throws SQLException, IOException {
         if (generation == 0) {
             SqliteFile.prepare(draft, empty -> {
                 LaneOwner.record(empty, draft);
@@ -184,8 +221,6 @@ final class LaneDatabase implements AutoCloseable {
         // If it was replaced meanwhile, its files may have been deleted under the copy.
         if (newest().number() <= generation) {
             generations.install(draft);
-        } else {
-            DiskFiles.deleteIfExists(draft);
         }
     }
 

@@ -1,6 +1,9 @@
 package io.fedcat.stores.jdbc.sqlite;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fedcat.stores.disk.Disk;
+import io.fedcat.stores.disk.Reserve;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.jdbc.sql.Database;
 import java.io.IOException;
@@ -35,6 +38,11 @@ public final class SqliteDatabase implements Database {
     @Override
     public <T> T read(int lane, Query<T> query) {
         return lane(lane).read(query);
+    }
+
+    @Override
+    public void requireRoom() {
+        new Reserve(requireNonNull(home.getParent())).setAside();
     }
 
     @Override

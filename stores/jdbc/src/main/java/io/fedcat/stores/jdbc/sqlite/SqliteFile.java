@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.disk.DiskFiles;
+import io.fedcat.stores.disk.Reserve;
+import io.fedcat.stores.error.NoRoomException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.jdbc.sql.Database;
 import java.io.IOException;
@@ -13,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Arrays;
@@ -25,6 +28,7 @@ import org.sqlite.JDBC;
 import org.sqlite.SQLiteConfig;
 import org.sqlite.SQLiteConnection;
 import org.sqlite.SQLiteErrorCode;
+import org.sqlite.SQLiteException;
 import org.sqlite.SQLiteOpenMode;
 
 /** One process's connections to one database. It has a write-ahead log, so readers and the writer never wait for each other. */
@@ -41,6 +45,12 @@ final class SqliteFile implements AutoCloseable {
 
     /** A process may have thousands of lanes open, and the system caches their files anyway. So a writer keeps no pages at all. */
     private static final int READER_CACHE_KIB = 128;
+
+    /** SQLite's default. So much of a transaction may reach the log only when it commits. */
+    private static final int WRITER_CACHE_BYTES = 2 << 20;
+
+    /** Should another program fill the disk, the reserve must be enough for the database to take its log over. */
+    private static final int MAX_PENDING_GROWTH = Reserve.BYTES / 4;
 
     private final Path path;
     private final List<Optional<Object>> fileKeys;
@@ -112,6 +122,17 @@ final class SqliteFile implements AutoCloseable {
                 .orElse(0);
     }
 
+    /** The room that a copy needs. Its database takes over its log, while that is still there. */
+    static long bytesToCopy(Path database) {
+        return Disk.size(database) + 2 * Disk.size(logOf(database)) + Reserve.BYTES;
+    }
+
+    static boolean foundDiskFull(Exception failure) {
+        return failure instanceof SQLiteException sql
+                && (sql.getErrorCode() == SQLiteErrorCode.SQLITE_FULL.code
+                        || sql.getResultCode() == SQLiteErrorCode.SQLITE_IOERR_SHMSIZE);
+    }
+
     /** Whether it failed only because another process would not let go of a lock. */
     static boolean wasBlocked(Exception failure) {
         return failure instanceof SQLException sql
@@ -134,19 +155,64 @@ final class SqliteFile implements AutoCloseable {
     void write(Database.Update update) throws SQLException {
         SQLiteConnection connection = writer();
         connection.setBusyTimeout(PATIENCE_MS + (int) (Disk.size(path) / BYTES_PER_FURTHER_MS));
-        inTransaction(connection, "BEGIN IMMEDIATE", locked -> {
-            update.apply(locked);
-            return true;
-        });
+        long growth;
+        try {
+            growth = inTransaction(connection, "BEGIN IMMEDIATE", locked -> {
+                long before = bytesOf(locked);
+                update.apply(locked);
+                long after = bytesOf(locked);
+                if (after > before) {
+                    requireRoomToGrow(after - Disk.size(path));
+                }
+                return after - Disk.size(path);
+            });
+        } catch (SQLException | NoRoomException e) {
+            if (e instanceof NoRoomException || foundDiskFull(e)) {
+                // What the transaction wrote to the log would keep the disk full.
+                tryCheckpoint("TRUNCATE");
+            }
+            throw e;
+        }
+        if (growth > MAX_PENDING_GROWTH && Reserve.isNeeded(path)) {
+            tryCheckpoint("PASSIVE");
+        }
         run(connection, "PRAGMA shrink_memory");
+    }
+
+    /** A log that the database has no room to take over can never be emptied, and then no deletion frees anything. */
+    private void requireRoomToGrow(long growth) {
+        if (Disk.freeBytes(path) < growth + WRITER_CACHE_BYTES) {
+            throw new NoRoomException(
+                    "expected room for %s to grow by %d bytes; found its disk too full".formatted(path, growth));
+        }
+    }
+
+    private void tryCheckpoint(String mode) {
+        try {
+            checkpoint(mode);
+        } catch (SQLException e) {
+            // It changes no row, and the collector's next one reports the failure.
+        }
+    }
+
+    private static long bytesOf(Connection connection) throws SQLException {
+        try (Statement statement = connection.createStatement();
+                ResultSet size = statement.executeQuery(
+                        "SELECT page_count * page_size FROM pragma_page_count, pragma_page_size")) {
+            return size.getLong(1);
+        }
     }
 
     /** Empties the write-ahead log, unless someone is using it. Only then do the files shrink. */
     void checkpoint() throws SQLException {
+        checkpoint("TRUNCATE");
+    }
+
+    private void checkpoint(String mode) throws SQLException {
         if (Disk.size(logOf(path)) > 0) {
             SQLiteConnection connection = writer();
             connection.setBusyTimeout(CHECKPOINT_PATIENCE_MS);
-            run(connection, "PRAGMA wal_checkpoint(TRUNCATE)");
+            run(connection, "PRAGMA wal_checkpoint(" + mode + ")");
         }
     }
 

@@ -1,0 +1,148 @@
+package io.fedcat.stores.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
+
+import io.fedcat.stores.Address;
+import io.fedcat.stores.Location;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.ApiVersionsResponse;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
+import org.apache.kafka.common.requests.ResponseHeader;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The host tells its versions as a broker does, and answers any other request with 300 MiB of garbage. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ReplyLimitTest {
+    private static final int GARBAGE_MEBIBYTES = 300;
+
+    /** The garbage waits for it, since a client's thread starts a moment before its limit is set. */
+    private final CompletableFuture<Boolean> clientIsMade = new CompletableFuture<>();
+
+    private final CompletableFuture<Boolean> hungUp = new CompletableFuture<>();
+
+    @ParameterizedTest
+    @ValueSource(strings = {"admin", "producer", "consumer", "connections"})
+    void aClientHangsUpOnAReplyThatIsTooLarge(String kind) throws IOException {
+        try (ServerSocket host = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+                Clients clients = new Clients(
+                        Address.of(new Location("kafka://127.0.0.1:" + host.getLocalPort() + "/t"), TopicOptions.NAMES),
+                        Map.of())) {
+            new Thread(() -> accept(host)).start();
+            TopicPartition partition = new TopicPartition("t", 0);
+
+            switch (kind) {
+                case "admin" -> {
+                    clients.admin();
+                    assertHangsUp(() -> {});
+                }
+                case "producer" -> {
+                    Producer<byte[], byte[]> producer = clients.newProducer(Map.of());
+                    try {
+                        assertHangsUp(() -> {});
+                    } finally {
+                        producer.close(Duration.ZERO);
+                    }
+                }
+                case "consumer" -> {
+                    Consumer<byte[], byte[]> consumer = clients.borrow();
+                    consumer.assign(List.of(partition));
+                    consumer.seek(partition, 0);
+                    assertHangsUp(() -> consumer.poll(Duration.ofMillis(50)));
+                    clients.discard(consumer);
+                }
+                default -> {
+                    BrokerConnections.Leader leader = new BrokerConnections.Leader(
+                            new Node(0, "127.0.0.1", host.getLocalPort()),
+                            Uuid.randomUuid(),
+                            partition,
+                            Optional.empty());
+                    assertHangsUp(() -> assertThat(
+                                    catchThrowable(() -> clients.withConnections(brokers -> brokers.endOf(leader, 0))))
+                            .isNotNull());
+                }
+            }
+        }
+    }
+
+    private void assertHangsUp(Runnable use) {
+        clientIsMade.complete(true);
+        await().pollInSameThread().atMost(Duration.ofMinutes(1)).until(() -> {
+            use.run();
+            return hungUp.isDone();
+        });
+    }
+
+    private void accept(ServerSocket host) {
+        try {
+            while (true) {
+                Socket client = host.accept();
+                new Thread(() -> answer(client)).start();
+            }
+        } catch (IOException closed) {
+            // The test is over.
+        }
+    }
+
+    private void answer(Socket client) {
+        try (client) {
+            DataInputStream in = new DataInputStream(client.getInputStream());
+            DataOutputStream out = new DataOutputStream(client.getOutputStream());
+            RequestHeader request = RequestHeader.parse(ByteBuffer.wrap(in.readNBytes(in.readInt())));
+            tellVersions(request, out);
+            in.readInt();
+            clientIsMade.join();
+            sendGarbage(out);
+        } catch (IOException gone) {
+            // The probe asks for nothing but the versions.
+        }
+    }
+
+    private static void tellVersions(RequestHeader request, DataOutputStream out) throws IOException {
+        ApiVersionsResponseData versions = new ApiVersionsResponseData();
+        ApiKeys.clientApis().stream()
+                .filter(ApiKeys::hasValidVersion)
+                .forEach(key -> versions.apiKeys().add(ApiVersionsResponse.toApiVersion(key)));
+        ResponseHeader header = request.toResponseHeader();
+        ByteBuffer reply =
+                RequestUtils.serialize(header.data(), header.headerVersion(), versions, request.apiVersion());
+        byte[] bytes = new byte[reply.remaining()];
+        reply.get(bytes);
+        out.writeInt(bytes.length);
+        out.write(bytes);
+    }
+
+    private void sendGarbage(DataOutputStream out) {
+        try {
+            out.writeInt(GARBAGE_MEBIBYTES << 20);
+            byte[] mebibyte = new byte[1 << 20];
+            for (int i = 0; i < GARBAGE_MEBIBYTES; i++) {
+                out.write(mebibyte);
+            }
+        } catch (IOException e) {
+            hungUp.complete(true);
+        }
+    }
+}
