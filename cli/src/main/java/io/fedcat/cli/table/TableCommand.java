@@ -1,7 +1,5 @@
 package io.fedcat.cli.table;
 
-import io.fedcat.model.table.Source;
-import io.fedcat.stores.Location;
 import static java.util.Objects.requireNonNullElse;
 
 import io.fedcat.cli.support.CatalogCommand;
@@ -34,11 +32,13 @@ import io.fedcat.model.request.Receipt;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.MovePolicy;
+import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.model.table.TimeSpan;
 import io.fedcat.stores.ExistingLog;
+import io.fedcat.stores.Location;
 import io.fedcat.stores.OwnLocations;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.attach.ExistingTable;

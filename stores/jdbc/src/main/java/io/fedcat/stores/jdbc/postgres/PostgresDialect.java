@@ -4,8 +4,8 @@ import io.fedcat.model.schema.ColumnType;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.jdbc.sql.Dialect;
 import java.nio.charset.StandardCharsets;
-import java.util.Optional;
 import java.sql.SQLException;
+import java.util.Optional;
 
 /** PostgreSQL's ways. Its text cannot hold the character 0, so 0 is kept as 1 2, and 1 as 1 3. */
 public final class PostgresDialect implements Dialect {

@@ -1,8 +1,8 @@
 package io.fedcat.stores.jdbc.sql;
 
 import io.fedcat.model.schema.ColumnType;
-import java.util.Optional;
 import java.sql.SQLException;
+import java.util.Optional;
 
 /** What differs between databases. All of them hold four kinds of value: whole numbers, doubles, text and bytes. */
 public interface Dialect {
