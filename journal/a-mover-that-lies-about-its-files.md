@@ -1,9 +1,9 @@
 # A mover that lies about its files
 
-An admitted weakness, listed by an independent review of the documents. It is **not fixed**. This says what cannot be done, and what was not built.
+An admitted weakness, listed by an independent review of the documents. The rows are no longer lost, but queries are still wrong. This says why that cannot be prevented.
 
-**How it shows.** Somebody's own mover commits a hand-off whose files lack rows, repeat rows or hold other values. Queries are wrong from that version on. Ten minutes later the collector
-frees the source. `VerifyIT` makes such hand-offs.
+**How it shows.** Somebody's own mover commits a hand-off whose files lack rows, repeat rows or hold other values. Queries are wrong from that version on.
+`VerifyIT` makes such hand-offs.
 
 **Why no check stops a liar.** To hand off, a mover needs `write` on the table, and write access to the file store. With the first it may correct or delete any row of a row store, and hand any
 range off to nowhere. With the second it may replace a file after any check has read it. So a lie gains it nothing that it is
@@ -16,5 +16,4 @@ process reads the source and the copy before the commit. That process does all o
 **What is done.** `fedcat verify` finds missing and doubled rows by their origins, [also once a topic is trimmed](verify-could-not-tell-lost-rows-from-markers.md). A named pin keeps the source's copy
 for as long as an operator wants to compare it.
 
-**What was not built.** The collector could look for the origins of a range before it frees it. That would keep the source's copy, but would not make one answer right. By then the rows may have moved again,
-been compacted, corrected or deleted, so it would have to read the origins of much of the table in each round. It was not tried.
+The collector [keeps the source's copy](the-collector-freed-rows-that-a-mover-had-not-copied.md) of every row that is missing.

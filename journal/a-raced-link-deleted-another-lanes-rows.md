@@ -1,6 +1,6 @@
 # A raced link had SQLite delete another lane's rows
 
-Bug C21, which is fixed only for lanes that are created or replaced under a list of locations. Found by reading, and then shown by a script.
+Bug C21. This fixed it for lanes that are created or replaced under a list of locations, and [a later fix](a-raced-link-deleted-a-plain-lanes-rows.md) for the others. Found by reading, and then shown by a script.
 
 **How it showed.** A tenant kept an empty `1.db` in its own lane, and swapped the lane's directory with a link to another's while the lane was
 being opened. SQLite deletes the log that it finds beside an empty database. After 750 tries, the other lane had lost a saved row.
@@ -12,8 +12,7 @@ used the same names. No check helps: one before the open loses the race, and one
 into another's lane meets none of its files. `SQLITE_OPEN_NOFOLLOW` keeps a link from changing the name itself. Named generations begin at
 1000000000, after a seal that covers all plain ones, so processes with and without a list compete for one name and lose no write.
 
-**What is left.** A lane that still has plain names is as exposed as before. To close that, a process with a list would have to copy such a
-lane before its first read. We did not build that: `backup check` must write nothing before it has passed, and goes by the files' times. A raced
+**What is left.** A raced
 `mkdir`, for which Java 17 has no `mkdirat`, can still stop a lane until the empty directory is removed.
 
 **Test.** `LaneDatabaseTest.whatATenantsLaneDoesInAnothersDirectoryIsHarmless`, `noWriteIsLostWhileAPlainLaneBecomesNamed` and

@@ -8,10 +8,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.fedcat.local.LocalCluster;
+import io.fedcat.model.change.Destination;
 import io.fedcat.model.change.DetachSource;
+import io.fedcat.model.change.HandOff;
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.claim.ClaimKind;
+import io.fedcat.model.claim.LaneSet;
 import io.fedcat.model.codec.Json;
+import io.fedcat.model.request.ReleasePin;
+import io.fedcat.model.table.Manifest;
+import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.FileStore;
+import io.fedcat.stores.LogStore;
+import io.fedcat.stores.RowStore;
 import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.row.Origin;
@@ -19,6 +29,7 @@ import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
 import io.fedcat.workers.collect.Collector;
+import io.fedcat.workers.correct.Correction;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.fixture.Shipments;
 import io.fedcat.workers.fixture.Steps;
@@ -26,10 +37,12 @@ import io.fedcat.workers.move.Mover;
 import io.fedcat.workers.publish.Publisher;
 import io.fedcat.workers.salvage.Salvager;
 import io.fedcat.workers.salvage.TableSalvager;
+import io.fedcat.workers.turn.Turn;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -281,6 +294,183 @@ class BrokenStoresIT {
     }
 
     @Test
+    void theLogIsKeptUntilADiscardAfterARowStoreWasSalvaged() throws IOException {
+        shipments.ingest(LOG, 20);
+        Table beforeTheMove = shipments.table();
+        shipments.move(LOG, ROWS);
+        // The collector has seen the rows arrive, and may not trim them yet.
+        Table moved = shipments.table();
+        shipments
+                .stores()
+                .log(moved, moved.source(LOG))
+                .noteCheckedForCopies(moved.source(LOG).lanes().start());
+        shipments.stores().close();
+        Disk.deleteTree(dir.resolve(ROWS));
+        Salvager salvager = new Salvager(shipments.context("operator"), ROWS);
+        salvager.findBrokenLanes().keySet().forEach(lane -> salvager.salvage(lane, false));
+        awaitHorizon();
+
+        assertThat(shipments.collect()).doesNotContain(LOG);
+        assertThat(shipments.scan(beforeTheMove.with(shipments.table().source(ROWS))))
+                .hasSize(20);
+
+        Table table = shipments.table();
+        Source rows = table.source(ROWS);
+        RowStore store = shipments.stores().rows(table, rows);
+        assertThat(store.kept()).isNotEmpty().allMatch(what -> what.contains("logs from being trimmed"));
+        store.discardKept(table.changedAt(), rows.lanes(), rows.mapping());
+        assertThat(shipments.collect()).contains(LOG);
+    }
+
+    @Test
+    void theLastCopyOfTheRowsOfALostFileOutlastsADrop() throws IOException {
+        shipments.ingest(ROWS, 20);
+        Table beforeTheMove = shipments.table();
+        shipments.move(ROWS, FILES);
+        Files.delete(filesIn(FILES, ".parquet").get(0));
+        new TableSalvager(shipments.context("operator"), null).salvage(false);
+        shipments.drop();
+        awaitHorizonAt(shipments.client().clock().join().version());
+
+        shipments.collect();
+
+        assertThat(shipments.scan(beforeTheMove)).hasSize(20);
+    }
+
+    @Test
+    void aSalvageDoesNotCallALogSoundThatHasLostASegmentInItsMiddle() throws IOException {
+        Table table = shipments.table();
+        LogStore log = shipments.stores().log(table, table.source(LOG));
+        for (int id = 0; id < 3; id++) {
+            log.append(0, List.of(Json.write(Map.of("id", id, "status", "x".repeat(9 << 20)))));
+        }
+        publish();
+        Files.delete(dir.resolve(LOG).resolve("lane-0/0000000000000000001.segment"));
+
+        assertThatThrownBy(() -> new TableSalvager(shipments.context("operator"), null).findLosses())
+                .isInstanceOf(MissingDataException.class)
+                .hasMessageContaining("in its middle");
+    }
+
+    @Test
+    void aTableThatHasPublishedNothingKeepsItsRecordsWhenItsHoldIsLost() throws IOException {
+        try (Shipments slow = new Shipments(cluster, dir)) {
+            publish(slow);
+            shipments.ingest(LOG, 20);
+            Disk.deleteTree(dir.resolve(LOG).resolve("holds"));
+            shipments.move(LOG, FILES);
+            awaitHorizon();
+
+            shipments.collect();
+
+            publish(slow);
+            assertThat(slow.scan(slow.table())).hasSize(20);
+        }
+    }
+
+    @Test
+    void aPinnedCutOfADetachedLogKeepsItsRecordsWhenItsHoldIsLost() throws IOException {
+        shipments.ingest(LOG, 20);
+        try (Shipments slow = new Shipments(cluster, dir)) {
+            publish(slow);
+            shipments.move(LOG, FILES);
+            awaitHorizon();
+            Table pinned = slow.pin("reader");
+            try {
+                slow.move(LOG, FILES);
+                slow.commit(new DetachSource(slow.name(), slow.table().schema().id(), LOG));
+                Disk.deleteTree(dir.resolve(LOG).resolve("holds"));
+
+                shipments.collect();
+
+                assertThat(slow.scan(pinned)).hasSize(20);
+            } finally {
+                slow.client().submit(new ReleasePin("reader")).join().orThrow();
+            }
+        }
+    }
+
+    @Test
+    void recordsThatAMoverDidNotCopyAreKeptUntilADiscard() {
+        shipments.produce(20);
+        publish();
+        Table beforeTheMove = shipments.table();
+        handOffWithoutTheSecondRow(LOG);
+        awaitHorizon();
+
+        Steps steps = new Steps();
+        new Collector(shipments.context("collector", steps), Duration.ZERO).drain();
+        shipments.collect();
+
+        assertThat(shipments.scan(beforeTheMove)).hasSize(20);
+        assertThat(steps.of(Step.WITHHELD)).singleElement().asString().contains("did not copy", "backup discard");
+        Table table = shipments.table();
+        shipments
+                .stores()
+                .log(table, table.source(LOG))
+                .discardKept(shipments.client().clock().join().version());
+        assertThat(shipments.collect()).contains(LOG);
+    }
+
+    @Test
+    void aRowStoreKeepsACopyOfTheRowsThatAMoverDidNotCopy() {
+        shipments.ingest(ROWS, 20);
+        handOffWithoutTheSecondRow(ROWS);
+        awaitHorizon();
+
+        shipments.collect();
+
+        Table table = shipments.table();
+        assertThat(shipments.stores().rows(table, table.source(ROWS)).kept())
+                .singleElement()
+                .asString()
+                .contains("lane 0 keeps 1 versions", "kept_uncopied_1_2");
+    }
+
+    @Test
+    void rowsThatWereDeletedOrHaveMovedOnAreNotTakenForUncopied() {
+        shipments.ingest(LOG, 20);
+        shipments.move(LOG, ROWS);
+        shipments.correct(Correction.deletion(Map.of("id", 3L)));
+        shipments.move(ROWS, FILES);
+        shipments.handOff(20);
+        shipments.fold();
+        shipments.ingest(LOG, 20);
+        shipments.move(LOG, ROWS);
+        shipments.correct(Correction.deletion(Map.of("id", 45L)));
+        awaitHorizon();
+
+        assertThat(shipments.collect()).contains(LOG);
+        shipments.collect();
+
+        Table table = shipments.table();
+        assertThat(table.sources())
+                .allMatch(source -> shipments.stores().open(table, source).kept().isEmpty());
+    }
+
+    /** As a faulty mover does, for all that the first lane shows. */
+    private void handOffWithoutTheSecondRow(String from) {
+        try (Turn turn = Turn.await(shipments.context("faulty"), from, ClaimKind.MOVE, LaneSet.of(0))) {
+            Table table = turn.table();
+            LaneRange range = LaneRange.shownBy(table.source(from), 0);
+            List<Row> rows = new ArrayList<>(shipments
+                    .stores()
+                    .lanes(table, table.source(from))
+                    .read(range, Projection.all(table, table.source(from)))
+                    .toList());
+            rows.remove(1);
+            Manifest copy = shipments
+                    .stores()
+                    .files(table, table.source(FILES))
+                    .write(turn.token(), Projection.all(table, table.source(FILES)), RowReader.of(rows))
+                    .orElseThrow();
+            Destination into = new Destination.ToFiles(FILES, copy.path(), copy.rows());
+            shipments.commit(
+                    new HandOff(table.name(), from, turn.token(), table.schema().id(), List.of(range), into));
+        }
+    }
+
+    @Test
     void aSalvageDoesNotCallALogSoundThatHasLostItsEnd() throws IOException {
         shipments.ingest(LOG, 20);
         Files.delete(filesIn(LOG, ".segment").get(0));
@@ -330,7 +520,10 @@ class BrokenStoresIT {
     }
 
     private void awaitHorizon() {
-        long version = shipments.table().changedAt();
+        awaitHorizonAt(shipments.table().changedAt());
+    }
+
+    private void awaitHorizonAt(long version) {
         await().atMost(Shipments.PATIENCE)
                 .until(() -> shipments.client().clock().join().horizon() >= version);
     }

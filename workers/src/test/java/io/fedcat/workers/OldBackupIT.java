@@ -21,6 +21,7 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.workers.correct.Correction;
 import io.fedcat.workers.fixture.Shipments;
+import io.fedcat.workers.fold.Folder;
 import io.fedcat.workers.ingest.Ingester;
 import io.fedcat.workers.publish.Publisher;
 import io.fedcat.workers.salvage.Salvager;
@@ -41,6 +42,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** A backup is restored after the collector has freed what it names. Each test has a table of its own, and all share one restore. */
 @SuppressWarnings("NullAway.Init") // JUnit fills the directory, and the first method the rest.
 class OldBackupIT {
+    private static final String ARCHIVE = "archive";
+
     @TempDir
     private static Path dir;
 
@@ -53,6 +56,9 @@ class OldBackupIT {
     private static Shipments quarantined;
     private static Shipments belowTheFloor;
     private static Shipments renamed;
+    private static Shipments renamedWithoutKey;
+    private static Shipments withTwoFileStores;
+    private static Shipments restoredTwice;
 
     @BeforeAll
     static void restoreAnOldBackup() throws IOException {
@@ -63,6 +69,9 @@ class OldBackupIT {
                 Shipments idle = new Shipments(cluster, dir.resolve("idle"));
                 Shipments letGo = new Shipments(cluster, dir.resolve("let-go"));
                 Shipments toRename = new Shipments(cluster, dir.resolve("renamed"));
+                Shipments keyless = new Shipments(cluster, dir.resolve("keyless"), false);
+                Shipments twoStores = new Shipments(cluster, dir.resolve("two-stores"));
+                Shipments twice = new Shipments(cluster, dir.resolve("twice"));
                 Shipments slow = new Shipments(cluster, dir.resolve("shared"));
                 Shipments fast = new Shipments(cluster, dir.resolve("shared"))) {
             idle.ingest(LOG, 10);
@@ -81,13 +90,26 @@ class OldBackupIT {
             publish(letGo);
             toRename.handOff(20);
             toRename.fold();
+            keyless.handOff(20);
+            keyless.fold();
+            SourceSpec archive = SourceSpec.files(
+                    ARCHIVE, dir.resolve("two-stores").resolve(ARCHIVE).toString());
+            twoStores.commit(
+                    new AttachSource(twoStores.name(), twoStores.table().schema().id(), archive));
+            twoStores.produce(20);
+            publish(twoStores);
+            twice.handOff(20);
+            twice.fold();
             Files.write(backup, toFiles.client().cluster().backup().join());
 
             letGo.move(LOG, FILES);
             // These keep the segment of the records that have moved, since they go to the same lane.
             letGo.produce(20);
             collect(letGo);
-            handOffUnderAnotherName(toRename);
+            handOffUnderAnotherName(toRename, () -> {});
+            handOffUnderAnotherName(keyless, () -> keyless.alter(new SchemaEdit.Drop("weight")));
+            archiveACorrectedRow(twoStores);
+            handOffWithANewColumn(twice);
 
             toFiles.alter(new SchemaEdit.Add("port", ColumnType.parse("string"), false));
             Map<String, Object> withLostColumn =
@@ -116,6 +138,9 @@ class OldBackupIT {
             quarantined = new Shipments(restored, fast);
             belowTheFloor = new Shipments(restored, letGo);
             renamed = new Shipments(restored, toRename);
+            renamedWithoutKey = new Shipments(restored, keyless);
+            withTwoFileStores = new Shipments(restored, twoStores);
+            restoredTwice = new Shipments(restored, twice);
         }
     }
 
@@ -123,6 +148,7 @@ class OldBackupIT {
     static void stop() {
         Stream.of(movedToFiles, movedToRows, neverMoved, lifted, quarantined, belowTheFloor, renamed)
                 .forEach(Shipments::close);
+        Stream.of(renamedWithoutKey, withTwoFileStores, restoredTwice).forEach(Shipments::close);
         restored.close();
     }
 
@@ -171,6 +197,44 @@ class OldBackupIT {
     }
 
     @Test
+    void recordsWithoutAKeyThatMovedUnderAnotherNameAndLostAColumnShowOnce() {
+        accept(renamedWithoutKey);
+
+        salvage(renamedWithoutKey);
+
+        publish(renamedWithoutKey);
+        assertThat(renamedWithoutKey.scan(renamedWithoutKey.table())).hasSize(60);
+    }
+
+    @Test
+    void aCorrectedRowInTheSecondFileStoreWinsOverTheLogsRecord() {
+        accept(withTwoFileStores);
+
+        salvage(withTwoFileStores);
+
+        publish(withTwoFileStores);
+        withTwoFileStores.assertExact();
+    }
+
+    @Test
+    void aColumnThatWasAddedBetweenTwoRestoresDoesNotShowALostColumnsValues() throws IOException {
+        accept(restoredTwice);
+        restoredTwice.alter(new SchemaEdit.Add("berth", ColumnType.parse("string"), false));
+        Path backup = Files.write(
+                dir.resolve("second-backup"),
+                restoredTwice.client().cluster().backup().join());
+        try (LocalCluster again = oneNode("again").restoring(backup).start();
+                Shipments shipments = new Shipments(again, restoredTwice)) {
+            accept(shipments);
+
+            salvage(shipments);
+
+            publish(shipments);
+            shipments.assertExact();
+        }
+    }
+
+    @Test
     void aTableThatIsLiftedFirstTrimsNothingThatAnotherInQuarantineShows() {
         assertThat(Quarantine.of(lifted.client())
                         .orElseThrow()
@@ -193,7 +257,7 @@ class OldBackupIT {
         assertThat(neverMoved.scan(neverMovedAsBackedUp)).hasSize(10);
     }
 
-    private static void handOffUnderAnotherName(Shipments shipments) {
+    private static void handOffUnderAnotherName(Shipments shipments, Runnable beforeTheLastMove) {
         Source log = shipments.table().source(LOG);
         shipments.commit(
                 new DetachSource(shipments.name(), shipments.table().schema().id(), LOG));
@@ -206,8 +270,30 @@ class OldBackupIT {
         shipments.fold();
         collect(shipments);
         shipments.ingest("stream", 20);
+        beforeTheLastMove.run();
         shipments.move("stream", FILES);
         shipments.fold();
+    }
+
+    private static void archiveACorrectedRow(Shipments shipments) {
+        shipments.move(LOG, ROWS);
+        shipments.correct(Shipments.setStatus(3, "corrected"));
+        shipments.move(ROWS, ARCHIVE);
+        new Folder(shipments.context("folder"), ARCHIVE, Duration.ZERO, Folder.DEFAULT_TARGET_BYTES).drain();
+        // These keep the segment of the records that have moved.
+        shipments.produce(20);
+        collect(shipments);
+    }
+
+    /** The restores lose the column, so the row is expected without it. */
+    private static void handOffWithANewColumn(Shipments shipments) {
+        shipments.alter(new SchemaEdit.Add("port", ColumnType.parse("string"), false));
+        Map<String, Object> row = new HashMap<>(shipments.expectNew(1).get(0));
+        row.put("port", "Oslo");
+        new Ingester(shipments.context("ingest"), LOG).write(List.of(row));
+        shipments.move(LOG, FILES);
+        shipments.fold();
+        collect(shipments);
     }
 
     private static void publish(Shipments shipments) {

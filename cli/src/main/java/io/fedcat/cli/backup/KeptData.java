@@ -73,6 +73,9 @@ final class KeptData {
             return;
         }
         table.ifPresent(this::requireReadable);
+        if (keeping.stream().anyMatch(place -> place.store().isSalvaged())) {
+            table.ifPresent(this::giveUpMovedRecords);
+        }
         for (Place place : keeping) {
             if (place.store() instanceof RowStore rows) {
                 rows.discardKept(retention.version(), place.lanes(), place.mapping());
@@ -86,6 +89,13 @@ final class KeptData {
             }
             place.departed().ifPresent(place.store()::vacate);
         }
+    }
+
+    /** The collector would otherwise miss the rows that a salvage gave up, and keep their records again. */
+    private void giveUpMovedRecords(Table present) {
+        present.sources().stream()
+                .filter(source -> source.kind() == SourceKind.LOG && !source.isUnwritten())
+                .forEach(log -> stores.log(present, log).noteCheckedForCopies(log.lanes().start()));
     }
 
     private List<String> keptIn(Place place) {

@@ -166,12 +166,6 @@ public interface FileStore extends Store {
     void discardKept(long version);
 
     /**
-     * Whether a salvage has rebuilt the store since the last discard. The table's logs and row stores may then have the only copy of
-     * rows that had moved here.
-     */
-    boolean isSalvaged();
-
-    /**
      * Notes durably that a cut showed this many rows here, before a collector frees their other copies. A note under a higher token
      * outranks it, and so does one of more rows under the same. Only a salvage may lower the count.
      *

@@ -50,6 +50,20 @@ public interface LogStore extends LaneStore {
      */
     void keepHoldsFromBefore(long restoredAt);
 
+    /** For each lane, the position below which a collector has already looked for the copies of the table's moved records. */
+    LaneVector checkedForCopies(int lanes);
+
+    /** Spares later collectors that search. They could not repeat it, since a row that was deleted is soon gone without a trace. */
+    void noteCheckedForCopies(LaneVector below);
+
+    /**
+     * Makes the log {@linkplain #kept keep} records that were handed off but not copied, and all that follow them.
+     *
+     * @param version of the catalog that asks
+     * @param from for each lane, the first such record, or the largest number
+     */
+    void keepUncopied(long version, LaneVector from);
+
     /**
      * Lets the collectors trim what is {@linkplain #kept kept}, once it has moved.
      *

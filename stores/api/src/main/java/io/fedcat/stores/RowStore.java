@@ -58,6 +58,23 @@ public interface RowStore extends LaneStore {
      */
     void takeOver(long token, LaneBounds shown);
 
+    /** The first position of a lane that the collector has left, or the largest number if the lane does not exist. */
+    long firstPosition(int lane);
+
+    /**
+     * The rows that the store has of a short range, without values and in any order. It checks nothing, and leaves out what is gone.
+     *
+     * @param deletedToo whether to give the rows that only earlier revisions show too, until they are collected
+     */
+    List<Row> origins(LaneRange range, boolean deletedToo);
+
+    /**
+     * {@linkplain #kept Keeps} a copy of a range in which there are rows that were handed off but not copied.
+     *
+     * @param version of the catalog that asks
+     */
+    void keepUncopied(long version, LaneRange range);
+
     /**
      * Deletes what is {@linkplain #kept kept}, and lets the collector into the lanes that are as a restore found them.
      *

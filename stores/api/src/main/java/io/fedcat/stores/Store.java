@@ -39,6 +39,14 @@ public interface Store extends AutoCloseable {
         return List.of();
     }
 
+    /**
+     * Whether a salvage has given rows of this store up since the last discard. The stores that those rows had moved from may then have
+     * their only copy.
+     */
+    default boolean isSalvaged() {
+        return false;
+    }
+
     /** What catalogs have left here, as the one that was restored at this version must know before it takes over. It only reads. */
     default Traces traces(long restoredAt) {
         return Traces.NONE;

@@ -41,6 +41,8 @@ public final class Collector extends Worker {
     public static final Duration DEFAULT_EVERY = Duration.ofSeconds(30);
 
     private final TableClient catalog;
+    private final Salvages salvages;
+    private final CopyCheck copies;
     private final Set<Retention.Departed> vacated = new HashSet<>();
 
     /** By source, so that each reason is reported once and not in every round. */
@@ -53,6 +55,8 @@ public final class Collector extends Worker {
     public Collector(WorkerContext context, Duration every) {
         super(context, every);
         this.catalog = new TableClient(context);
+        this.salvages = new Salvages(context);
+        this.copies = new CopyCheck(context);
     }
 
     @Override
@@ -66,13 +70,16 @@ public final class Collector extends Worker {
             // restore.
             return true;
         }
-        if (found.isPresent() && !collect(found.get(), retention)) {
+        if (found.isPresent() && !surveyAndCollectFiles(found.get(), retention)) {
             return false;
         }
+        Salvages.Found salvaged = salvages.find(found, retention);
+        found.ifPresent(table -> collectLanesAndCache(table, retention, salvaged));
         vacated.retainAll(Set.copyOf(retention.departed()));
         for (Retention.Departed source : retention.departed()) {
             if (!vacated.contains(source)
                     && !isLogStillRead(source, retention)
+                    && !salvaged.keeps(source)
                     && free(source.source(), retention, () -> vacate(source, retention))) {
                 vacated.add(source);
             }
@@ -107,25 +114,28 @@ public final class Collector extends Worker {
     }
 
     /** Returns false if the table's rows are not known to be safe, so that nothing more may be freed. */
-    private boolean collect(Table table, Retention retention) {
+    private boolean surveyAndCollectFiles(Table table, Retention retention) {
         Optional<Survey> survey = Survey.of(context, table, retention.lastToken());
         if (survey.isEmpty()) {
             return false;
         }
         // The files come first, since a full disk may have no room for a confirmation until some are gone.
         collectEach(table, retention, source -> source.kind() == SourceKind.FILES);
-        if (!survey.get().confirm()) {
-            return false;
-        }
-        // A salvage makes the survey pass by leaving rows out, so it does not show that those are safe.
-        boolean salvaged = table.sources().stream()
-                .filter(source -> source.kind() == SourceKind.FILES && !source.showsAttachedTable())
-                .anyMatch(source -> context.stores().files(table, source).isSalvaged());
-        if (!salvaged) {
-            collectEach(table, retention, source -> source.kind() != SourceKind.FILES);
+        return survey.get().confirm();
+    }
+
+    private void collectLanesAndCache(Table table, Retention retention, Salvages.Found salvaged) {
+        // The logs come first, since the search for their records needs the deleted rows that a row store is about to free.
+        for (SourceKind kind : List.of(SourceKind.LOG, SourceKind.ROWS)) {
+            if (salvaged.keeps(table.id(), kind)) {
+                table.sources().stream()
+                        .filter(source -> source.kind() == kind)
+                        .forEach(source -> copies.skip(table, source, retention));
+            } else {
+                collectEach(table, retention, source -> source.kind() == kind);
+            }
         }
         TableCache.homeOf(table).ifPresent(home -> collectCache(table, home));
-        return !salvaged;
     }
 
     private void collectEach(Table table, Retention retention, Predicate<Source> wanted) {
@@ -137,6 +147,9 @@ public final class Collector extends Worker {
     private long collect(Table table, Source source, Retention retention) {
         if (source.kind() != SourceKind.LOG) {
             Store store = context.stores().open(table, source);
+            if (source.kind() == SourceKind.ROWS) {
+                copies.keepUncopied(table, source, retention);
+            }
             long bytes = store.collect(retention);
             reportKept(source.name(), store);
             return bytes;
@@ -151,6 +164,7 @@ public final class Collector extends Worker {
         }
         LaneBounds published = now.get().source(source.name()).lanes();
         log.check(published);
+        copies.keepUncopied(table, source, retention);
         LaneVector start = Tenancy.of(table, source).lowest(retention, Retention.Store::start);
         if (!IngestNotes.read(context).settleBeforeTrim(table, source, start, IngestNotes.LIFE_OF_A_BATCH)) {
             return 0;

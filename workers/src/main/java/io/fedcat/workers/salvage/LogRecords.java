@@ -19,8 +19,8 @@ import java.util.function.Function;
 
 /**
  * Recognises a record of one of a restored table's logs in a row that moved under a name which the table does not know. An origin has
- * only that name, and the catalog that knew its location is lost. So the record must have the row's lane, position and key, or all of its
- * values in a table without a key. A row is thus only ever left out in favour of one that the table is going to show.
+ * only that name, and the catalog that knew its location is lost. So the record must have the row's lane, position and key, or each value
+ * that the row has in a table without a key. A row is thus only ever left out in favour of one that the table is going to show.
  */
 final class LogRecords {
     /** Files have a lane's rows mostly in order, so one read serves many questions. */
@@ -64,13 +64,23 @@ final class LogRecords {
         if (record == null) {
             return false;
         }
+        boolean sharesValue = false;
+        boolean lacksValue = false;
         for (int i = 0; i < columns.size(); i++) {
             int index = read.columns().indexOf(columns.columns().get(i));
-            if (index >= 0 && !Objects.deepEquals(record.get(i), row.get(index))) {
+            if (index < 0) {
+                continue;
+            }
+            if (row.get(index) == null) {
+                // The column may have been dropped after the backup, and before the row moved.
+                lacksValue |= record.get(i) != null;
+            } else if (Objects.deepEquals(record.get(i), row.get(index))) {
+                sharesValue = true;
+            } else {
                 return false;
             }
         }
-        return true;
+        return sharesValue || !lacksValue;
     }
 
     private Optional<Row> recordAt(String log, Origin origin, Projection columns) {

@@ -10,7 +10,9 @@ import io.fedcat.stores.FileRemains;
 import io.fedcat.stores.FileStore;
 import io.fedcat.stores.LogStore;
 import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.row.Projection;
 import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.origin.FittingRows;
 import io.fedcat.workers.turn.Untouched;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -50,6 +52,27 @@ public record Losses(
             }
         }
         return new Losses(table, files, floors, firsts);
+    }
+
+    /** Reads what the logs should still have, since a log's own check looks only at the two ends of each lane. */
+    void requireWholeLogs(WorkerContext context) {
+        firsts.forEach((name, first) -> {
+            Source source = table.source(name);
+            LogStore log = context.stores().log(table, source);
+            Projection none = Projection.of(table, source, List.of());
+            for (int lane = 0; lane < source.lanes().count(); lane++) {
+                try {
+                    FittingRows.readAll(
+                            LaneRange.shownBy(source, lane).onFrom(first.get(lane)), range -> log.read(range, none));
+                } catch (MissingDataException e) {
+                    throw new MissingDataException(
+                            ("lane %d of '%s' lacks records in its middle, which a salvage cannot leave out. Put them back from a copy,"
+                                            + " or move the records before them and hand the missing positions off to nowhere")
+                                    .formatted(lane, name),
+                            e);
+                }
+            }
+        });
     }
 
     public boolean isEmpty() {

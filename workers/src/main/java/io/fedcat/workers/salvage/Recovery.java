@@ -6,6 +6,7 @@ import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.report.RestoreList;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
@@ -20,9 +21,9 @@ import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
 import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.origin.Origins;
 import io.fedcat.workers.turn.Untouched;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -42,14 +43,15 @@ final class Recovery {
     private final Stores stores;
     private final Table table;
     private final Losses losses;
+    private final List<RestoreList.Restore> restores;
     private final long backupVersion;
 
     /** Of the rows that the table will show anyway, and of those that have been brought back. */
     private final Origins present = new Origins();
 
     private final Set<String> remarks = new TreeSet<>();
-    private final Set<String> readSources = new HashSet<>();
     private final LogRecords logRecords;
+    private int fileStoresAsked;
     private long recovered;
 
     /**
@@ -60,9 +62,8 @@ final class Recovery {
         this.stores = context.stores();
         this.table = losses.table();
         this.losses = losses;
+        this.restores = await(context.client().cluster().restores(null)).restores();
         this.logRecords = new LogRecords(stores, losses, this::oldColumns);
-        List<RestoreList.Restore> restores =
-                await(context.client().cluster().restores(null)).restores();
         this.backupVersion = restores.get(restores.size() - 1).backupVersion();
         losses.files().forEach((name, remains) -> {
             Source source = table.source(name);
@@ -81,7 +82,7 @@ final class Recovery {
         RowReader read(Source source, int lane, Projection columns);
     }
 
-    /** The rows to add to one of the file stores, with a value for each column. The first to ask also gets those of the lanes. */
+    /** The rows to add to one of the file stores, with a value for each column. The last to ask also gets those of the lanes. */
     RowReader rowsFor(Source files) {
         FileStore store = stores.files(table, files);
         // Another restore may have been of an older backup, and then has rows that were deleted before this one. The
@@ -90,8 +91,11 @@ final class Recovery {
         LongPredicate isOfTheBackupsCatalog =
                 store.tokensOfCatalogAt(backupVersion).or(store.tokensOfCatalogAt(Untouched.lastWrite(table)));
         List<Supplier<RowReader>> parts = new ArrayList<>();
-        Projection columns = oldColumns(files);
-        store.fullestSnapshot(isOfTheBackupsCatalog, columns).ifPresent(spare -> {
+        store.fullestSnapshot(isOfTheBackupsCatalog, oldColumns(files)).ifPresent(fullest -> {
+            long token = Snapshot.tokenIn(fullest.metadata());
+            Projection columns = columnsKnownTo(token, files);
+            SpareSnapshot spare =
+                    store.fullestSnapshot(other -> other == token, columns).orElse(fullest);
             requireFit(spare);
             Set<String> shown = Objects.requireNonNull(losses.files().get(files.name())).files().stream()
                     .map(DataFile::path)
@@ -100,28 +104,35 @@ final class Recovery {
                     .filter(file -> !shown.contains(file.path()))
                     .forEach(file -> parts.add(() -> lacking(store.read(file, columns), columns)));
         });
+        // A row's copy in any file store is its latest, and may have been corrected.
+        if (++fileStoresAsked == losses.files().size()) {
+            parts.addAll(partsOfLanes(isOfTheBackupsCatalog));
+        }
+        return RowReader.concat(parts, Supplier::get);
+    }
+
+    private List<Supplier<RowReader>> partsOfLanes(LongPredicate isOfTheBackupsCatalog) {
+        List<Supplier<RowReader>> parts = new ArrayList<>();
         for (Source source : rowStores()) {
-            if (readSources.add(source.name())) {
-                RowStore rows = stores.rows(table, source);
-                Projection old = oldColumns(source);
-                IntStream.range(0, source.lanes().count())
-                        .mapToObj(lane -> rows.writtenAfterBackup(LaneRange.shownBy(source, lane)))
-                        .flatMap(Optional::stream)
-                        .filter(range -> isOfTheBackupsCatalog.test(range.revision()))
-                        .forEach(range -> parts.add(() -> lacking(rows.read(range, old), old)));
-            }
+            RowStore rows = stores.rows(table, source);
+            IntStream.range(0, source.lanes().count())
+                    .mapToObj(lane -> rows.writtenAfterBackup(LaneRange.shownBy(source, lane)))
+                    .flatMap(Optional::stream)
+                    .filter(range -> isOfTheBackupsCatalog.test(range.revision()))
+                    .forEach(range -> {
+                        Projection old = columnsKnownTo(range.revision(), source);
+                        parts.add(() -> lacking(rows.read(range, old), old));
+                    });
         }
         // These come last, since the other copies may have been corrected.
         for (String log : losses.floors().keySet()) {
-            if (readSources.add(log)) {
-                Source source = table.source(log);
-                Projection old = oldColumns(source);
-                losses.endangered(log)
-                        .forEach(range -> parts.add(
-                                () -> lacking(stores.log(table, source).read(range, old), old)));
-            }
+            Source source = table.source(log);
+            Projection old = oldColumns(source);
+            losses.endangered(log)
+                    .forEach(range ->
+                            parts.add(() -> lacking(stores.log(table, source).read(range, old), old)));
         }
-        return RowReader.concat(parts, Supplier::get);
+        return parts;
     }
 
     long recovered() {
@@ -145,14 +156,25 @@ final class Recovery {
                                 .formatted(column)));
     }
 
-    /** A column that was added since the restore may have the id, and so the field, of one that the restore lost. */
     private Projection oldColumns(Source source) {
+        return columnsKnownTo(table.restoredAt() - 1, source);
+    }
+
+    /**
+     * The columns that the table shares with the catalog that issued a token. One that was added after that catalog's end may have the
+     * id, and so the field, of a column that was lost with it, however many restores have followed.
+     */
+    private Projection columnsKnownTo(long token, Source source) {
+        long end = restores.stream()
+                .mapToLong(RestoreList.Restore::version)
+                .filter(version -> version > token)
+                .reduce(table.restoredAt(), Math::min);
         List<Column> columns = table.schema().columns();
         return Projection.of(
                 table,
                 source,
                 IntStream.range(0, columns.size())
-                        .filter(i -> source.mapping().get(i).since() < table.restoredAt()
+                        .filter(i -> source.mapping().get(i).since() < end
                                 || source.mapping().get(i).exposed())
                         .mapToObj(columns::get)
                         .toList());

@@ -12,13 +12,13 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.RowStore;
-import io.fedcat.stores.error.MisfitException;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.RowReader;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.ingest.IngestNotes;
+import io.fedcat.workers.origin.FittingRows;
 import io.fedcat.workers.turn.ConfirmedRows;
 import io.fedcat.workers.turn.RowWriter;
 import io.fedcat.workers.turn.TableClient;
@@ -78,7 +78,7 @@ public final class Salvager {
 
     /**
      * Says, for people, which records the table's logs still hold although they have moved. They may be the only copy of the rows
-     * that the row store lost, and the collector trims them once it is sound again.
+     * that the row store lost, so the collector leaves them until a discard.
      */
     public List<String> movedRecords() {
         Table table = catalog.table();
@@ -89,7 +89,7 @@ public final class Salvager {
                 if (moved > 0) {
                     found.add(
                             ("'%s' still holds up to %d records that have moved, which may include lost rows. After the salvage"
-                                            + " the collector trims them, so copy any that you need first")
+                                            + " they are kept until a discard, so copy any that you need before that")
                                     .formatted(log.name(), moved));
                 }
             } catch (StoreException e) {
@@ -176,17 +176,8 @@ public final class Salvager {
     private void scan(Table table, int lane) {
         Source rows = table.source(source);
         RowStore store = context.stores().rows(table, rows);
-        LaneRange rest = LaneRange.shownBy(rows, lane);
-        store.requireRevision(lane, rest.revision());
-        while (rest.length() > 0) {
-            try (RowReader reader = store.read(rest, Projection.all(table, rows))) {
-                while (reader.next() != null) {
-                    // Reading a row checks it.
-                }
-                return;
-            } catch (MisfitException soundButOfAnotherType) {
-                rest = rest.onFrom(soundButOfAnotherType.position() + 1);
-            }
-        }
+        LaneRange shown = LaneRange.shownBy(rows, lane);
+        store.requireRevision(lane, shown.revision());
+        FittingRows.readAll(shown, range -> store.read(range, Projection.all(table, rows)));
     }
 }

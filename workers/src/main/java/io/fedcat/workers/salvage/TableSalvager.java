@@ -66,7 +66,9 @@ public final class TableSalvager {
         Table table = catalog.table();
         // To a catalog that has gone back, a sound log looks trimmed.
         ConfirmedRows.requireShown(context, table);
-        return Losses.find(context, table, scopeIn(table));
+        Losses losses = Losses.find(context, table, scopeIn(table));
+        losses.requireWholeLogs(context);
+        return losses;
     }
 
     /** Says, for people, where the rows of snapshots that are lost may still be found. */

@@ -41,7 +41,14 @@ public final class Holds {
     /** Says that a restore has looked at the log, so that a keep mark that was discarded is not posted again. */
     private static final String TAKEOVER = "takeover-";
 
+    /** Begins the name of a keep mark that a collector posts, for records that have moved and that the table does not have. */
+    private static final String UNCOPIED_MARK = KEEP_MARK + "uncopied-";
+
+    /** Says how far a table's collector has looked for the copies of the records that have moved. It holds nothing. */
+    private static final String COPIED = "copied-";
+
     private final Board board;
+    private final Roster roster;
     private final CatalogId catalogId;
 
     /**
@@ -101,8 +108,12 @@ public final class Holds {
         boolean hasLost(int lane, long position, long mark);
     }
 
-    /** @param catalogId of the catalog whose tables take and move holds through this object. Every catalog's holds are heeded. */
-    public Holds(Board board, CatalogId catalogId) {
+    /**
+     * @param roster a second board, which is not lost together with the first. See {@link Roster}.
+     * @param catalogId of the catalog whose tables take and move holds through this object. Every catalog's holds are heeded.
+     */
+    public Holds(Board board, Board roster, CatalogId catalogId) {
+        this.roster = new Roster(roster);
         this.catalogId = catalogId;
         this.board = board;
     }
@@ -114,6 +125,7 @@ public final class Holds {
      * @return for each lane, the position below which a collector may have trimmed, or may be about to
      */
     public LaneVector take(TableName table, long schemaId, int lanes) {
+        roster.enter(new Roster.Entry(catalogId, table, schemaId), schemaId);
         if (read(note -> note.isOf(catalogId, table) && note.version() >= schemaId)
                 .isEmpty()) {
             post(new Note(catalogId, table, schemaId, LaneVector.EMPTY, LaneVector.EMPTY, LaneVector.EMPTY));
@@ -133,6 +145,7 @@ public final class Holds {
      * @param published the table's bounds, which the log has just been checked against
      */
     public void move(TableName table, long version, LaneVector start, LaneBounds published) {
+        roster.enter(new Roster.Entry(catalogId, table, version), 0);
         replace(
                 read(note -> note.isCoveredBy(catalogId, table, version)),
                 new Note(catalogId, table, version, start, published.end(), published.revision()));
@@ -178,6 +191,21 @@ public final class Holds {
                         ("no lane is trimmed, because %d of the other tables that read the log have lost their holds on it."
                                         + " Run 'fedcat publisher --once' for each table that reads it, or 'fedcat backup check' after a restore")
                                 .formatted(missing));
+    }
+
+    /**
+     * Says, for people, why nothing may be trimmed, if a table on the roster has no hold. This covers the tables that a retention does
+     * not list: those of other catalogs, those that have published nothing, and those that only a pinned cut still has.
+     */
+    public Optional<String> lostHold() {
+        List<Roster.Entry> expected = roster.entries();
+        Collection<Note> holds = read(note -> !note.isFloor()).values();
+        return expected.stream()
+                .filter(entry -> holds.stream().noneMatch(hold -> hold.isOf(entry.catalogId(), entry.table())))
+                .findFirst()
+                .map(entry -> ("no lane is trimmed, because %s of the catalog %s has lost its hold on the log. Run its publisher or"
+                                + " collector. If that catalog is gone for good, delete the log's roster once all others have theirs")
+                        .formatted(entry.table(), entry.catalogId()));
     }
 
     /** For each lane, the position below which a collector that has moved its hold to {@code start} may now trim. */
@@ -228,7 +256,15 @@ public final class Holds {
 
     /** Ends a table's holds up to {@code version}, once the horizon has passed every use of the log until then. */
     public void release(TableName table, long version) {
-        board.remove(read(note -> note.isCoveredBy(catalogId, table, version)).keySet());
+        try {
+            board.remove(read(
+                            name -> isHoldOrFloor(name) || name.startsWith(COPIED),
+                            note -> note.isCoveredBy(catalogId, table, version))
+                    .keySet());
+        } finally {
+            // Also if the board is lost, or its successor would wait for this hold for ever.
+            roster.remove(catalogId, table, version);
+        }
     }
 
     /**
@@ -263,6 +299,33 @@ public final class Holds {
         }
     }
 
+    /** See {@link io.fedcat.stores.LogStore#checkedForCopies}. A table's id is the version that created it. */
+    public LaneVector checkedForCopies(TableName table, long tableId, int lanes) {
+        // What a hold has let go was either checked, or let go by an earlier release.
+        return highest(
+                read(
+                                name -> isHoldOrFloor(name) || name.startsWith(COPIED),
+                                note -> note.isOf(catalogId, table) && note.version() >= tableId)
+                        .values(),
+                lanes);
+    }
+
+    /** See {@link io.fedcat.stores.LogStore#noteCheckedForCopies}. */
+    public void noteCheckedForCopies(TableName table, long tableId, LaneVector below) {
+        Map<String, Note> old = read(name -> name.startsWith(COPIED), note -> note.isCoveredBy(catalogId, table, tableId));
+        post(COPIED, new Note(catalogId, table, tableId, below, LaneVector.EMPTY, LaneVector.EMPTY));
+        board.remove(old.keySet());
+    }
+
+    /** See {@link io.fedcat.stores.LogStore#keepUncopied}. */
+    public void keepUncopied(TableName table, long version, LaneVector from) {
+        Predicate<Note> keepsAsMuch = mark -> mark.isOf(catalogId, table)
+                && IntStream.range(0, from.size()).allMatch(lane -> mark.at(lane) <= from.get(lane));
+        if (read(name -> name.startsWith(UNCOPIED_MARK), keepsAsMuch).isEmpty()) {
+            post(UNCOPIED_MARK, new Note(catalogId, table, version, from, LaneVector.EMPTY, LaneVector.EMPTY));
+        }
+    }
+
     /** The tables, of any catalog, that have a keep mark. */
     public List<TableName> keepers() {
         return keepMarks(note -> true).values().stream()
@@ -275,10 +338,13 @@ public final class Holds {
 
     /** See {@link io.fedcat.stores.Store#kept}. */
     public List<String> kept(TableName table) {
-        return keepMarks(note -> note.isOf(catalogId, table)).isEmpty()
-                ? List.of()
-                : List.of(
-                        "the log is not trimmed, because a restore found records in it that the restored catalog does not know");
+        return keepMarks(note -> note.isOf(catalogId, table)).keySet().stream()
+                .map(name -> name.startsWith(UNCOPIED_MARK)
+                        ? "the log is not trimmed, because records were handed off that the table does not have. fedcat verify names them"
+                        : "the log is not trimmed, because a restore found records in it that the restored catalog does not know")
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     /** Takes down a table's keep marks, but for those of a later restore than the catalog at this version has seen. */
@@ -348,7 +414,7 @@ public final class Holds {
     }
 
     private static boolean isHoldOrFloor(String name) {
-        return Stream.of(Board.INGEST_PREFIX, KEEP_MARK, TAKEOVER).noneMatch(name::startsWith);
+        return Stream.of(Board.INGEST_PREFIX, KEEP_MARK, TAKEOVER, COPIED).noneMatch(name::startsWith);
     }
 
     private Map<String, Note> read(Predicate<Note> wanted) {

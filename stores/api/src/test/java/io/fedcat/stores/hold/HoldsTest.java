@@ -20,7 +20,7 @@ class HoldsTest {
     private static final TableName AUDIT = TableName.parse("test.audit");
 
     private final Interrupted board = new Interrupted();
-    private final Holds holds = new Holds(board, CatalogId.random());
+    private final Holds holds = new Holds(board, new Interrupted(), CatalogId.random());
 
     /** More than a collector takes, so that the last ones come after it has decided. */
     static IntStream steps() {

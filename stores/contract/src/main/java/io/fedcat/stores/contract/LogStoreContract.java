@@ -210,6 +210,22 @@ public abstract class LogStoreContract extends StoreContract {
         assertMissing(LaneRange.of(0, 0, 10));
     }
 
+    @Test
+    void nothingIsTrimmedWhileATableOfAnotherCatalogHasLostItsHold() {
+        Fixture foreign = events.inAnotherCatalog();
+        log.append(0, ids(0, 10));
+        join(foreign);
+        log.board().remove(log.board().read().keySet());
+        join(events);
+
+        assertThat(log.collect(startingAt(events, 10))).isZero();
+        assertThat(log.withheld(startingAt(events, 10))).anyMatch(why -> why.contains("lost its hold"));
+        assertThat(log.read(LaneRange.of(0, 0, 10), events.all()).toList()).hasSize(10);
+
+        open(foreign).collect(startingAt(foreign, 10));
+        assertMissing(LaneRange.of(0, 0, 10));
+    }
+
     /** The other table's mark is that of another lane, as if its own lane had been lost and filled again to the same length. */
     @Test
     void nothingIsTrimmedWhileAnotherTablesHoldSpeaksOfOtherRecords() {

@@ -136,12 +136,7 @@ final class JdbcRowStore implements RowStore {
                 pending.add(lane);
             }
             if (state.keptVersions() > 0) {
-                List<String> tables = database.read(
-                        lane,
-                        connection -> new KeptVersions(new Transaction(connection, dialect), lane(lane, connection))
-                                .tables());
-                kept.add("lane %d keeps %d versions of rows that a restore or a salvage set aside, in its SQL tables %s"
-                        .formatted(lane, state.keptVersions(), tables));
+                kept.add("lane " + lane + " " + database.read(lane, connection -> kept(lane, connection).describe()));
             }
         }
         if (!pending.isEmpty()) {
@@ -149,6 +144,31 @@ final class JdbcRowStore implements RowStore {
                     .formatted(pending));
         }
         return kept;
+    }
+
+    @Override
+    public boolean isSalvaged() {
+        return database.lanes().stream()
+                .anyMatch(lane ->
+                        database.read(lane, connection -> kept(lane, connection).marksSalvage()));
+    }
+
+    @Override
+    public long firstPosition(int lane) {
+        return database.exists(lane)
+                ? database.read(lane, connection -> lane(lane, connection).keptPosition())
+                : Long.MAX_VALUE;
+    }
+
+    @Override
+    public List<Row> origins(LaneRange range, boolean deletedToo) {
+        return read(range, versions -> versions.origins(range, deletedToo));
+    }
+
+    @Override
+    public void keepUncopied(long version, LaneRange range) {
+        database.write(
+                range.lane(), connection -> stagings(range.lane(), connection).keepUncopied(version, range));
     }
 
     @Override
@@ -406,6 +426,10 @@ final class JdbcRowStore implements RowStore {
 
     private LaneState lane(int lane, Connection connection) throws SQLException {
         return new LaneState(new Transaction(connection, dialect), lane);
+    }
+
+    private KeptVersions kept(int lane, Connection connection) throws SQLException {
+        return new KeptVersions(new Transaction(connection, dialect), lane(lane, connection));
     }
 
     private Versions versions(int lane, Connection connection) throws SQLException {

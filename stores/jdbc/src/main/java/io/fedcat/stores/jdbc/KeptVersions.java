@@ -1,13 +1,21 @@
 package io.fedcat.stores.jdbc;
 
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
- * Copies of the versions that a restore or a salvage has erased from one lane, within one transaction. Each copy is a SQL table
+ * Copies of the versions that a restore, a salvage or a faulty hand-off has erased from one lane, within one transaction. Each copy is a SQL table
  * with all of the lane's columns, and the SQL table {@code kept} lists them. Nothing but an operator's discard deletes one.
  */
 final class KeptVersions {
+    /** Ends the name of a copy of the deleted rows that a salvage put in place of those that it gave up. */
+    static final String GIVEN_UP = "_given_up";
+
+    /** Begins the name of a copy of rows that were handed off, and that the table does not have. */
+    static final String UNCOPIED = "kept_uncopied_";
+
     private final Transaction sql;
     private final LaneState state;
 
@@ -28,7 +36,42 @@ final class KeptVersions {
         }
     }
 
-    List<String> tables() throws SQLException {
+    boolean marksSalvage() throws SQLException {
+        return tables().stream().anyMatch(name -> name.endsWith(GIVEN_UP));
+    }
+
+    /** For people, to follow the lane's name. */
+    String describe() throws SQLException {
+        List<String> lines = new ArrayList<>();
+        describe(
+                name -> !name.endsWith(GIVEN_UP) && !name.startsWith(UNCOPIED),
+                "keeps %s versions of rows that a restore or a salvage set aside",
+                lines);
+        describe(
+                name -> name.endsWith(GIVEN_UP),
+                "keeps the table's logs from being trimmed, which may have the only copy of the %s rows that a salvage gave up."
+                        + " It has their positions",
+                lines);
+        describe(
+                name -> name.startsWith(UNCOPIED),
+                "keeps %s versions of rows that were handed off, of which the table lacks some",
+                lines);
+        return String.join(". It also ", lines);
+    }
+
+    private void describe(Predicate<String> wanted, String what, List<String> lines) throws SQLException {
+        List<String> names = tables().stream().filter(wanted).toList();
+        long versions = 0;
+        for (String name : names) {
+            versions += sql.query(row -> row.getLong(1), "SELECT versions FROM kept WHERE name = ?", name)
+                    .get(0);
+        }
+        if (versions > 0) {
+            lines.add(what.replace("%s", Long.toString(versions)) + ", in its SQL tables " + names);
+        }
+    }
+
+    private List<String> tables() throws SQLException {
         return state.keptVersions() == 0
                 ? List.of()
                 : sql.query(row -> row.getString(1), "SELECT name FROM kept ORDER BY name");

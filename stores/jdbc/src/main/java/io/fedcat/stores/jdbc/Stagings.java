@@ -113,6 +113,8 @@ final class Stagings {
                 givenUp.stream()
                         .map(position -> codec.encodeDeleted(position, revision))
                         .toList());
+        // The deleted rows say which positions were given up, and mark the lane until a discard.
+        kept.copy("kept_" + token + KeptVersions.GIVEN_UP, "fedcat_since = " + revision);
         state.record(survivor.revision(), new Held(revision, shown.to()));
         state.markSalvaged(revision);
         state.save();
@@ -160,6 +162,15 @@ final class Stagings {
             state.forgetRevisionsAfter(shown.revision());
         }
         kept.discard();
+        state.save();
+    }
+
+    /** See {@link io.fedcat.stores.RowStore#keepUncopied}. */
+    void keepUncopied(long version, LaneRange range) throws SQLException {
+        state.requireNotSucceeded(version);
+        kept.copy(
+                KeptVersions.UNCOPIED + range.from() + "_" + range.to(),
+                "fedcat_position >= " + range.from() + " AND fedcat_position < " + range.to());
         state.save();
     }
 

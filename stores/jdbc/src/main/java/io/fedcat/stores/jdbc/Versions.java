@@ -5,7 +5,9 @@ import io.fedcat.model.table.Field;
 import io.fedcat.stores.LaneStore;
 import io.fedcat.stores.jdbc.RowCodec.Version;
 import io.fedcat.stores.row.HeapSize;
+import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Projection;
+import io.fedcat.stores.row.Row;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -63,6 +65,18 @@ final class Versions {
         sql.execute(
                 "CREATE INDEX deleted ON versions (fedcat_origin_source, fedcat_position) WHERE fedcat_origin_source IS NULL");
         sql.execute("CREATE TABLE arrivals (end_position BIGINT PRIMARY KEY, first_position BIGINT, time_ms BIGINT)");
+    }
+
+    /** See {@link io.fedcat.stores.RowStore#origins}. */
+    List<Row> origins(LaneRange range, boolean deletedToo) throws SQLException {
+        return sql.query(
+                row -> Row.of(new Origin(row.getString(1), row.getInt(2), row.getLong(3)), row.getLong(4)),
+                "SELECT fedcat_origin_source, fedcat_origin_lane, fedcat_origin_position, fedcat_position FROM versions"
+                        + " WHERE fedcat_origin_source IS NOT NULL AND " + VISIBLE,
+                range.from(),
+                range.to(),
+                range.revision(),
+                deletedToo ? 0 : range.revision());
     }
 
     /** The first rows of a short range, as many as fit a page. */

@@ -266,6 +266,21 @@ final class KafkaLog implements LogStore {
     }
 
     @Override
+    public LaneVector checkedForCopies(int count) {
+        return holds(checks.requireSameTopic()).checkedForCopies(tenancy.table(), tenancy.tableId(), count);
+    }
+
+    @Override
+    public void noteCheckedForCopies(LaneVector below) {
+        holds(checks.requireSameTopic()).noteCheckedForCopies(tenancy.table(), tenancy.tableId(), below);
+    }
+
+    @Override
+    public void keepUncopied(long version, LaneVector from) {
+        holds(checks.requireSameTopic()).keepUncopied(tenancy.table(), version, from);
+    }
+
+    @Override
     public List<String> kept() {
         try {
             return holds(topic.describe()).kept(tenancy.table());
@@ -310,7 +325,7 @@ final class KafkaLog implements LogStore {
     }
 
     private Holds holds(TopicDescription description) {
-        return new Holds(boardOf(description), tenancy.catalogId());
+        return new Holds(boardOf(description), new RosterTopic(topic, description), tenancy.catalogId());
     }
 
     private TopicBoard boardOf(TopicDescription description) {

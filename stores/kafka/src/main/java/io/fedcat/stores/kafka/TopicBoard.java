@@ -57,9 +57,13 @@ final class TopicBoard implements Board {
     private long seen;
 
     TopicBoard(Topic log, Uuid topicId) {
+        this(log, topicId, "fedcat-holds.");
+    }
+
+    TopicBoard(Topic log, Uuid topicId, String namePrefix) {
         this.log = log;
         this.prefix = topicId + "/";
-        this.topic = new Topic(log.clients(), "fedcat-holds." + log.name(), PROPAGATION);
+        this.topic = new Topic(log.clients(), namePrefix + log.name(), PROPAGATION);
     }
 
     @Override

@@ -59,7 +59,7 @@ final class LocalLog implements LogStore {
         this.identityFile = new IdentityFile(directory);
         this.errors = new LogErrors(tenancy);
         this.board = new DirectoryBoard(directory.resolve("holds"));
-        this.holds = new Holds(board, tenancy.catalogId());
+        this.holds = new Holds(board, new DirectoryBoard(directory.resolve("roster")), tenancy.catalogId());
     }
 
     @Override
@@ -271,6 +271,21 @@ final class LocalLog implements LogStore {
     @Override
     public void keepHoldsFromBefore(long restoredAt) {
         holds.keepHoldsFromBefore(tenancy.table(), restoredAt);
+    }
+
+    @Override
+    public LaneVector checkedForCopies(int count) {
+        return holds.checkedForCopies(tenancy.table(), tenancy.tableId(), count);
+    }
+
+    @Override
+    public void noteCheckedForCopies(LaneVector below) {
+        holds.noteCheckedForCopies(tenancy.table(), tenancy.tableId(), below);
+    }
+
+    @Override
+    public void keepUncopied(long version, LaneVector from) {
+        holds.keepUncopied(tenancy.table(), version, from);
     }
 
     @Override

@@ -18,7 +18,8 @@ import java.util.regex.Pattern;
  *
  * <p>SQLite opens files by their paths, and Java links them so. A tenant who swaps its directory for a link at the right moment thus
  * leads both into another's lane. That cannot be prevented, so it is made harmless: where tenants may write, a database is
- * <b>named</b> after its source, and a lane ignores the names of other sources.
+ * <b>named</b> after its source, and a lane ignores the names of other sources. SQLite is never given a plain name there, since other
+ * lanes may have that name too.
  */
 final class Generations {
     private static final String DATABASE = ".db";
@@ -56,9 +57,23 @@ final class Generations {
                 .max()
                 .orElse(0);
         boolean sealed = number == 0
+                || isUnsafeToOpen(number)
                 || files.contains(sealOf(number))
                 || (number < FIRST_NAMED && files.contains(sealOf(LAST_PLAIN)));
         return new Newest(number, sealed);
+    }
+
+    boolean isUnsafeToOpen(long number) {
+        return number < FIRST_NAMED && Disk.isWalked(directory);
+    }
+
+    /** Has the lane's next writer go on in a named database, even one that has no list of locations. */
+    void askForName() {
+        try {
+            seal(LAST_PLAIN);
+        } catch (IOException mayOnlyRead) {
+            // The reader goes on copying.
+        }
     }
 
     /** The number for the copy of a sealed generation. It is empty if another process has replaced that one already. */

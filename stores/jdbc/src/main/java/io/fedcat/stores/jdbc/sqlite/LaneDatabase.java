@@ -29,6 +29,7 @@ final class LaneDatabase implements AutoCloseable {
     private final Update setUp;
 
     private @Nullable SqliteFile open;
+    private @Nullable PrivateCopy copy;
     private long openGeneration;
     private long durableGeneration;
 
@@ -50,13 +51,14 @@ final class LaneDatabase implements AutoCloseable {
                 throw new MissingDataException("expected a database in " + directory + "; found none");
             }
             try {
-                SqliteFile file = open(generation);
-                T result = file.read(query);
+                T result = generations.isUnsafeToOpen(generation)
+                        ? copyOf(generation).read(query)
+                        : open(generation).read(query);
                 // An old generation's files may have been deleted while they were being opened.
-                if (newest().number() == generation && !file.wasReplaced()) {
+                if (newest().number() == generation && (open == null || !open.wasReplaced())) {
                     return result;
                 }
-            } catch (SQLException | MissingDataException e) {
+            } catch (SQLException | IOException | MissingDataException e) {
                 recover(generation, e);
             }
         }
@@ -87,7 +89,9 @@ final class LaneDatabase implements AutoCloseable {
         long generation = newest().number();
         try {
             generations.deleteObsolete();
-            open(generation).checkpoint();
+            if (!generations.isUnsafeToOpen(generation)) {
+                open(generation).checkpoint();
+            }
         } catch (SQLException | IOException e) {
             recover(generation, e);
         }
@@ -131,8 +135,10 @@ final class LaneDatabase implements AutoCloseable {
 
     @Override
     public synchronized void close() {
-        try (SqliteFile closing = open) {
+        try (SqliteFile closing = open;
+                PrivateCopy closingCopy = copy) {
             open = null;
+            copy = null;
         } catch (SQLException e) {
             throw new StoreException("could not close the database in " + directory, e);
         }
@@ -222,6 +228,19 @@ final class LaneDatabase implements AutoCloseable {
         if (newest().number() <= generation) {
             generations.install(draft);
         }
+    }
+
+    private PrivateCopy copyOf(long generation) throws IOException, SQLException {
+        Path database = generations.database(generation);
+        if (copy == null || !copy.isCurrentOf(database)) {
+            if (copy != null) {
+                // Otherwise each write would cost this reader another copy.
+                generations.askForName();
+            }
+            close();
+            copy = PrivateCopy.of(database, LaneOwner.ofLane(directory), generations::askForName);
+        }
+        return copy;
     }
 
     private SqliteFile open(long generation) throws SQLException {

@@ -105,12 +105,21 @@ final class SqliteFile implements AutoCloseable {
      * changed meanwhile. The copy is then what a crash would have left, and SQLite recovers it as such.
      */
     static void copy(Path database, Path draft) throws IOException {
-        do {
+        copy(database, draft, () -> {});
+    }
+
+    /** @param beforeRepeat runs each time that the files have changed meanwhile */
+    static void copy(Path database, Path draft, Runnable beforeRepeat) throws IOException {
+        while (true) {
             copyOnce(database, draft);
             if (DiskFiles.exists(logOf(database))) {
                 copyOnce(logOf(database), logOf(draft));
             }
-        } while (differ(database, draft) || differ(logOf(database), logOf(draft)));
+            if (!differ(database, draft) && !differ(logOf(database), logOf(draft))) {
+                return;
+            }
+            beforeRepeat.run();
+        }
     }
 
     /** When the database was last written. An empty log says nothing, since a reader creates one. */

@@ -297,6 +297,49 @@ class LaneDatabaseTest {
         }
     }
 
+    /**
+     * SQLite deletes the log beside an empty database, and a link that is swapped in between the two looks makes that another lane's
+     * log. So the log in this lane stands for the other's.
+     */
+    @Test
+    void sqliteIsNeverGivenAPlainNameWhereTenantsMayWrite() throws IOException {
+        Disk.followNoLinksBelow(directory);
+        Path own = Files.createDirectories(directory.resolve("own/lane-0"));
+        Files.createFile(own.resolve("1.db"));
+        Path log = Files.writeString(own.resolve("1.db-wal"), "saved rows");
+
+        try (LaneDatabase lane = open(own)) {
+            assertThatThrownBy(() -> words(lane)).hasMessageContaining("could not use");
+            assertThat(log).hasContent("saved rows");
+            lane.shrink();
+            assertThatThrownBy(() -> lane.write(connection -> add(connection, "word")))
+                    .hasMessageContaining("could not use");
+            assertThat(log).hasContent("saved rows");
+        }
+    }
+
+    @Test
+    void aReaderWithAListLeavesAPlainLaneAsItIsAndSeesEachWrite() throws IOException {
+        Path tenants = Files.createDirectories(directory.resolve("tenants"));
+        Disk.followNoLinksBelow(tenants);
+        Path unlisted =
+                Files.createSymbolicLink(directory.resolve("alias"), tenants).resolve("own/lane-0");
+        try (LaneDatabase writer = open(unlisted);
+                LaneDatabase reader = open(tenants.resolve("own/lane-0"))) {
+            writer.write(connection -> add(connection, "first"));
+            List<Path> before = Disk.list(unlisted);
+            assertThat(words(reader)).isEqualTo("first");
+            assertThat(words(reader)).isEqualTo("first");
+            assertThat(Disk.list(unlisted)).isEqualTo(before);
+
+            writer.write(connection -> add(connection, "second"));
+            assertThat(words(reader)).isEqualTo("first,second");
+            writer.write(connection -> add(connection, "third"));
+            assertThat(words(reader)).isEqualTo("first,second,third");
+            assertThat(unlisted.resolve("1000000000.own.db")).exists();
+        }
+    }
+
     /** One process has a list of locations and another has none, so they would give the next generation different names. */
     @Test
     void noWriteIsLostWhileAPlainLaneBecomesNamed() throws IOException {
@@ -322,7 +365,7 @@ class LaneDatabaseTest {
                 LaneDatabase pool = open(tenants.resolve("old/lane-0"))) {
             plain.write(connection -> add(connection, "before"));
             pool.write(connection -> add(connection, "pool"));
-            Files.createFile(old.resolve("999999999.sealed"));
+            assertThat(old.resolve("1000000000.old.db")).exists();
             pool.write(connection -> add(connection, "named"));
             plain.write(connection -> add(connection, "after"));
             pool.shrink();

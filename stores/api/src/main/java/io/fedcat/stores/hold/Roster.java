@@ -1,0 +1,58 @@
+package io.fedcat.stores.hold;
+
+import io.fedcat.model.codec.Json;
+import io.fedcat.model.table.CatalogId;
+import io.fedcat.model.table.TableName;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Predicate;
+
+/**
+ * The tables that should have a hold on a log, on a board of its own. Holds that were lost leave no trace where they were, and no
+ * catalog knows the tables of another. A roster that is lost does no harm by itself, and fills again.
+ */
+record Roster(Board board) {
+    /** @param version as in a hold */
+    record Entry(CatalogId catalogId, TableName table, long version) {
+        boolean isOf(CatalogId catalog, TableName name) {
+            return catalog.equals(catalogId) && name.equals(table);
+        }
+    }
+
+    /**
+     * It must come before the hold is posted, as {@link #remove} must come after the hold is taken down. However the two then
+     * interleave, no entry outlasts its hold.
+     *
+     * @param since the lowest version that an entry may have to do in place of this one
+     */
+    void enter(Entry entry, long since) {
+        Map<String, Entry> own = read(other -> other.isOf(entry.catalogId(), entry.table()));
+        if (own.values().stream().noneMatch(other -> other.version() >= since)) {
+            board.post("table-" + UUID.randomUUID(), Json.write(entry));
+            removeAll(own);
+        }
+    }
+
+    void remove(CatalogId catalog, TableName table, long version) {
+        removeAll(read(entry -> entry.isOf(catalog, table) && entry.version() <= version));
+    }
+
+    List<Entry> entries() {
+        return List.copyOf(read(any -> true).values());
+    }
+
+    private void removeAll(Map<String, Entry> entries) {
+        if (!entries.isEmpty()) {
+            board.remove(entries.keySet());
+        }
+    }
+
+    private Map<String, Entry> read(Predicate<Entry> wanted) {
+        Map<String, Entry> entries = new HashMap<>();
+        board.read().forEach((name, json) -> entries.put(name, Json.read(json, Entry.class)));
+        entries.values().removeIf(wanted.negate());
+        return entries;
+    }
+}

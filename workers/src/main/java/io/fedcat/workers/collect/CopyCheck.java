@@ -1,0 +1,199 @@
+package io.fedcat.workers.collect;
+
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.retention.Retention;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.LogStore;
+import io.fedcat.stores.RowStore;
+import io.fedcat.stores.Tenancy;
+import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.row.Projection;
+import io.fedcat.stores.row.Row;
+import io.fedcat.stores.row.RowReader;
+import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.origin.FittingRows;
+import io.fedcat.workers.origin.Origins;
+import io.fedcat.workers.turn.TableClient;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/**
+ * The catalog believes a mover about what it has copied. So before the collector frees what has left a log or a row store, this looks
+ * for each of those rows in the rest of the table, and has the store keep any that are missing until a discard. It checks all that has
+ * moved, without waiting for the horizon, since the copies are then the newest rows and the quickest to find.
+ */
+final class CopyCheck {
+    private final WorkerContext context;
+    private final TableClient catalog;
+
+    /** By source, how far this process has checked under one schema. */
+    private final Map<String, LaneVector> checked = new HashMap<>();
+
+    private long schemaId;
+
+    CopyCheck(WorkerContext context) {
+        this.context = context;
+        this.catalog = new TableClient(context);
+    }
+
+    /**
+     * @param table read after the retention
+     * @throws StoreException if it could not tell, so that nothing of the source may be freed
+     */
+    void keepUncopied(Table table, Source source, Retention retention) {
+        LaneVector start = source.lanes().start();
+        LaneVector known = checkedOf(table, source, retention);
+        if (!known.hasReached(start)) {
+            if (source.kind() == SourceKind.LOG) {
+                checkLog(table, source, known, retention);
+            } else {
+                checkRows(table, source, known, retention);
+            }
+            checked.put(source.name(), start);
+        }
+    }
+
+    /** For a source that keeps all that has moved anyway, and whose discard gives all of that up. */
+    void skip(Table table, Source source, Retention retention) {
+        LaneVector start = source.lanes().start();
+        if (!checkedOf(table, source, retention).hasReached(start)) {
+            if (source.kind() == SourceKind.LOG) {
+                noteChecked(context.stores().log(table, source), start);
+            }
+            checked.put(source.name(), start);
+        }
+    }
+
+    private LaneVector checkedOf(Table table, Source source, Retention retention) {
+        long now = Math.max(table.schema().id(), table.restoredAt());
+        if (now != schemaId) {
+            // A name may stand for another source now.
+            checked.clear();
+            schemaId = now;
+        }
+        return checked.getOrDefault(source.name(), Tenancy.of(table, source).attachedAt(retention))
+                .edit(source.lanes().count())
+                .build();
+    }
+
+    private void checkLog(Table table, Source source, LaneVector known, Retention retention) {
+        LogStore log = context.stores().log(table, source);
+        int lanes = source.lanes().count();
+        LaneVector noted = log.checkedForCopies(lanes);
+        LaneVector floor = log.floor(lanes);
+        List<LaneRange> moved = IntStream.range(0, lanes)
+                .mapToObj(lane ->
+                        movedOf(source, lane, Math.max(known.get(lane), Math.max(noted.get(lane), floor.get(lane)))))
+                .filter(range -> range.length() > 0)
+                .toList();
+        Origins missing = recordsIn(table, source, moved);
+        search(table, source, missing);
+        if (!missing.isEmpty()) {
+            keepRecords(table, source, missing, retention);
+        }
+        if (!noted.equals(source.lanes().start())) {
+            noteChecked(log, source.lanes().start());
+        }
+    }
+
+    private Origins recordsIn(Table table, Source source, List<LaneRange> ranges) {
+        LogStore log = context.stores().log(table, source);
+        Origins records = new Origins();
+        if (!log.skipsPositions()) {
+            ranges.forEach(range -> records.addRun(source.name(), range));
+        } else if (!ranges.isEmpty()) {
+            Function<LaneRange, RowReader> open = log.prefetch(ranges, Projection.of(table, source, List.of()));
+            ranges.forEach(range -> FittingRows.readWhile(range, open, record -> {
+                records.add(record.origin());
+                return true;
+            }));
+        }
+        return records;
+    }
+
+    private void keepRecords(Table table, Source source, Origins missing, Retention retention) {
+        LogStore log = context.stores().log(table, source);
+        Projection columns = Projection.all(table, source);
+        long[] from = new long[source.lanes().count()];
+        Arrays.fill(from, Long.MAX_VALUE);
+        // Another collector may have found the rows meanwhile, and then freed those that were deleted.
+        LaneVector noted = log.checkedForCopies(from.length);
+        for (int lane = 0; lane < from.length; lane++) {
+            for (LaneRange run : missing.runsOf(source.name(), lane)) {
+                // A record that fits no schema can only have been handed off to nowhere, as an operator is told to.
+                FittingRows.readWhile(run.onFrom(Math.min(noted.get(lane), run.to())), range -> log.read(range, columns), record -> {
+                    from[run.lane()] = record.position();
+                    return false;
+                });
+                if (from[lane] < Long.MAX_VALUE) {
+                    break;
+                }
+            }
+        }
+        if (Arrays.stream(from).anyMatch(position -> position < Long.MAX_VALUE)) {
+            log.keepUncopied(retention.version(), LaneVector.of(from));
+        }
+    }
+
+    private static void noteChecked(LogStore log, LaneVector start) {
+        try {
+            log.noteCheckedForCopies(start);
+        } catch (StoreException perhapsFull) {
+            // The note only spares other processes the search, and a full store must still be freed.
+        }
+    }
+
+    private void checkRows(Table table, Source source, LaneVector known, Retention retention) {
+        RowStore store = context.stores().rows(table, source);
+        List<LaneRange> moved = IntStream.range(0, source.lanes().count())
+                .filter(lane -> known.get(lane) < source.lanes().start().get(lane))
+                .mapToObj(lane -> movedOf(source, lane, Math.max(known.get(lane), store.firstPosition(lane))))
+                .toList();
+        Origins missing = new Origins();
+        moved.forEach(range -> forEachRow(store, range, row -> missing.add(row.origin())));
+        search(table, source, missing);
+        for (LaneRange range : moved) {
+            LongSummaryStatistics positions = new LongSummaryStatistics();
+            if (!missing.isEmpty()) {
+                forEachRow(store, range, row -> {
+                    if (missing.remove(row.origin())) {
+                        positions.accept(row.position());
+                    }
+                });
+            }
+            if (positions.getCount() > 0) {
+                store.keepUncopied(
+                        retention.version(), LaneRange.of(range.lane(), positions.getMin(), positions.getMax() + 1));
+            }
+        }
+    }
+
+    private static void forEachRow(RowStore store, LaneRange range, Consumer<Row> action) {
+        for (long from = range.from(); from < range.to(); from += CopySearch.PAGE) {
+            store.origins(range.onFrom(from).upTo(from + CopySearch.PAGE), false)
+                    .forEach(action);
+        }
+    }
+
+    private void search(Table table, Source source, Origins missing) {
+        if (!missing.isEmpty()) {
+            new CopySearch(context.stores(), source, missing).run(() -> catalog.tableUnlessDropped()
+                    .filter(same -> same.id() == table.id())
+                    .orElse(table));
+        }
+    }
+
+    private static LaneRange movedOf(Source source, int lane, long from) {
+        long start = source.lanes().start().get(lane);
+        return new LaneRange(lane, Math.min(from, start), start, source.lanes().revisionOf(lane));
+    }
+}

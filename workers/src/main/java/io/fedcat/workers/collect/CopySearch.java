@@ -1,0 +1,137 @@
+package io.fedcat.workers.collect;
+
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.table.Snapshot;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.DataFile;
+import io.fedcat.stores.FileStore;
+import io.fedcat.stores.RowStore;
+import io.fedcat.stores.Stores;
+import io.fedcat.stores.row.Origin;
+import io.fedcat.stores.row.Projection;
+import io.fedcat.stores.row.Row;
+import io.fedcat.stores.row.RowReader;
+import io.fedcat.workers.origin.Origins;
+import io.fedcat.workers.turn.ConfirmedRows;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Looks for the origins of rows that have left a source, in the stores that they can have moved to. It begins with the newest files
+ * and positions and ends once it has found all, so it reads the whole table only if one is missing.
+ */
+final class CopySearch {
+    /** So many positions of a row store are held in memory at once. */
+    static final long PAGE = 10_000;
+
+    private final Stores stores;
+    private final Source from;
+    private final Origins wanted;
+    private final Set<String> filesRead = new HashSet<>();
+
+    private record File(Source source, DataFile data) {}
+
+    /** What is still to be read of a lane of a row store. */
+    private record Unread(RowStore store, LaneRange range) {}
+
+    /** @param wanted loses each origin that is found */
+    CopySearch(Stores stores, Source from, Origins wanted) {
+        this.stores = stores;
+        this.from = from;
+        this.wanted = wanted;
+    }
+
+    /** @param newest gives the table as of each call */
+    void run(Supplier<Table> newest) {
+        search(newest.get(), from.kind() == SourceKind.LOG);
+        if (!wanted.isEmpty()) {
+            // Rows may have moved on to the files, and been collected from their row store, since the first cut.
+            search(newest.get(), false);
+        }
+    }
+
+    private void search(Table table, boolean rowStoresToo) {
+        Deque<File> files = newestFiles(table);
+        Deque<Unread> lanes = rowStoresToo ? lanesOf(table) : new ArrayDeque<>();
+        // Nothing says which kind of store the rows went to, so both get the same effort.
+        long fileRows = 0;
+        long lanePositions = 0;
+        while (!wanted.isEmpty() && !(files.isEmpty() && lanes.isEmpty())) {
+            if (lanes.isEmpty()
+                    || (!files.isEmpty() && fileRows + files.getFirst().data().rows() <= lanePositions)) {
+                fileRows += read(table, files.removeFirst());
+            } else {
+                lanePositions += readLastPage(table, lanes);
+            }
+        }
+    }
+
+    private long read(Table table, File file) {
+        Projection none = Projection.of(table, file.source(), List.of());
+        try (RowReader rows = stores.files(table, file.source()).read(file.data(), none)) {
+            for (Row row = rows.next(); row != null; row = rows.next()) {
+                found(table, row.origin());
+            }
+        }
+        filesRead.add(file.data().path());
+        return file.data().rows();
+    }
+
+    /** A row that has been deleted since had arrived, so it counts. */
+    private long readLastPage(Table table, Deque<Unread> lanes) {
+        Unread lane = lanes.removeFirst();
+        LaneRange page = lane.range().onFrom(lane.range().to() - PAGE);
+        lane.store().origins(page, true).forEach(row -> found(table, row.origin()));
+        if (page.from() > lane.range().from()) {
+            lanes.addLast(new Unread(lane.store(), lane.range().upTo(page.from())));
+        }
+        return page.length();
+    }
+
+    private void found(Table table, Origin origin) {
+        if (!wanted.remove(origin)
+                && from.kind() == SourceKind.LOG
+                && table.find(origin.source()).isEmpty()) {
+            // The log may have had this name before it was attached again.
+            wanted.remove(new Origin(from.name(), origin.lane(), origin.position()));
+        }
+    }
+
+    private Deque<File> newestFiles(Table table) {
+        List<File> files = new ArrayList<>();
+        for (Source source : ConfirmedRows.ownFileStores(table)) {
+            FileStore store = stores.files(table, source);
+            try (Stream<DataFile> listed = store.list(source.files(), Projection.of(table, source, List.of()))) {
+                listed.filter(data -> !filesRead.contains(data.path()))
+                        .forEach(data -> files.add(new File(source, data)));
+            }
+        }
+        files.sort(Comparator.comparingLong(file -> -Snapshot.tokenIn(file.data().path())));
+        return new ArrayDeque<>(files);
+    }
+
+    private Deque<Unread> lanesOf(Table table) {
+        Deque<Unread> lanes = new ArrayDeque<>();
+        for (Source source : table.sources()) {
+            for (int lane = 0; source.kind() == SourceKind.ROWS && lane < source.lanes().count(); lane++) {
+                RowStore store = stores.rows(table, source);
+                LaneRange shown = LaneRange.shownBy(source, lane);
+                // What has left the lane but was not collected yet counts too. It has a search of its own.
+                long first = shown.to() == 0 ? 0 : store.firstPosition(lane);
+                if (first < shown.to()) {
+                    lanes.add(new Unread(store, new LaneRange(lane, first, shown.to(), shown.revision())));
+                }
+            }
+        }
+        return lanes;
+    }
+}

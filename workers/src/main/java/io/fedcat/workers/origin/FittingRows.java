@@ -1,0 +1,32 @@
+package io.fedcat.workers.origin;
+
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.stores.error.MisfitException;
+import io.fedcat.stores.row.Row;
+import io.fedcat.stores.row.RowReader;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** Reads a range of a log or row store past the rows that do not fit the columns. */
+public final class FittingRows {
+    private FittingRows() {}
+
+    /** Reads all of it, which checks each row. */
+    public static void readAll(LaneRange range, Function<LaneRange, RowReader> open) {
+        readWhile(range, open, any -> true);
+    }
+
+    public static void readWhile(LaneRange range, Function<LaneRange, RowReader> open, Predicate<Row> goesOnAfter) {
+        for (LaneRange rest = range; rest.length() > 0; ) {
+            try (RowReader rows = open.apply(rest)) {
+                Row row = rows.next();
+                while (row != null && goesOnAfter.test(row)) {
+                    row = rows.next();
+                }
+                return;
+            } catch (MisfitException soundButOfAnotherType) {
+                rest = rest.onFrom(soundButOfAnotherType.position() + 1);
+            }
+        }
+    }
+}

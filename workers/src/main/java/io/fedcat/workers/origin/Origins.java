@@ -1,0 +1,83 @@
+package io.fedcat.workers.origin;
+
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.stores.row.Origin;
+import io.fedcat.stores.row.Row;
+import io.fedcat.stores.row.RowReader;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** A set of origins. Neighbouring positions share an entry, so it stays small however many rows a table has. */
+public final class Origins {
+    private record Lane(String source, int number) {}
+
+    /** For each lane, the end of each run of positions by its start. */
+    private final Map<Lane, NavigableMap<Long, Long>> runs = new HashMap<>();
+
+    /** Returns whether it is new. */
+    public boolean add(Origin origin) {
+        NavigableMap<Long, Long> ends =
+                runs.computeIfAbsent(new Lane(origin.source(), origin.lane()), none -> new TreeMap<>());
+        long position = origin.position();
+        Map.Entry<Long, Long> below = ends.floorEntry(position);
+        if (below != null && position < below.getValue()) {
+            return false;
+        }
+        Long endOfNext = ends.remove(position + 1);
+        ends.put(
+                below != null && below.getValue() == position ? below.getKey() : position,
+                endOfNext == null ? position + 1 : endOfNext);
+        return true;
+    }
+
+    /** Adds the positions of a range that has none of the set's. */
+    public void addRun(String source, LaneRange range) {
+        runs.computeIfAbsent(new Lane(source, range.lane()), none -> new TreeMap<>())
+                .put(range.from(), range.to());
+    }
+
+    /** Returns whether it was there. */
+    public boolean remove(Origin origin) {
+        Lane lane = new Lane(origin.source(), origin.lane());
+        NavigableMap<Long, Long> ends = runs.get(lane);
+        long position = origin.position();
+        Map.Entry<Long, Long> run = ends == null ? null : ends.floorEntry(position);
+        if (ends == null || run == null || position >= run.getValue()) {
+            return false;
+        }
+        ends.remove(run.getKey());
+        if (run.getKey() < position) {
+            ends.put(run.getKey(), position);
+        }
+        if (position + 1 < run.getValue()) {
+            ends.put(position + 1, run.getValue());
+        }
+        if (ends.isEmpty()) {
+            runs.remove(lane);
+        }
+        return true;
+    }
+
+    public boolean isEmpty() {
+        return runs.isEmpty();
+    }
+
+    /** The runs of one lane, in order. */
+    public List<LaneRange> runsOf(String source, int lane) {
+        return runs.getOrDefault(new Lane(source, lane), new TreeMap<>()).entrySet().stream()
+                .map(run -> LaneRange.of(lane, run.getKey(), run.getValue()))
+                .toList();
+    }
+
+    /** Reads all the rows, and closes the reader. */
+    public void addAll(RowReader rows) {
+        try (rows) {
+            for (Row row = rows.next(); row != null; row = rows.next()) {
+                add(row.origin());
+            }
+        }
+    }
+}
