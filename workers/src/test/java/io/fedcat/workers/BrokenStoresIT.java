@@ -445,7 +445,8 @@ class BrokenStoresIT {
 
         Table table = shipments.table();
         assertThat(table.sources())
-                .allMatch(source -> shipments.stores().open(table, source).kept().isEmpty());
+                .allMatch(
+                        source -> shipments.stores().open(table, source).kept().isEmpty());
     }
 
     /** As a faulty mover does, for all that the first lane shows. */

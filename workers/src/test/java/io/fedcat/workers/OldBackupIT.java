@@ -94,8 +94,8 @@ class OldBackupIT {
             keyless.fold();
             SourceSpec archive = SourceSpec.files(
                     ARCHIVE, dir.resolve("two-stores").resolve(ARCHIVE).toString());
-            twoStores.commit(
-                    new AttachSource(twoStores.name(), twoStores.table().schema().id(), archive));
+            twoStores.commit(new AttachSource(
+                    twoStores.name(), twoStores.table().schema().id(), archive));
             twoStores.produce(20);
             publish(twoStores);
             twice.handOff(20);

@@ -124,7 +124,8 @@ public final class SalvageCommand extends StoreCommand {
                             Text.count(positions, "position")));
         }
         if (givenUp > 0 && losses.table().sources().stream().anyMatch(some -> some.kind() == SourceKind.LOG)) {
-            done.add("The table's logs may still have those rows, so the collector trims none until the discard below.");
+            done.add(
+                    "The table's logs may still have those rows, so the collector trims none until the discard below.");
         }
         done.add(
                 ("To see which rows the table lacks now: fedcat verify %1$s. What was set aside, and every file that is no longer"

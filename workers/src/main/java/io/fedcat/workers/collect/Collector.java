@@ -125,7 +125,8 @@ public final class Collector extends Worker {
     }
 
     private void collectLanesAndCache(Table table, Retention retention, Salvages.Found salvaged) {
-        // The logs come first, since the search for their records needs the deleted rows that a row store is about to free.
+        // The logs come first, since the search for their records needs the deleted rows that a row store is about to
+        // free.
         for (SourceKind kind : List.of(SourceKind.LOG, SourceKind.ROWS)) {
             if (salvaged.keeps(table.id(), kind)) {
                 table.sources().stream()

@@ -130,10 +130,11 @@ final class CopyCheck {
         for (int lane = 0; lane < from.length; lane++) {
             for (LaneRange run : missing.runsOf(source.name(), lane)) {
                 // A record that fits no schema can only have been handed off to nowhere, as an operator is told to.
-                FittingRows.readWhile(run.onFrom(Math.min(noted.get(lane), run.to())), range -> log.read(range, columns), record -> {
-                    from[run.lane()] = record.position();
-                    return false;
-                });
+                FittingRows.readWhile(
+                        run.onFrom(Math.min(noted.get(lane), run.to())), range -> log.read(range, columns), record -> {
+                            from[run.lane()] = record.position();
+                            return false;
+                        });
                 if (from[lane] < Long.MAX_VALUE) {
                     break;
                 }
@@ -186,9 +187,10 @@ final class CopyCheck {
 
     private void search(Table table, Source source, Origins missing) {
         if (!missing.isEmpty()) {
-            new CopySearch(context.stores(), source, missing).run(() -> catalog.tableUnlessDropped()
-                    .filter(same -> same.id() == table.id())
-                    .orElse(table));
+            new CopySearch(context.stores(), source, missing)
+                    .run(() -> catalog.tableUnlessDropped()
+                            .filter(same -> same.id() == table.id())
+                            .orElse(table));
         }
     }
 

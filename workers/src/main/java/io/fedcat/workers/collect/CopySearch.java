@@ -115,14 +115,17 @@ final class CopySearch {
                         .forEach(data -> files.add(new File(source, data)));
             }
         }
-        files.sort(Comparator.comparingLong(file -> -Snapshot.tokenIn(file.data().path())));
+        files.sort(
+                Comparator.comparingLong(file -> -Snapshot.tokenIn(file.data().path())));
         return new ArrayDeque<>(files);
     }
 
     private Deque<Unread> lanesOf(Table table) {
         Deque<Unread> lanes = new ArrayDeque<>();
         for (Source source : table.sources()) {
-            for (int lane = 0; source.kind() == SourceKind.ROWS && lane < source.lanes().count(); lane++) {
+            for (int lane = 0;
+                    source.kind() == SourceKind.ROWS && lane < source.lanes().count();
+                    lane++) {
                 RowStore store = stores.rows(table, source);
                 LaneRange shown = LaneRange.shownBy(source, lane);
                 // What has left the lane but was not collected yet counts too. It has a search of its own.

@@ -35,7 +35,8 @@ final class Salvages {
         boolean keeps(Retention.Departed source) {
             return keeps(source.tableId(), source.kind())
                     || (source.kind() == SourceKind.ROWS
-                            && silent.stream().anyMatch(place -> takesRowsFrom(place, source.tableId(), source.kind())));
+                            && silent.stream()
+                                    .anyMatch(place -> takesRowsFrom(place, source.tableId(), source.kind())));
         }
 
         private static boolean takesRowsFrom(Place place, long tableId, SourceKind kind) {

@@ -203,9 +203,10 @@ public final class Holds {
         return expected.stream()
                 .filter(entry -> holds.stream().noneMatch(hold -> hold.isOf(entry.catalogId(), entry.table())))
                 .findFirst()
-                .map(entry -> ("no lane is trimmed, because %s of the catalog %s has lost its hold on the log. Run its publisher or"
-                                + " collector. If that catalog is gone for good, delete the log's roster once all others have theirs")
-                        .formatted(entry.table(), entry.catalogId()));
+                .map(entry ->
+                        ("no lane is trimmed, because %s of the catalog %s has lost its hold on the log. Run its publisher or"
+                                        + " collector. If that catalog is gone for good, delete the log's roster once all others have theirs")
+                                .formatted(entry.table(), entry.catalogId()));
     }
 
     /** For each lane, the position below which a collector that has moved its hold to {@code start} may now trim. */
@@ -312,7 +313,8 @@ public final class Holds {
 
     /** See {@link io.fedcat.stores.LogStore#noteCheckedForCopies}. */
     public void noteCheckedForCopies(TableName table, long tableId, LaneVector below) {
-        Map<String, Note> old = read(name -> name.startsWith(COPIED), note -> note.isCoveredBy(catalogId, table, tableId));
+        Map<String, Note> old =
+                read(name -> name.startsWith(COPIED), note -> note.isCoveredBy(catalogId, table, tableId));
         post(COPIED, new Note(catalogId, table, tableId, below, LaneVector.EMPTY, LaneVector.EMPTY));
         board.remove(old.keySet());
     }
@@ -339,9 +341,10 @@ public final class Holds {
     /** See {@link io.fedcat.stores.Store#kept}. */
     public List<String> kept(TableName table) {
         return keepMarks(note -> note.isOf(catalogId, table)).keySet().stream()
-                .map(name -> name.startsWith(UNCOPIED_MARK)
-                        ? "the log is not trimmed, because records were handed off that the table does not have. fedcat verify names them"
-                        : "the log is not trimmed, because a restore found records in it that the restored catalog does not know")
+                .map(
+                        name -> name.startsWith(UNCOPIED_MARK)
+                                ? "the log is not trimmed, because records were handed off that the table does not have. fedcat verify names them"
+                                : "the log is not trimmed, because a restore found records in it that the restored catalog does not know")
                 .distinct()
                 .sorted()
                 .toList();

@@ -23,8 +23,9 @@ public record TrimLimit(LaneVector below, List<String> withheld) {
      */
     public static TrimLimit of(
             Tenancy tenancy, Retention retention, LaneVector first, Holds holds, Consumer<LaneBounds> check) {
-        Optional<String> doubt =
-                holds.missingHold(retention, tenancy.identity()).or(holds::lostHold).or(() -> holds.outdatedHold(tenancy.table(), check));
+        Optional<String> doubt = holds.missingHold(retention, tenancy.identity())
+                .or(holds::lostHold)
+                .or(() -> holds.outdatedHold(tenancy.table(), check));
         if (doubt.isPresent()) {
             return new TrimLimit(LaneVector.EMPTY, List.of(doubt.get()));
         }
@@ -35,8 +36,8 @@ public record TrimLimit(LaneVector below, List<String> withheld) {
         long[] below = new long[Math.min(attachedAt.size(), first.size())];
         List<String> withheld = new ArrayList<>();
         holds.keepers()
-                .forEach(table ->
-                        withheld.add(("the records that a restore of %1$s found, or that its hand-offs did not copy, are kept, and so are all later ones."
+                .forEach(table -> withheld.add(
+                        ("the records that a restore of %1$s found, or that its hand-offs did not copy, are kept, and so are all later ones."
                                         + " To free the space: fedcat backup discard %1$s --yes")
                                 .formatted(table)));
         for (int lane = 0; lane < below.length; lane++) {

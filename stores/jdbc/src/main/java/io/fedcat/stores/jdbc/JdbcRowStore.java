@@ -136,7 +136,9 @@ final class JdbcRowStore implements RowStore {
                 pending.add(lane);
             }
             if (state.keptVersions() > 0) {
-                kept.add("lane " + lane + " " + database.read(lane, connection -> kept(lane, connection).describe()));
+                kept.add("lane " + lane + " "
+                        + database.read(
+                                lane, connection -> kept(lane, connection).describe()));
             }
         }
         if (!pending.isEmpty()) {

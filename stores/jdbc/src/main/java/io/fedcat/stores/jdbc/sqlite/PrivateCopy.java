@@ -38,8 +38,8 @@ final class PrivateCopy implements AutoCloseable {
     static PrivateCopy of(Path original, String owner, Runnable whenBusy) throws IOException, SQLException {
         Path home = Files.createTempDirectory("fedcat-lane");
         try {
-            Path copy = Files.createDirectories(home.resolve(owner).resolve("lane"))
-                    .resolve("copy.db");
+            Path copy =
+                    Files.createDirectories(home.resolve(owner).resolve("lane")).resolve("copy.db");
             List<String> state = stateOf(original);
             SqliteFile.copy(original, copy, whenBusy);
             return new PrivateCopy(original, state, SqliteFile.open(copy));
