@@ -263,7 +263,7 @@ class TopicChangesLongIT extends OnALog {
     }
 
     @Test
-    void verifyTellsMarkersFromLostRowsOnceTheTopicIsTrimmedToo() throws IOException {
+    void verifyTellsMarkersFromLostRowsOnceTheTopicIsTrimmedToo() throws Exception {
         kafka.topics().create(name, 1, Map.of());
         create(topic + "?trim=true", "lanes: 1");
         ingest("log", 0, 10).text();
@@ -275,6 +275,11 @@ class TopicChangesLongIT extends OnALog {
 
         loseOffsets11To15();
         awaitHorizon();
+        run("collector @ --once").text();
+        assertThat(firstOffset())
+                .as("the records that were not copied are kept")
+                .isEqualTo(11);
+        assertThat(run("backup discard @ --yes").text()).contains("handed off");
         run("collector @ --once").text();
 
         assertThat(run("verify @").assertFailed(ExitCode.FAILED, "faults").out())
