@@ -25,9 +25,9 @@ final class CoordinatorConnector extends WorkerConnector {
     private final FedcatClient client;
     private final Queries queries;
 
-    CoordinatorConnector(Stores stores, FedcatClient client) {
-        super(stores);
-        this.client = client;
+    CoordinatorConnector(Settings settings) {
+        super(settings);
+        this.client = settings.connect();
         this.queries = new Queries(client);
     }
 

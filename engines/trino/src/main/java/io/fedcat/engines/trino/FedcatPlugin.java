@@ -23,7 +23,7 @@ public final class FedcatPlugin implements Plugin, ConnectorFactory {
     public Connector create(String catalogName, Map<String, String> properties, ConnectorContext context) {
         Settings settings = new Settings(properties);
         return context.getCurrentNode().isCoordinator()
-                ? new CoordinatorConnector(settings.openStores(), settings.connect())
-                : new WorkerConnector(settings.openStores());
+                ? new CoordinatorConnector(settings)
+                : new WorkerConnector(settings);
     }
 }

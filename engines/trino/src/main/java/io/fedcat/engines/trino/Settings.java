@@ -21,7 +21,12 @@ record Settings(Map<String, String> properties) {
     private static final String CA_FILE = "fedcat.ca-file";
     private static final String CREDENTIAL_FILE = "fedcat.credential-file";
     private static final String STORES_FILE = "fedcat.stores-file";
-    private static final List<String> KNOWN = List.of(URL, CA_FILE, CREDENTIAL_FILE, STORES_FILE);
+
+    // With "allow", a float of -0.0 can be read. It is off because Trino then loses rows in joins and IN lists on that
+    // column. Turn it on if no query uses it so. See journal/trino-lost-rows-of-a-join-on-floats.md.
+    private static final String NEGATIVE_ZERO = "fedcat.negative-zero";
+
+    private static final List<String> KNOWN = List.of(URL, CA_FILE, CREDENTIAL_FILE, STORES_FILE, NEGATIVE_ZERO);
 
     Settings {
         if (!properties.containsKey(URL) || !KNOWN.containsAll(properties.keySet())) {
@@ -36,6 +41,10 @@ record Settings(Map<String, String> properties) {
         Credentials trusting = file(CA_FILE).map(inherited::trusting).orElse(inherited);
         Credentials showing = file(CREDENTIAL_FILE).map(trusting::showingFile).orElse(trusting);
         return FedcatClient.connect(catalog().withCredentials(showing));
+    }
+
+    boolean allowsNegativeZero() {
+        return "allow".equals(properties.get(NEGATIVE_ZERO));
     }
 
     Stores openStores() {

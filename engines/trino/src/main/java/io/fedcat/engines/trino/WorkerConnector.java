@@ -13,13 +13,16 @@ class WorkerConnector implements Connector {
 
     final Stores stores;
 
-    WorkerConnector(Stores stores) {
-        this.stores = stores;
+    private final boolean allowsNegativeZero;
+
+    WorkerConnector(Settings settings) {
+        this.allowsNegativeZero = settings.allowsNegativeZero();
+        this.stores = settings.openStores();
     }
 
     @Override
     public ConnectorPageSourceProvider getPageSourceProvider() {
-        return new ClassLoaderSafeConnectorPageSourceProvider(new PageSources(stores), PLUGIN);
+        return new ClassLoaderSafeConnectorPageSourceProvider(new PageSources(stores, allowsNegativeZero), PLUGIN);
     }
 
     @Override

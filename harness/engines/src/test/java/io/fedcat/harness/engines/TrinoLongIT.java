@@ -155,6 +155,23 @@ class TrinoLongIT {
                 .until(() -> engines.client().pins().join().pins().isEmpty());
     }
 
+    @Test
+    void aJoinOnFloatsIsRightOrFails() {
+        LiveTable table = engines.create("r.zeros", List.of("id long", "f float"));
+        table.ingest(List.of(Map.of("id", 1, "f", 0.0f), Map.of("id", 2, "f", 1.0f)));
+        String join = "SELECT count(*) FROM strict.r.zeros JOIN (VALUES REAL '0.0', REAL '1.0') wanted(f) USING (f)";
+        assertThat(trino.one(join)).isEqualTo("2");
+
+        table.ingest(List.of(Map.of("id", 3, "f", -0.0f)));
+        assertThatThrownBy(() -> trino.one(join)).hasMessageContaining("'f' has -0.0");
+        table.moveAll(LOG, FILES);
+        assertThatThrownBy(() -> trino.one(join)).hasMessageContaining("'f' has -0.0");
+        assertThat(trino.one("SELECT sum(id) FROM strict.r.zeros")).isEqualTo("6");
+
+        table.alter(new SchemaEdit.Widen("f", ColumnType.parse("double")));
+        assertThat(trino.one(join)).isEqualTo("3");
+    }
+
     /** The catalog is secured, and Trino may read only one namespace. Its workers are frozen to make the query last. */
     @Test
     void aLongQueryTakesAPinAndThenNeedsNoCatalog(@TempDir Path dir) throws IOException {

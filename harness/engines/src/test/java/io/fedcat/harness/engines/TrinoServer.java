@@ -45,6 +45,13 @@ final class TrinoServer implements AutoCloseable {
                 connector.name=fedcat
                 fedcat.url=%s
                 fedcat.stores-file=%s
+                fedcat.negative-zero=allow
+                """.formatted(catalog.catalogUrl(), storeSettings));
+        // The tests compare the sign of zero too, so only this one has the default settings.
+        write(home.resolve("etc/catalog/strict.properties"), """
+                connector.name=fedcat
+                fedcat.url=%s
+                fedcat.stores-file=%s
                 """.formatted(catalog.catalogUrl(), storeSettings));
         for (int i = 0; i < 3; i++) {
             catalog.own(start(i).toHandle());

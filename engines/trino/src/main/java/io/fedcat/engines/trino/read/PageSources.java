@@ -23,7 +23,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** Opens the splits that a worker is given. */
-public record PageSources(Stores stores) implements ConnectorPageSourceProvider {
+public record PageSources(Stores stores, boolean allowsNegativeZero) implements ConnectorPageSourceProvider {
     @Override
     public ConnectorPageSource createPageSource(
             ConnectorTransactionHandle transaction,
@@ -46,8 +46,9 @@ public record PageSources(Stores stores) implements ConnectorPageSourceProvider 
                         .toList(),
                 Filter.ANY_ROW);
         SplitHandle slice = (SplitHandle) split;
-        return Failures.coded(() -> scan.asFileIfPossible(stores, slice.split()) instanceof Split.OfFile file
+        ConnectorPageSource pages = Failures.coded(() -> scan.asFileIfPossible(stores, slice.split()) instanceof Split.OfFile file
                 ? FilePages.open(new ParquetBytes(scan.open(stores, file), file), scan, slice, handle.wanted(), memory)
                 : new LanePages(scan.columns(), scan.read(stores, slice.split()), memory));
+        return allowsNegativeZero ? pages : new NegativeZeroGuard(pages, scan.columns());
     }
 }
