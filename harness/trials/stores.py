@@ -237,7 +237,7 @@ def attached(w, c):
     """66."""
     owner = f'{w.dir}/stores/' + w.unique('owner')
     os.makedirs(owner + '/data')
-    with open(owner + '/data/a.parquet', 'wb') as f: f.write(base64.b64decode(open(HERE + '/../known-issues/stores/lib/written-by-iceberg.parquet.base64').read()))
+    with open(owner + '/data/a.parquet', 'wb') as f: f.write(base64.b64decode(open(HERE + '/written-by-iceberg.parquet.base64').read()))
     subprocess.run([system.JDK + 'java', *system.SMALL.split(), '-cp', f'{w.dir}/classes:{w.jars}/*', 'OwnerTable', owner, f.name], check=True, capture_output=True)
     before, t = files_under(owner), Table(c)
     t.fresh(2)  # Those ids may be the owner's.

@@ -1,8 +1,7 @@
 """Promises 49, 53 to 55, 57, 78 and 81: a secured catalog, its SQL server and its front, and tenants who try what they may not."""
-import contextlib, hashlib, hmac, json, os, shutil, signal, socket, ssl, subprocess, sys, threading, time, types
+import contextlib, hashlib, hmac, json, os, shutil, signal, socket, ssl, subprocess, threading, time, types
 from world import HERE, Catalog, Table, files_under, need, until
 
-sys.path.append(HERE + '/../known-issues/security/lib')
 import fedcat
 from oidc import Provider, encode
 

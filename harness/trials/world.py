@@ -39,7 +39,7 @@ class World(system.System):
                     '<exclusions><exclusion><groupId>*</groupId><artifactId>*</artifactId></exclusion></exclusions></dependency></dependencies></project>')
         maven = subprocess.Popen([servers.MAVEN, '-B', '-q', '-f', f.name, f'-Dmdep.outputFile={s.dir}/driver/cp', 'dependency:build-classpath'])
         subprocess.run([system.JDK + 'javac', '-proc:none', '-nowarn', '-d', s.dir + '/classes', '-cp', s.jars + '/*', ROWS + '/Client.java',
-                        HERE + '/Drivers.java', HERE + '/../known-issues/stores/lib/OwnerTable.java'], check=True)
+                        HERE + '/Drivers.java', HERE + '/OwnerTable.java'], check=True)
         need(maven.wait() == 0, 'no JDBC driver')
         s.env['FEDCAT_STORES_FILE'] = s.write('stores.json', {})
 
