@@ -1,6 +1,6 @@
 # Spark skipped an attached file that held -0.0
 
-Bug B35. Left open by [the fix of our own files](stock-engines-lost-moved-rows.md).
+Bug B35. Left open by [the fix of our own files](stock-engines-lost-moved-rows.md). Found by the author of that fix.
 
 **How it showed.** Through the front, stock Spark counted 0 of 100 attached rows under `delta = 0`.
 

@@ -1,5 +1,10 @@
 package io.fedcat.cli;
 
+import java.util.stream.Stream;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.sql.DriverManager;
+import java.sql.Connection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.cli.support.ExitCode;
@@ -227,6 +232,24 @@ class LocalLogChangesIT extends OnALog {
         run("mover @ --once --from rows --to files --every 0s --leave 0s").text();
 
         run("table relocate @ rows", dir.resolve(name + "-empty")).assertFailed(ExitCode.FAILED, "not relocated");
+    }
+
+    @Test
+    void aRowStoreIsNotRelocatedToACopyWithADamagedValue() throws IOException, SQLException {
+        Path rows = dir.resolve(name + "-rows");
+        String spec = "{name: rows, kind: rows, lanes: 1, location: '%s'}".formatted(rows);
+        run("table attach @ -f", Files.writeString(dir.resolve(name + ".yaml"), spec)).text();
+        ingest("rows", 10, 20).text();
+        Path copy = Files.move(rows, dir.resolve(name + "-copy"));
+        try (Stream<Path> files = Files.walk(copy)) {
+            Path lane = files.filter(file -> file.toString().endsWith(".db")).findAny().orElseThrow();
+            try (Connection sqlite = DriverManager.getConnection("jdbc:sqlite:" + lane);
+                    Statement statement = sqlite.createStatement()) {
+                assertThat(statement.executeUpdate("UPDATE versions SET c1 = 99 WHERE c1 = 15")).isOne();
+            }
+        }
+
+        run("table relocate @ rows", copy).assertFailed(ExitCode.FAILED, "not relocated");
     }
 
     @ParameterizedTest

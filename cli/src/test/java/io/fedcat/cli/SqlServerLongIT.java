@@ -97,6 +97,17 @@ class SqlServerLongIT {
         assertServing();
     }
 
+    /** It fits in its runner, so it is the server's own process that must refuse it. */
+    @Test
+    void aRowThatIsLargerThanAThirdOfTheServersHeapFailsOnlyItsOwnQuery() throws IOException {
+        try (SqlServerProcess roomyRunners = new SqlServerProcess(cluster, "--query-memory 4096 --locations " + dir)) {
+            String command = SqlServerProcess.asOperator(cluster) + " sql --csv --server " + roomyRunners.url();
+
+            Run.of(command, "SELECT repeat('x', 100000000)").assertFailed(ExitCode.FAILED, "too large for the server's heap");
+            assertThat(Run.of(command, "SELECT 1 AS a").text()).isEqualTo("a\n1\n");
+        }
+    }
+
     /** DuckDB computes this constant for hours while it plans, where it cannot be interrupted. */
     @Test
     void aQueryThatCannotBeInterruptedStillEndsAtItsTimeLimit() {

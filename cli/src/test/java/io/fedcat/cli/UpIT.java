@@ -1,5 +1,7 @@
 package io.fedcat.cli;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.fedcat.local.LocalCluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -51,6 +53,13 @@ class UpIT {
                             .text()
                             .lines())
                     .contains(Long.toString(rows));
+
+            String select = " sql --server " + up.get("sql_url").asText();
+            Run.of(catalog + select, "SELECT 1").text();
+            try (LocalCluster other = LocalCluster.in(dir.resolve("other")).nodes(1).start()) {
+                Run refused = Run.of("--catalog " + other.catalogUrl() + select, "SELECT 1");
+                assertThatThrownBy(refused::text).hasMessageContaining("expected a SQL server of the catalog");
+            }
 
             ProcessHandle crashed = process(up.at("/services/1"));
             crashed.destroyForcibly();

@@ -70,6 +70,9 @@ public final class SqlCommand extends CatalogCommand implements Callable<Integer
             }
         } else {
             try (SqlServerClient client = connect(server)) {
+                if (meansACatalog(server)) {
+                    client.expect(catalog().catalogTag().join());
+                }
                 runOn(new ServerBackend(client));
             }
         }
@@ -94,6 +97,13 @@ public final class SqlCommand extends CatalogCommand implements Callable<Integer
             throw ExitCode.USAGE.failure("expected --parquet with one query, and with neither --json nor --csv");
         }
         runner.writeParquet(queries.get(0), version, parquet);
+    }
+
+    /** A server that was chosen by hand overrides the shell's catalog. The shell's server may be left over from another. */
+    private boolean meansACatalog(String serverUrl) {
+        return catalogUrls()
+                .filter(urls -> !urls.equals(System.getenv("FEDCAT_URL")) || serverUrl.equals(System.getenv("FEDCAT_SQL_URL")))
+                .isPresent();
     }
 
     private SqlServerClient connect(String url) throws IOException {

@@ -1,5 +1,6 @@
 package io.fedcat.cli.support;
 
+import java.util.Optional;
 import io.fedcat.client.ClientOptions;
 import io.fedcat.client.Credentials;
 import io.fedcat.client.FedcatClient;
@@ -40,6 +41,11 @@ public abstract class CatalogCommand {
     /** The run's client. It is closed when the command ends. */
     protected final FedcatClient catalog() {
         return Connection.of(spec).client(timeout);
+    }
+
+    /** As they were given, if they were. */
+    protected final Optional<String> catalogUrls() {
+        return Optional.ofNullable(Connection.of(spec).urls).filter(urls -> !urls.isBlank());
     }
 
     protected final ClientOptions clientOptions() {

@@ -1,5 +1,6 @@
 package io.fedcat.cli.table;
 
+import io.fedcat.model.table.SourceKind;
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.change.LaneRange;
@@ -27,7 +28,9 @@ final class RelocationCheck {
 
     /** @throws StoreException if the data is not there */
     static void require(Table table, Source relocated) {
-        TableScan scan = TableScan.of(table.with(relocated)).select(List.of());
+        // A row store checks only the columns that are read. A log checks a record whole.
+        TableScan whole = TableScan.of(table.with(relocated));
+        TableScan scan = relocated.kind() == SourceKind.ROWS ? whole : whole.select(List.of());
         try (Stores stores = new Stores();
                 Stream<Split> splits = scan.splits(stores, relocated)) {
             // Opening checks the form of the location, even if the source shows no rows.

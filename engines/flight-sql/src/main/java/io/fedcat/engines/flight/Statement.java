@@ -41,6 +41,9 @@ public record Statement(
     /** The header that asks for a retained version, and the key of a result's metadata that names the version that was read. */
     public static final String VERSION = "fedcat-version";
 
+    /** The header with the tag of the catalog that the caller means. A server of another refuses the call. */
+    public static final String CATALOG = "fedcat-catalog";
+
     /** The trailer that holds the catalog's error code, if the catalog refused. */
     public static final String ERROR_CODE = "fedcat-error";
 

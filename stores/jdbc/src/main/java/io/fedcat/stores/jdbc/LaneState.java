@@ -355,6 +355,20 @@ final class LaneState {
                 .flatMap(numbers -> numbers.mapToObj(Long::toString))
                 .collect(Collectors.joining(", "));
         sql.execute("UPDATE lane SET (" + String.join(", ", COLUMNS) + ") = (" + values + ")");
+        if (!readsBack()) {
+            throw new StoreException(
+                    ("lane %d did not give back the bookkeeping that was just written, so nothing was saved."
+                                    + " Look for a trigger or a rule on fedcat's tables")
+                            .formatted(lane));
+        }
+    }
+
+    private boolean readsBack() throws SQLException {
+        try {
+            return new LaneState(sql, lane).checksum() == checksum();
+        } catch (MissingDataException damaged) {
+            return false;
+        }
     }
 
     private LongStream firstValues() {

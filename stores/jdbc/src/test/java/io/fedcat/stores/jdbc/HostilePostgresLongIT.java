@@ -1,5 +1,7 @@
 package io.fedcat.stores.jdbc;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -171,6 +173,18 @@ class HostilePostgresLongIT extends SqlStoreContract {
         tamper("CREATE RULE swallow AS ON INSERT TO revisions DO INSTEAD NOTHING");
 
         assertRefused("did not give back the revision");
+        assertThat(scan(SHOWN)).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"INSERT TO fields", "UPDATE TO lane"})
+    void aRuleThatSwallowsTheBookkeepingFailsTheStagingAndNotTheReader(String swallowed) {
+        List<Row> expected = fill();
+        tamper("CREATE RULE swallow AS ON " + swallowed + " DO INSTEAD NOTHING");
+        Fixture wider = events().add(3, "weight", "long");
+
+        assertThatThrownBy(() -> open().stage(new Revision(3, 0, 5, 2, List.of(), List.of()), wider.all()))
+                .hasMessageContaining("did not give back the bookkeeping");
         assertThat(scan(SHOWN)).isEqualTo(expected);
     }
 

@@ -1,5 +1,6 @@
 package io.fedcat.stores.jdbc;
 
+import java.util.concurrent.CompletableFuture;
 import static io.fedcat.stores.contract.RowStoreContract.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -60,6 +61,39 @@ class StandbyLongIT {
                         .isEqualTo(first.rows());
             }
         }
+    }
+
+    @Test
+    void aWriteWhoseWaitForTheStandbyIsCancelledGoesOnWaiting(@TempDir Path dir) {
+        try (PostgresServer primary = new PostgresServer(dir)) {
+            primary.start();
+            Fixture events = Fixture.of(SourceKind.ROWS, primary.location() + "/postgres");
+            try (Stores stores = new Stores(new StoreSettings(Map.of(primary.location(), primary.settings())))) {
+                RowStore store = stores.rows(events.table(), events.source());
+                store.stage(new Revision(1, 0, 0, 0, rows(0, 3, "first"), List.of()), events.all());
+                requireStandby(primary, "absent");
+
+                CompletableFuture<Void> write = CompletableFuture.runAsync(
+                        () -> store.stage(new Revision(2, 0, 3, 1, rows(3, 4, "second"), List.of()), events.all()),
+                        task -> new Thread(task).start());
+                String cancel = "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
+                for (int cancelled = 0; cancelled < 3; cancelled++) {
+                    Patience.until(Patience.LONG, () -> write.isDone() || !Psql.run(primary, "postgres", cancel).isEmpty());
+                }
+                assertThat(write).isNotDone();
+
+                requireStandby(primary, "");
+                write.join();
+                assertThat(store.read(new LaneRange(0, 0, 4, 2), events.all()).toList()).hasSize(4);
+            }
+        }
+    }
+
+    private static void requireStandby(PostgresServer primary, String name) {
+        Psql.run(primary, "postgres", "ALTER SYSTEM SET synchronous_standby_names = '" + name + "'");
+        // A reload would reach the server's processes one by one.
+        primary.kill();
+        primary.start();
     }
 
     private static void awaitReplay(PostgresServer primary, PostgresServer standby) {

@@ -1,5 +1,6 @@
 package io.fedcat.engines.flight.client;
 
+import io.fedcat.model.table.CatalogTag;
 import io.fedcat.client.Credentials;
 import io.fedcat.engines.flight.Statement;
 import io.fedcat.engines.flight.arrow.ArrowMemory;
@@ -23,6 +24,7 @@ public final class SqlServerClient implements AutoCloseable {
     private final Credentials credentials;
     private final boolean showsCredential;
     private final FlightClient flight;
+    private @Nullable CatalogTag meant;
 
     /**
      * @param url {@code grpc://HOST:PORT} or {@code grpc+tls://HOST:PORT}. Without TLS, a credential is shown only on loopback.
@@ -45,6 +47,11 @@ public final class SqlServerClient implements AutoCloseable {
         this.flight = builder.build();
     }
 
+    /** Makes its queries fail if the server reads another catalog. */
+    public void expect(CatalogTag catalog) {
+        meant = catalog;
+    }
+
     /**
      * Sends a query, and returns at once.
      *
@@ -54,6 +61,9 @@ public final class SqlServerClient implements AutoCloseable {
         CallHeaders headers = new FlightCallHeaders();
         Optional<String> credential = showsCredential ? credentials.credential().get() : Optional.empty();
         credential.ifPresent(secret -> headers.insert("authorization", "Bearer " + secret));
+        if (meant != null) {
+            headers.insert(Statement.CATALOG, meant.toString());
+        }
         if (version != null) {
             headers.insert(Statement.VERSION, version.toString());
         }

@@ -1,5 +1,6 @@
 package io.fedcat.engines.flight.server;
 
+import io.fedcat.engines.flight.Statement;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -27,6 +28,7 @@ final class Callers implements AutoCloseable {
     static final Metadata.Key<String> AUTHORIZATION =
             Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
 
+    private static final Metadata.Key<String> CATALOG = Metadata.Key.of(Statement.CATALOG, Metadata.ASCII_STRING_MARSHALLER);
     private static final Pattern HEADER = Pattern.compile("(?i)(bearer|basic) +(\\S+)");
     private static final Pattern CREDENTIAL = Pattern.compile("\\p{Graph}+");
     private static final int MAX_CREDENTIALS = 4096;
@@ -53,7 +55,7 @@ final class Callers implements AutoCloseable {
         String credential = secured ? credentialIn(authorization) : "";
         boolean loggingIn = authorization != null && authorization.regionMatches(true, 0, "basic", 0, 5);
         return new Authenticated(
-                credential, principalOf(credential), loggingIn ? (secured ? credential : "anonymous") : null);
+                credential, principalOf(credential, headers.get(CATALOG)), loggingIn ? (secured ? credential : "anonymous") : null);
     }
 
     @Override
@@ -63,16 +65,16 @@ final class Callers implements AutoCloseable {
     }
 
     /** Only a credential that the catalog has accepted is kept, so a stranger's guesses cannot push out real callers. */
-    private String principalOf(String credential) {
+    private String principalOf(String credential, @Nullable String meantCatalog) {
         FedcatClient known = byCredential.getIfPresent(credential);
         if (known != null) {
-            return Blocking.await(known.principal());
+            return ask(known, meantCatalog);
         }
         FedcatClient created = threads.connect(
                 options.withCredentials(secured ? options.credentials().showing(credential) : Credentials.NONE));
         FedcatClient kept = null;
         try {
-            String principal = Blocking.await(created.principal());
+            String principal = ask(created, meantCatalog);
             kept = byCredential.get(credential, unused -> created);
             return principal;
         } finally {
@@ -80,6 +82,17 @@ final class Callers implements AutoCloseable {
                 created.close();
             }
         }
+    }
+
+    private static String ask(FedcatClient catalog, @Nullable String meant) {
+        String principal = Blocking.await(catalog.principal());
+        String served = Blocking.await(catalog.catalogTag()).toString();
+        if (meant != null && !meant.equals(served)) {
+            throw ErrorCode.OTHER_CATALOG.exception(
+                    "expected a SQL server of the catalog that --catalog or FEDCAT_URL names; found one of %s. Name that catalog's server, or use --local",
+                    served);
+        }
+        return principal;
     }
 
     /** Many tools can send only a user and a password. The password is then the credential, and the user is ignored. */

@@ -1,5 +1,6 @@
 package io.fedcat.stores.jdbc.postgres;
 
+import java.sql.SQLWarning;
 import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
 import io.fedcat.stores.Address;
@@ -40,6 +41,7 @@ final class Sessions implements AutoCloseable {
     /** Or the statement is slow. So each further try may take four times as long, until one has been allowed this much. */
     private static final Duration LAST_SILENCE = Duration.ofMinutes(10);
 
+    private static final String OUTCOME_UNKNOWN = "40003";
     private static final String LOCK_TIMEOUT = "55P03";
     /** A lost connection, a deadlock, too many connections, a lock's timeout, and a session or server that was stopped, also for being idle. */
     private static final String PASSING = "08...|25P03|40...|53300|55P03|57P0.";
@@ -52,7 +54,7 @@ final class Sessions implements AutoCloseable {
     private static final String BEGIN = """
             SET LOCAL statement_timeout = 0; SET LOCAL idle_in_transaction_session_timeout = 0; SET LOCAL lock_timeout = '2s';
             SET LOCAL search_path = "%1$s", pg_temp; SET LOCAL application_name = '%1$s';
-            SET LOCAL synchronous_commit = on; SET LOCAL row_security = off;
+            SET LOCAL synchronous_commit = on; SET LOCAL row_security = off; SET LOCAL client_min_messages = warning;
             SET LOCAL extra_float_digits = 3; SET LOCAL bytea_output = hex; SET LOCAL client_encoding = 'UTF8'""";
 
     private static final String EVICT = """
@@ -118,7 +120,7 @@ final class Sessions implements AutoCloseable {
                 }
                 execute(connection, BEGIN.formatted(schema));
                 T result = work.apply(connection);
-                connection.commit();
+                commit(connection);
                 return result;
             } catch (SQLException e) {
                 if (!hasFailed) {
@@ -140,6 +142,19 @@ final class Sessions implements AutoCloseable {
                 blocked = LOCK_TIMEOUT.equals(e.getSQLState());
                 LockSupport.parkNanos(PAUSE.toNanos());
             }
+        }
+    }
+
+    /**
+     * A commit whose wait for a synchronous standby is cancelled succeeds with a warning, and a failover would then lose it.
+     * It counts as a lost connection, after which the outcome is unknown too.
+     */
+    private static void commit(Connection connection) throws SQLException {
+        connection.clearWarnings();
+        connection.commit();
+        SQLWarning warning = connection.getWarnings();
+        if (warning != null) {
+            throw new SQLException("the commit may not be durable: " + warning.getMessage(), OUTCOME_UNKNOWN);
         }
     }
 
