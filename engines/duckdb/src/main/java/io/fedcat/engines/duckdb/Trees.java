@@ -11,10 +11,11 @@ import java.util.regex.Pattern;
 
 /** Reads and searches the JSON that DuckDB makes of queries and plans. */
 final class Trees {
-    /** DuckDB limits the depth of a query itself, and its JSON is several times as deep. */
+    /** DuckDB limits the depth of a query itself, and its JSON is several times as deep. A plan holds its constants whole, however long. */
     private static final ObjectMapper JSON = new ObjectMapper(JsonFactory.builder()
             .streamReadConstraints(StreamReadConstraints.builder()
                     .maxNestingDepth(Integer.MAX_VALUE)
+                    .maxStringLength(Integer.MAX_VALUE)
                     .build())
             .build());
     /** DuckDB writes these constants bare, which JSON does not allow. We have no use for them. */
