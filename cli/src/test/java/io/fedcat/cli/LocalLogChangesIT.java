@@ -1,10 +1,5 @@
 package io.fedcat.cli;
 
-import java.util.stream.Stream;
-import java.sql.SQLException;
-import java.sql.Statement;
-import java.sql.DriverManager;
-import java.sql.Connection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.cli.support.ExitCode;
@@ -25,8 +20,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -238,14 +238,18 @@ class LocalLogChangesIT extends OnALog {
     void aRowStoreIsNotRelocatedToACopyWithADamagedValue() throws IOException, SQLException {
         Path rows = dir.resolve(name + "-rows");
         String spec = "{name: rows, kind: rows, lanes: 1, location: '%s'}".formatted(rows);
-        run("table attach @ -f", Files.writeString(dir.resolve(name + ".yaml"), spec)).text();
+        run("table attach @ -f", Files.writeString(dir.resolve(name + ".yaml"), spec))
+                .text();
         ingest("rows", 10, 20).text();
         Path copy = Files.move(rows, dir.resolve(name + "-copy"));
         try (Stream<Path> files = Files.walk(copy)) {
-            Path lane = files.filter(file -> file.toString().endsWith(".db")).findAny().orElseThrow();
+            Path lane = files.filter(file -> file.toString().endsWith(".db"))
+                    .findAny()
+                    .orElseThrow();
             try (Connection sqlite = DriverManager.getConnection("jdbc:sqlite:" + lane);
                     Statement statement = sqlite.createStatement()) {
-                assertThat(statement.executeUpdate("UPDATE versions SET c1 = 99 WHERE c1 = 15")).isOne();
+                assertThat(statement.executeUpdate("UPDATE versions SET c1 = 99 WHERE c1 = 15"))
+                        .isOne();
             }
         }
 

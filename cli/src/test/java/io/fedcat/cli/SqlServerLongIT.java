@@ -103,7 +103,8 @@ class SqlServerLongIT {
         try (SqlServerProcess roomyRunners = new SqlServerProcess(cluster, "--query-memory 4096 --locations " + dir)) {
             String command = SqlServerProcess.asOperator(cluster) + " sql --csv --server " + roomyRunners.url();
 
-            Run.of(command, "SELECT repeat('x', 100000000)").assertFailed(ExitCode.FAILED, "too large for the server's heap");
+            Run.of(command, "SELECT repeat('x', 100000000)")
+                    .assertFailed(ExitCode.FAILED, "too large for the server's heap");
             assertThat(Run.of(command, "SELECT 1 AS a").text()).isEqualTo("a\n1\n");
         }
     }

@@ -1,12 +1,12 @@
 package io.fedcat.cli;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.fedcat.local.LocalCluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.fedcat.local.LocalCluster;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -56,7 +56,8 @@ class UpIT {
 
             String select = " sql --server " + up.get("sql_url").asText();
             Run.of(catalog + select, "SELECT 1").text();
-            try (LocalCluster other = LocalCluster.in(dir.resolve("other")).nodes(1).start()) {
+            try (LocalCluster other =
+                    LocalCluster.in(dir.resolve("other")).nodes(1).start()) {
                 Run refused = Run.of("--catalog " + other.catalogUrl() + select, "SELECT 1");
                 assertThatThrownBy(refused::text).hasMessageContaining("expected a SQL server of the catalog");
             }

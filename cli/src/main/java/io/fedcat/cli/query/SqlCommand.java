@@ -102,7 +102,8 @@ public final class SqlCommand extends CatalogCommand implements Callable<Integer
     /** A server that was chosen by hand overrides the shell's catalog. The shell's server may be left over from another. */
     private boolean meansACatalog(String serverUrl) {
         return catalogUrls()
-                .filter(urls -> !urls.equals(System.getenv("FEDCAT_URL")) || serverUrl.equals(System.getenv("FEDCAT_SQL_URL")))
+                .filter(urls ->
+                        !urls.equals(System.getenv("FEDCAT_URL")) || serverUrl.equals(System.getenv("FEDCAT_SQL_URL")))
                 .isPresent();
     }
 

@@ -1,6 +1,5 @@
 package io.fedcat.cli.support;
 
-import java.util.Optional;
 import io.fedcat.client.ClientOptions;
 import io.fedcat.client.Credentials;
 import io.fedcat.client.FedcatClient;
@@ -11,6 +10,7 @@ import io.fedcat.stores.AllowedLocations;
 import io.fedcat.stores.StoreSettings;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;

@@ -1,10 +1,10 @@
 package io.fedcat.cli.table;
 
-import io.fedcat.model.table.SourceKind;
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.FileStore;

@@ -6,7 +6,6 @@ import io.fedcat.engines.trino.plan.Metadata;
 import io.fedcat.engines.trino.plan.Names;
 import io.fedcat.engines.trino.plan.Queries;
 import io.fedcat.engines.trino.plan.Splits;
-import io.fedcat.stores.Stores;
 import io.trino.plugin.base.classloader.ClassLoaderSafeConnectorMetadata;
 import io.trino.plugin.base.classloader.ClassLoaderSafeConnectorSplitSource;
 import io.trino.spi.connector.ConnectorMetadata;

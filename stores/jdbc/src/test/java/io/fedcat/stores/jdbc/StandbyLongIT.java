@@ -1,6 +1,5 @@
 package io.fedcat.stores.jdbc;
 
-import java.util.concurrent.CompletableFuture;
 import static io.fedcat.stores.contract.RowStoreContract.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,6 +16,7 @@ import io.fedcat.stores.contract.Fixture;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -78,13 +78,17 @@ class StandbyLongIT {
                         task -> new Thread(task).start());
                 String cancel = "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
                 for (int cancelled = 0; cancelled < 3; cancelled++) {
-                    Patience.until(Patience.LONG, () -> write.isDone() || !Psql.run(primary, "postgres", cancel).isEmpty());
+                    Patience.until(
+                            Patience.LONG,
+                            () -> write.isDone()
+                                    || !Psql.run(primary, "postgres", cancel).isEmpty());
                 }
                 assertThat(write).isNotDone();
 
                 requireStandby(primary, "");
                 write.join();
-                assertThat(store.read(new LaneRange(0, 0, 4, 2), events.all()).toList()).hasSize(4);
+                assertThat(store.read(new LaneRange(0, 0, 4, 2), events.all()).toList())
+                        .hasSize(4);
             }
         }
     }

@@ -1,9 +1,9 @@
 package io.fedcat.engines.flight.client;
 
-import io.fedcat.model.table.CatalogTag;
 import io.fedcat.client.Credentials;
 import io.fedcat.engines.flight.Statement;
 import io.fedcat.engines.flight.arrow.ArrowMemory;
+import io.fedcat.model.table.CatalogTag;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -1,6 +1,5 @@
 package io.fedcat.engines.flight.server;
 
-import io.fedcat.engines.flight.Statement;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -11,6 +10,7 @@ import io.fedcat.client.ClientOptions;
 import io.fedcat.client.ClientThreads;
 import io.fedcat.client.Credentials;
 import io.fedcat.client.FedcatClient;
+import io.fedcat.engines.flight.Statement;
 import io.fedcat.model.error.ErrorCode;
 import io.grpc.Metadata;
 import java.time.Duration;
@@ -28,7 +28,8 @@ final class Callers implements AutoCloseable {
     static final Metadata.Key<String> AUTHORIZATION =
             Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
 
-    private static final Metadata.Key<String> CATALOG = Metadata.Key.of(Statement.CATALOG, Metadata.ASCII_STRING_MARSHALLER);
+    private static final Metadata.Key<String> CATALOG =
+            Metadata.Key.of(Statement.CATALOG, Metadata.ASCII_STRING_MARSHALLER);
     private static final Pattern HEADER = Pattern.compile("(?i)(bearer|basic) +(\\S+)");
     private static final Pattern CREDENTIAL = Pattern.compile("\\p{Graph}+");
     private static final int MAX_CREDENTIALS = 4096;
@@ -55,7 +56,9 @@ final class Callers implements AutoCloseable {
         String credential = secured ? credentialIn(authorization) : "";
         boolean loggingIn = authorization != null && authorization.regionMatches(true, 0, "basic", 0, 5);
         return new Authenticated(
-                credential, principalOf(credential, headers.get(CATALOG)), loggingIn ? (secured ? credential : "anonymous") : null);
+                credential,
+                principalOf(credential, headers.get(CATALOG)),
+                loggingIn ? (secured ? credential : "anonymous") : null);
     }
 
     @Override
