@@ -97,7 +97,8 @@ class Catalog:
                           witness_dir=f'{w.dir}/witness/{n}', **{'retention_ms': w.retention * 1000, 'election_timeout_ms': 800, **settings})
             if s.secured:
                 config['security'] = dict(certificate=f'{s.secrets}/node-{n}.pem', private_key=f'{s.secrets}/node-{n}.key', authority=s.ca,
-                                          operator_keys=s.secrets + '/operators.sha256', **security)
+                                          operator_keys=s.secrets + '/operators.sha256',
+                                          **{'replicas': [s.member[r] for r in s.names[voters:]], **security})
             path = w.write(n + '.json', config)
             if n in s.voters:
                 reply = w.cli(*(('backup', 'restore', *restore) if restore else ('cluster', 'found')), '--config', path)

@@ -6,6 +6,10 @@
 {{- range $ordinal := until (int $root.Values.voters.count) }}
 {{- $voters = append $voters (include "fedcat.member" (list $root "voter" $ordinal)) }}
 {{- end }}
+{{- $replicas := list }}
+{{- range $ordinal := until (int $root.Values.replicas.count) }}
+{{- $replicas = append $replicas (include "fedcat.member" (list $root "replica" $ordinal)) }}
+{{- end }}
 {{- range $ordinal := until (int (index . 2).count) }}
 {{- $pod := printf "%s-%d" (include "fedcat.name" (list $root $component)) $ordinal }}
 {{- $config := dict
@@ -21,6 +25,7 @@
 {{- $_ := set $config "security" (merge (dict
       "certificate" (printf "/etc/fedcat/secrets/node-%s.pem" $pod)
       "private_key" (printf "/etc/fedcat/secrets/node-%s.key" $pod)
+      "replicas" $replicas
       "authority" "/etc/fedcat/secrets/ca.pem"
       "operator_keys" "/etc/fedcat/secrets/operators.sha256") $root.Values.security.settings) }}
 {{- end }}
@@ -59,7 +64,7 @@ labels:
   {{- include "fedcat.selector" . | nindent 2 }}
   fedcat.io/serves: catalog
 annotations:
-  # A node reads its file once, so a change must restart it. The number of read replicas restarts nobody.
+  # A change of settings must restart a node. Only its list of read replicas is read again, so their number restarts nobody.
   fedcat.io/settings: {{ with (index . 0).Values }}{{ list .cluster .clusterDomain .voters.count .nodeSettings .security | toJson | sha256sum | quote }}{{ end }}
 {{- end }}
 

@@ -7,6 +7,7 @@ import io.fedcat.client.transport.Caller;
 import io.fedcat.client.transport.Query;
 import io.fedcat.client.transport.Reply;
 import io.fedcat.model.cluster.Member;
+import io.fedcat.model.cluster.NodeList;
 import io.fedcat.model.cluster.NodeStatus;
 import io.fedcat.model.cluster.Voters;
 import io.fedcat.model.report.RestoreList;
@@ -45,6 +46,11 @@ public final class ClusterAdmin {
 
     public CompletableFuture<NodeStatus> status(URI node) {
         return caller.json(Call.read(new Query("/v1/node")).onlyAt(node), NodeStatus.class);
+    }
+
+    /** What the nodes that this one knows of have just told it. They are not shown the caller's credential. */
+    public CompletableFuture<NodeList> nodes(URI node) {
+        return caller.json(Call.read(new Query("/v1/nodes")).onlyAt(node), NodeList.class);
     }
 
     /**

@@ -232,7 +232,8 @@ public final class ClusterBuilder {
                     zones.isEmpty() ? null : zones.get(index % zones.size()),
                     security == null
                             ? null
-                            : security.apply(LocalCluster.keyringIn(root).certify(id, member)),
+                            : security.apply(LocalCluster.keyringIn(root).certify(id, member))
+                                    .withReplicas(members.subList(nodes, members.size())),
                     false);
             home.found(config, flags, index == 0 ? backup : null, restoreChoices);
         }

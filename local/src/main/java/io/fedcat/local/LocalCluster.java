@@ -235,9 +235,8 @@ public final class LocalCluster implements AutoCloseable {
                                 ? null
                                 : first.security().withFilesOf(keyringIn(dir).certify(first.cluster(), member)),
                         false));
-        if (!replica) {
-            indexes.forEach(other -> home(dir, other).addPeer(member));
-        }
+        indexes.forEach(other ->
+                home(dir, other).change(config -> replica ? config.withReplica(member) : config.withPeer(member)));
         LocalNode node = new LocalNode(home, reaper, credentials);
         nodes.add(node);
         node.start();

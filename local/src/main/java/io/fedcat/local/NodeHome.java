@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A node's directory. Only {@link #data} is the node's disk; the rest survives when that is erased or rolled back. */
@@ -87,9 +88,9 @@ record NodeHome(Path root) {
         }
     }
 
-    void addPeer(Member peer) {
+    void change(UnaryOperator<NodeConfig> change) {
         try {
-            write(readConfig().withPeer(peer));
+            write(change.apply(readConfig()));
         } catch (IOException e) {
             throw new LocalClusterException("Could not write " + config(), e);
         }

@@ -34,6 +34,7 @@ import io.fedcat.server.replica.RecentChanges;
 import io.fedcat.server.runtime.Usage;
 import io.fedcat.server.security.ForwardedCallers;
 import io.fedcat.server.security.Security;
+import io.fedcat.server.security.TrustedReplicas;
 import io.fedcat.server.storage.DataDirectory;
 import io.fedcat.server.storage.DiskProbe;
 import io.fedcat.server.storage.DiskState;
@@ -85,7 +86,8 @@ final class Server {
         Recovery recovery = new Recovery(config, peers, gate, disk, readIndex);
         VoterRounds rounds = new VoterRounds(config.member(), readIndex, raft.machine(), raft.inbox()::learnCommit);
         ReadBarrier barrier = new ReadBarrier(peers.loop(), rounds, raft.machine());
-        NodeDirectory nodeDirectory = NodeDirectory.ofVoter(config, peers, disk::voters);
+        NodeDirectory nodeDirectory =
+                NodeDirectory.ofVoter(config, peers, disk::voters, TrustedReplicas.of(config, configFile));
         ThisNode node = new ThisVoter(config, gate, disk, recovery, raft, rounds, nodeDirectory);
         LeaderFailureDetector failureDetector =
                 new LeaderFailureDetector(config, peers, disk, new RaftCandidacy(raft, gate, config.member()));
@@ -93,7 +95,7 @@ final class Server {
         capacities.start(
                 Path.of(config.dataDir()), () -> raft.machine().catalog().historyBytes());
         HealthMonitor health = new HealthMonitor(config.member(), peers, gate, disk, capacities);
-        Proposer proposer = new Proposer(config, raft, capacities::ofMajority);
+        Proposer proposer = new Proposer(config, raft, capacities::ofMajority, disk.health()::majorityLatencyMs);
         Security security = Security.of(config);
         ForwardedCallers callers = new ForwardedCallers(security, disk::voters);
         VotersOnly votersOnly = new VotersOnly(config, peers, disk::voters, raft::beingAdded);

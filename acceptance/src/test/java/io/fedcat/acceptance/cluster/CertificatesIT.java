@@ -18,15 +18,19 @@ import io.fedcat.local.LocalNode;
 import io.fedcat.local.Probe;
 import io.fedcat.local.net.PeerFrames;
 import io.fedcat.local.security.Keyring;
+import io.fedcat.model.Headers;
 import io.fedcat.model.access.AccessKey;
 import io.fedcat.model.access.Grant;
 import io.fedcat.model.access.Identity;
 import io.fedcat.model.access.Privilege;
 import io.fedcat.model.access.Scope;
 import io.fedcat.model.access.Secret;
+import io.fedcat.model.cluster.Listing;
 import io.fedcat.model.cluster.Member;
+import io.fedcat.model.cluster.NodeStatus;
 import io.fedcat.model.cluster.SecurityConfig;
 import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.codec.Json;
 import io.fedcat.model.request.ChangeAccess;
 import io.fedcat.model.request.Submission;
 import io.fedcat.model.table.TableName;
@@ -46,6 +50,7 @@ import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Callable;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.BeforeAll;
@@ -143,6 +148,39 @@ class CertificatesIT {
 
         assertThat(operator.access().join().grants()).containsExactly(reads);
         assertThat(operator.cluster().voters().join().voters()).hasSize(3);
+    }
+
+    @Test
+    void clientsAreSentToAReadReplicaOnlyWhileTheVotersFileNamesIt() throws IOException {
+        LocalNode voter = cluster.node(0);
+        Http api = new Http(voter);
+        Member replica = member("r2");
+        SecurityConfig stolen = keyring.certify(id, replica);
+        byte[] announcement = new ByteWriter()
+                .text(replica.toString())
+                .text("")
+                .number(NodeStatus.Role.REPLICA.ordinal())
+                .number(Listing.FULL_SHARE)
+                .toArray();
+        Callable<Boolean> isListed = () -> {
+            reply(socket(stolen), "r2", voter, MessageType.ANNOUNCE, announcement);
+            return api
+                    .ask(Call.get("/v1/node").with(Headers.NODES, "?"))
+                    .header(Headers.NODES)
+                    .map(Listing::parseAll)
+                    .orElseThrow()
+                    .stream()
+                    .anyMatch(listing -> listing.url().equals(replica.url("https")));
+        };
+        eventually("the voter has heard it, and does not list it")
+                .until(() -> !isListed.call()
+                        && voter.status().orElseThrow().replicas().contains(replica));
+
+        String before = Files.readString(voter.configFile());
+        replace(voter.configFile(), new String(Json.write(voter.config().withReplica(replica)), UTF_8));
+        eventually("it is listed").until(isListed);
+        replace(voter.configFile(), before);
+        eventually("it is no longer listed").until(() -> !isListed.call());
     }
 
     private static ByteWriter opening(String authorization) {

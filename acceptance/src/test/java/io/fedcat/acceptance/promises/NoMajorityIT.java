@@ -58,6 +58,23 @@ class NoMajorityIT {
     }
 
     @Test
+    void aCommitThatIsSentWithoutAMajorityDoesNotApplyWhenOneReturns() {
+        // The leader must not notice its loss before the commit arrives.
+        LocalCluster cluster = testbed.cluster(builder -> builder.nodes(3).electionTimeout(Duration.ofSeconds(3)));
+        Events events = Events.create(testbed.client(cluster), Events.NAME, 1);
+        Http leader = new Http(cluster.leader());
+        List<LocalNode> followers = cluster.followers();
+        Call late = Call.post(Commit.of("ana", events.addColumn("without_a_majority")));
+
+        followers.forEach(LocalNode::freeze);
+        assertThat(leader.send(late).join().status()).isEqualTo(503);
+        followers.forEach(LocalNode::thaw);
+
+        events.save(events.addColumn("with_a_majority"));
+        assertThat(events.cut().table().toString()).contains("with_a_majority").doesNotContain("without_a_majority");
+    }
+
+    @Test
     void eachNodeAloneAnswersEveryReadAndWriteWith503WithinTwoSeconds() {
         LocalCluster cluster = testbed.cluster(builder -> builder.nodes(3).proxied());
         Events events = Events.create(testbed.client(cluster), Events.NAME, 1);

@@ -40,7 +40,8 @@ public record Secured(Testbed testbed, LocalCluster cluster, Provider provider, 
                 provider.config(),
                 0,
                 0,
-                0);
+                0,
+                plain.replicas());
     }
 
     public <R extends Receipt> R save(Request<R> request) {

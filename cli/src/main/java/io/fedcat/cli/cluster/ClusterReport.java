@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -106,12 +107,16 @@ record ClusterReport(
                 .distinct()
                 .sorted(Comparator.comparing(Member::name))
                 .toList();
-        survey.of(members.stream()
-                        .filter(member -> !answers.containsKey(member)
-                                && !named.contains(survey.options().urlOf(member)))
+        Map<Boolean, List<Member>> unaskedByVoting = members.stream()
+                .filter(member -> !answers.containsKey(member)
+                        && !named.contains(survey.options().urlOf(member)))
+                .collect(Collectors.partitioningBy(member -> answers.values().stream()
+                        .anyMatch(status -> status.voters().contains(member))));
+        survey.of(unaskedByVoting.getOrDefault(true, List.of()).stream()
                         .map(survey.options()::urlOf)
                         .toList())
                 .forEach(status -> answers.put(status.member(), status));
+        answers.putAll(survey.ofReplicas(unaskedByVoting.getOrDefault(false, List.of())));
         return new ClusterReport(
                 members.stream()
                         .map(member -> Node.of(member, survey.options().urlOf(member), null, null, answers.get(member)))

@@ -10,8 +10,10 @@ import io.fedcat.client.ClusterAdmin;
 import io.fedcat.client.FedcatClient;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeStatus;
+import io.fedcat.model.error.ErrorCode;
 import java.net.URI;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
@@ -25,7 +27,22 @@ public final class NodeCommand extends CatalogCommand {
 
     @Command(description = "Show what a node knows by itself.")
     void status(@Parameters(paramLabel = "NODE", description = NODE) String node) {
-        ask(node, ClusterAdmin::status);
+        if (node.contains(":")) {
+            ask(node, ClusterAdmin::status);
+            return;
+        }
+        NodeSurvey survey = new NodeSurvey(catalog(), clientOptions());
+        NodeStatus any = survey.any();
+        Optional<Member> replica = named(node, any.replicas());
+        if (replica.isEmpty() || named(node, any.voters()).isPresent()) {
+            ask(node, ClusterAdmin::status);
+            return;
+        }
+        NodeStatus status = survey.ofReplicas(List.of(replica.get())).get(replica.get());
+        if (status == null) {
+            throw ErrorCode.UNAVAILABLE.exception("the read replica %s did not answer", node);
+        }
+        print(status, text(status));
     }
 
     @Command(
@@ -57,16 +74,22 @@ public final class NodeCommand extends CatalogCommand {
         }
     }
 
+    /** A read replica is never dialled by its name, since whoever announces that name would get the user's credential. */
     private URI urlOf(String name) {
         NodeStatus any = new NodeSurvey(catalog(), clientOptions()).any();
         List<Member> nodes =
                 Stream.concat(any.voters().stream(), any.replicas().stream()).toList();
-        return nodes.stream()
-                .filter(node -> node.name().equals(name))
-                .findFirst()
+        return named(name, any.voters())
                 .map(clientOptions()::urlOf)
-                .orElseThrow(() -> ExitCode.USAGE.failure(
-                        "expected a URL, or one of the nodes " + names(nodes) + "; found " + name));
+                .orElseThrow(() -> named(name, nodes).isPresent()
+                        ? ErrorCode.BAD_MEMBERSHIP.exception(
+                                "expected a voter; found a read replica, which has no disk")
+                        : ExitCode.USAGE.failure(
+                                "expected a URL, or one of the nodes " + names(nodes) + "; found " + name));
+    }
+
+    private static Optional<Member> named(String name, List<Member> nodes) {
+        return nodes.stream().filter(node -> node.name().equals(name)).findFirst();
     }
 
     private static Grid text(NodeStatus status) {

@@ -48,6 +48,9 @@ public record Call(
     /** So a longer silence means that the connection is dead. */
     static final long SILENCE_MS = ANSWER_MS + 1000;
 
+    /** A client cannot see its request arrive, so it allows for an uplink of half a megabit a second. */
+    private static final int SENT_BYTES_PER_MS = 64;
+
     /** Otherwise a walk that takes longer than the usual silence would be given up and begun again, for ever. */
     private static final long WALK_SILENCE_MS = 60_000;
 
@@ -106,6 +109,11 @@ public record Call(
 
     boolean isCut() {
         return message instanceof Streamed && !isWrite;
+    }
+
+    /** How much longer a node may stay silent because a request of this size may still be on its way. */
+    static long sendingMs(int requestBytes) {
+        return requestBytes / SENT_BYTES_PER_MS;
     }
 
     /** How long a node may stay silent before the connection is given up. */

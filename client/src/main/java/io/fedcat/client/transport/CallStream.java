@@ -41,7 +41,7 @@ final class CallStream extends ChannelInboundHandlerAdapter {
     private static final RecvByteBufAllocator READS =
             new AdaptiveRecvByteBufAllocator(16 << 10, 16 << 10, MAX_READ_BYTES);
 
-    private record Pending(Promise<Reply> reply, long sentAtNanos) {}
+    private record Pending(Promise<Reply> reply, long sentAtNanos, long silenceMs) {}
 
     private final Loop loop;
     private final Future<HttpClientConnection> connection;
@@ -58,6 +58,7 @@ final class CallStream extends ChannelInboundHandlerAdapter {
     /** A denial of the upgrade says nothing of later calls: the credential or its grants may have been mended by then. */
     private long lastIdBeforeUpgrade = Long.MAX_VALUE;
 
+    private long heardAtNanos = System.nanoTime();
     private boolean watching;
     private boolean ended;
 
@@ -91,7 +92,9 @@ final class CallStream extends ChannelInboundHandlerAdapter {
 
     Future<Reply> send(Call.Streamed message, boolean askForNodes) {
         Promise<Reply> reply = Promise.promise();
-        pending.put(++lastId, new Pending(reply, System.nanoTime()));
+        pending.put(
+                ++lastId,
+                new Pending(reply, System.nanoTime(), Call.SILENCE_MS + Call.sendingMs(message.body().length)));
 
         if (!watching) {
             watchOldestCall();
@@ -177,6 +180,7 @@ final class CallStream extends ChannelInboundHandlerAdapter {
     }
 
     private void receive(ByteBuf buffer) {
+        heardAtNanos = System.nanoTime();
         byte[] bytes = SCRATCH.get();
         try {
             while (buffer.isReadable()) {
@@ -198,17 +202,19 @@ final class CallStream extends ChannelInboundHandlerAdapter {
         }
     }
 
-    /** One timer serves all calls, and none runs while the stream is idle. */
+    /** One timer serves all calls, and none runs while the stream is idle. Any byte ends a silence, since a reply may be large. */
     private void watchOldestCall() {
         watching = !pending.isEmpty();
         if (watching) {
-            long leftNanos = pending.values().iterator().next().sentAtNanos
-                    + MILLISECONDS.toNanos(Call.SILENCE_MS)
-                    - System.nanoTime();
+            Pending oldest = pending.values().iterator().next();
+            long now = System.nanoTime();
+            long silentNanos = Math.min(now - oldest.sentAtNanos, now - heardAtNanos);
+            long leftNanos = MILLISECONDS.toNanos(oldest.silenceMs) - silentNanos;
             if (leftNanos <= 0) {
                 end(ErrorCode.UNAVAILABLE.exception("it stayed silent"));
             } else {
-                loop.after(NANOSECONDS.toMillis(leftNanos) + 1, this::watchOldestCall);
+                // The next oldest call may be allowed less than this one.
+                loop.after(Math.min(NANOSECONDS.toMillis(leftNanos), Call.SILENCE_MS) + 1, this::watchOldestCall);
             }
         }
     }

@@ -1,5 +1,7 @@
 package io.fedcat.client.transport;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.fedcat.model.Headers;
 import io.fedcat.model.stream.StreamReply.Hints;
 import io.vertx.core.Future;
@@ -61,10 +63,13 @@ final class HttpCalls {
     private Future<Reply> exchange(
             HttpClientConnection connection, RequestOptions request, @Nullable Buffer content, long silenceMs) {
         Promise<Reply> reply = Promise.promise();
-        ScheduledFuture<?> silence = loop.after(silenceMs, () -> reply.tryFail("it stayed silent"));
+        Silence silence = new Silence(
+                silenceMs + Call.sendingMs(content == null ? 0 : content.length()),
+                () -> reply.tryFail("it stayed silent"));
         dialler.request(connection, request)
                 .compose(open -> content == null ? open.send() : open.send(content))
-                .compose(response -> response.body()
+                .compose(response -> response.handler(part -> silence.broken())
+                        .body()
                         .map(body -> new Reply(
                                 response.statusCode(),
                                 hintsOf(response),
@@ -72,7 +77,7 @@ final class HttpCalls {
                                 dialler.checkCatalog(node, response, Call.isAboutNode(request.getURI())))))
                 .onComplete(reply::tryComplete, reply::tryFail);
         return reply.future().andThen(outcome -> {
-            silence.cancel(false);
+            silence.stop();
             if (outcome.succeeded() && open.contains(connection) && idle.size() < MAX_IDLE) {
                 idle.add(connection);
             } else {
@@ -80,6 +85,39 @@ final class HttpCalls {
                 connection.close();
             }
         });
+    }
+
+    /** Gives a reply up once none of it has come for some time. A large one may take far longer than that in all. */
+    private final class Silence {
+        private final long allowedMs;
+        private final Runnable giveUp;
+        private long sinceNanos = System.nanoTime();
+        private boolean stopped;
+        private ScheduledFuture<?> timer;
+
+        Silence(long allowedMs, Runnable giveUp) {
+            this.allowedMs = allowedMs;
+            this.giveUp = giveUp;
+            this.timer = loop.after(allowedMs, this::check);
+        }
+
+        void broken() {
+            sinceNanos = System.nanoTime();
+        }
+
+        void stop() {
+            stopped = true;
+            timer.cancel(false);
+        }
+
+        private void check() {
+            long leftMs = allowedMs - NANOSECONDS.toMillis(System.nanoTime() - sinceNanos);
+            if (leftMs <= 0) {
+                giveUp.run();
+            } else if (!stopped) {
+                timer = loop.after(leftMs, this::check);
+            }
+        }
     }
 
     private static Hints hintsOf(HttpClientResponse response) {

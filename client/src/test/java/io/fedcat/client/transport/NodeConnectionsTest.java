@@ -4,24 +4,36 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.fedcat.model.Headers;
+import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
 import io.vertx.core.Future;
+import io.fedcat.model.stream.Frames;
+import io.fedcat.model.stream.StreamReply;
+import io.vertx.core.Handler;
 import io.vertx.core.ThreadingModel;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClientAgent;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.internal.VertxInternal;
 import java.net.URI;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class NodeConnectionsTest {
+    private static final long TRICKLE_MS = 10;
+    private static final int TRICKLED_BYTES = (int) ((Call.SILENCE_MS + 500) / TRICKLE_MS);
+
     private final VertxInternal vertx = (VertxInternal) Vertx.vertx();
     private final Loop loop = new Loop(vertx.createContext(ThreadingModel.EVENT_LOOP));
     private final CompletableFuture<Boolean> refused = new CompletableFuture<>();
@@ -61,19 +73,75 @@ class NodeConnectionsTest {
         assertThat(Problem.of(catchThrowable(reply::await)).code()).isEqualTo(ErrorCode.UNAVAILABLE);
     }
 
+    @Test
+    void aReplyOverHttpIsNotGivenUpWhileItsBytesAreComing() throws Exception {
+        NodeConnections node = toNode(request -> {
+            HttpServerResponse response = request.response().setChunked(true);
+            trickle(new byte[TRICKLED_BYTES], 0, part -> response.write(part), () -> response.end());
+        });
+
+        assertThat(someAttempt(node, Call.read(new Query("/v1/node"))).body()).hasSize(TRICKLED_BYTES);
+    }
+
+    @Test
+    void aReplyOnTheStreamIsNotGivenUpWhileItsBytesAreComing() throws Exception {
+        ByteWriter frame = new ByteWriter();
+        new StreamReply(1, 200, StreamReply.Hints.NONE, new byte[TRICKLED_BYTES]).write(frame);
+        NodeConnections node = toNode(request -> {
+            request.response()
+                    .putHeader("upgrade", Frames.PROTOCOL)
+                    .putHeader("connection", "upgrade")
+                    .putHeader(Headers.CATALOG, "0123456789abcdef-0");
+            request.toNetSocket()
+                    .onSuccess(socket ->
+                            socket.handler(asked -> trickle(frame.toArray(), 0, part -> socket.write(part), () -> {})));
+        });
+
+        assertThat(someAttempt(node, Call.cut(List.of())).body()).hasSize(TRICKLED_BYTES);
+    }
+
+    /** A client tries again, so a pause of the machine cannot fail these tests. */
+    private Reply someAttempt(NodeConnections node, Call call) {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return onLoop(() -> node.send(call, false))
+                        .toCompletionStage()
+                        .toCompletableFuture()
+                        .join();
+            } catch (CompletionException e) {
+                if (attempt == 4) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private void trickle(byte[] bytes, int sent, Consumer<Buffer> write, Runnable end) {
+        if (sent == bytes.length) {
+            end.run();
+        } else {
+            write.accept(Buffer.buffer().appendByte(bytes[sent]));
+            vertx.setTimer(TRICKLE_MS, unused -> trickle(bytes, sent + 1, write, end));
+        }
+    }
+
     private <T> T onLoop(Supplier<T> work) {
         return CompletableFuture.supplyAsync(work, loop::execute).join();
     }
 
     private NodeConnections toNodeThatForbidsOnce(CompletableFuture<Void> letGo) {
-        int port = vertx.createHttpServer()
-                .requestHandler(request -> {
+        return toNode(request -> {
                     ErrorCode code = refused.complete(true) ? ErrorCode.FORBIDDEN : ErrorCode.UNAVAILABLE;
                     var unused = letGo.thenRun(() -> request.response()
                             .setStatusCode(code.httpStatus())
                             .putHeader("content-type", "application/json")
                             .end(Buffer.buffer(Json.write(new Problem(code, "no")))));
-                })
+                });
+    }
+
+    private NodeConnections toNode(Handler<HttpServerRequest> handler) {
+        int port = vertx.createHttpServer()
+                .requestHandler(handler)
                 .listen(0, "127.0.0.1")
                 .await()
                 .actualPort();

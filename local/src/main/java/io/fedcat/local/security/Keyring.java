@@ -111,7 +111,8 @@ public record Keyring(Path dir) {
                 null,
                 0,
                 0,
-                0);
+                0,
+                List.of());
     }
 
     private Path authorityKey() {

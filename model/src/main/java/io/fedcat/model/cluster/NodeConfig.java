@@ -104,6 +104,20 @@ public record NodeConfig(
     }
 
     public NodeConfig withPeers(List<Member> newPeers) {
+        return with(newPeers, security);
+    }
+
+    /** Lets this node name another read replica to its clients. Without security it names all. */
+    public NodeConfig withReplica(Member trusted) {
+        return security == null
+                ? this
+                : with(
+                        peers,
+                        security.withReplicas(Stream.concat(security.replicas().stream(), Stream.of(trusted))
+                                .toList()));
+    }
+
+    private NodeConfig with(List<Member> newPeers, @Nullable SecurityConfig newSecurity) {
         return new NodeConfig(
                 cluster,
                 member,
@@ -120,7 +134,7 @@ public record NodeConfig(
                 eventLoops,
                 replica,
                 zone,
-                security,
+                newSecurity,
                 unsecured);
     }
 

@@ -3,6 +3,7 @@ package io.fedcat.model.cluster;
 import io.fedcat.model.Limits;
 import io.fedcat.model.codec.Omittable;
 import java.net.URI;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param connections how many clients' connections the node takes; 50,000 if 0
  * @param connectionsPerPrincipal how many of them one principal may have; half if 0
  * @param writesPerS how many writes a second it takes from one principal; 50,000 if 0
+ * @param replicas the read replicas that a voter may name to clients, which then show them their credentials. A certificate
+ *     alone is not enough for that. See journal/a-replicas-certificate-was-sent-the-operators-key.md.
  */
 public record SecurityConfig(
         String certificate,
@@ -24,7 +27,8 @@ public record SecurityConfig(
         @Omittable @Nullable Oidc oidc,
         @Omittable int connections,
         @Omittable int connectionsPerPrincipal,
-        @Omittable int writesPerS) {
+        @Omittable int writesPerS,
+        @Omittable List<Member> replicas) {
 
     /**
      * The provider whose JWTs are accepted.
@@ -50,6 +54,7 @@ public record SecurityConfig(
                 ? (connections + 1) / 2
                 : connectionsPerPrincipal;
         writesPerS = Limits.notNegative("writes_per_s", writesPerS) == 0 ? 50_000 : writesPerS;
+        replicas = List.copyOf(replicas);
     }
 
     /** The subject alternative name by which a certificate says that its owner is this node of this cluster. */
@@ -58,7 +63,21 @@ public record SecurityConfig(
     }
 
     public SecurityConfig withLimits(int all, int perPrincipal, int writes) {
-        return new SecurityConfig(certificate, privateKey, authority, operatorKeys, oidc, all, perPrincipal, writes);
+        return new SecurityConfig(
+                certificate, privateKey, authority, operatorKeys, oidc, all, perPrincipal, writes, replicas);
+    }
+
+    public SecurityConfig withReplicas(List<Member> trusted) {
+        return new SecurityConfig(
+                certificate,
+                privateKey,
+                authority,
+                operatorKeys,
+                oidc,
+                connections,
+                connectionsPerPrincipal,
+                writesPerS,
+                trusted);
     }
 
     public SecurityConfig withFilesOf(SecurityConfig other) {
@@ -70,6 +89,7 @@ public record SecurityConfig(
                 oidc,
                 connections,
                 connectionsPerPrincipal,
-                writesPerS);
+                writesPerS,
+                replicas);
     }
 }

@@ -77,17 +77,26 @@ public final class HeapLimiter {
         return Math.min(bytes, Limits.DEFINED_BYTES_PER_COMMIT);
     }
 
-    /** Renewals, releases, pins and dropping tables always pass: they keep work alive, or make room. */
-    public void admit(Request<?> request, long bytes) {
-        if (request instanceof AcquireClaim
-                || (request instanceof Commit commit
-                        && !commit.changes().stream().allMatch(DropTable.class::isInstance))) {
-            if (unmeasuredBytes.get() >= freeBytes) {
-                throw ErrorCode.OVERLOADED.exception(
-                        "the leader is short of memory. Give the nodes larger heaps, or drop tables.");
-            }
+    /** Refuses a request that would add to a full heap. */
+    public void requireRoom(Request<?> request) {
+        if (takesRoom(request) && unmeasuredBytes.get() >= freeBytes) {
+            throw ErrorCode.OVERLOADED.exception(
+                    "the leader is short of memory. Give the nodes larger heaps, or drop tables.");
+        }
+    }
+
+    /** Counts a request that is on its way into the log. One that was turned away takes no room, however often it is sent. */
+    public void count(Request<?> request, long bytes) {
+        if (takesRoom(request)) {
             unmeasuredBytes.addAndGet(bytes);
         }
+    }
+
+    /** Renewals, releases, pins and dropping tables always pass: they keep work alive, or make room. */
+    private static boolean takesRoom(Request<?> request) {
+        return request instanceof AcquireClaim
+                || (request instanceof Commit commit
+                        && !commit.changes().stream().allMatch(DropTable.class::isInstance));
     }
 
     /** Called several times a second, by one thread. */

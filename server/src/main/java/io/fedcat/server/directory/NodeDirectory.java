@@ -19,15 +19,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Every node announces itself to every voter, twice a second, and is told whom else that voter has heard from. All of it
  * happens on the peer loop. Any thread may read the results.
  */
 public final class NodeDirectory {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeDirectory.class);
+
     private static final long ANNOUNCE_EVERY_MS = 500;
     private static final long TIMEOUT_MS = 1000;
     private static final long FORGET_AFTER_NANOS = SECONDS.toNanos(3);
@@ -44,6 +49,8 @@ public final class NodeDirectory {
     private final NodeConfig config;
     private final Network peers;
     private final @Nullable Supplier<List<Member>> loggedVoters;
+    private final Predicate<Member> trustedReplicas;
+
     private final Map<String, Heard> heard = new HashMap<>();
 
     private volatile List<Member> reportedVoters = List.of();
@@ -53,20 +60,27 @@ public final class NodeDirectory {
     private int announcementsAsReplica;
     private boolean left;
 
-    private NodeDirectory(NodeConfig config, Network peers, @Nullable Supplier<List<Member>> loggedVoters) {
+    private NodeDirectory(
+            NodeConfig config,
+            Network peers,
+            @Nullable Supplier<List<Member>> loggedVoters,
+            Predicate<Member> trustedReplicas) {
         this.config = config;
         this.peers = peers;
         this.loggedVoters = loggedVoters;
+        this.trustedReplicas = trustedReplicas;
         this.own = new NodeAnnouncement(config.member(), config.zoneName(), NodeStatus.Role.CLOSED, 0);
     }
 
-    public static NodeDirectory ofVoter(NodeConfig config, Network peers, Supplier<List<Member>> voters) {
-        return new NodeDirectory(config, peers, voters);
+    /** @param trustedReplicas those that may be named to clients */
+    public static NodeDirectory ofVoter(
+            NodeConfig config, Network peers, Supplier<List<Member>> voters, Predicate<Member> trustedReplicas) {
+        return new NodeDirectory(config, peers, voters, trustedReplicas);
     }
 
     /** It looks for the voters among the peers of its configuration, and then goes by what they say. */
     public static NodeDirectory ofReplica(NodeConfig config, Network peers) {
-        return new NodeDirectory(config, peers, null);
+        return new NodeDirectory(config, peers, null, namedByAVoter -> true);
     }
 
     public void start(Supplier<NodeStatus> ownStatus) {
@@ -101,7 +115,7 @@ public final class NodeDirectory {
                 .toList();
     }
 
-    /** The read replicas that have caught up and were heard from lately. */
+    /** The read replicas that have caught up and were heard from lately, also those to which no client may be sent. */
     public List<Member> replicas() {
         return serving().map(NodeAnnouncement::member).toList();
     }
@@ -133,11 +147,17 @@ public final class NodeDirectory {
             return CompletableFuture.failedFuture(ErrorCode.FORBIDDEN.exception(
                     "expected %s to announce itself; found %s", sender, announced.member()));
         }
+        if (announced.role() == NodeStatus.Role.REPLICA && !trustedReplicas.test(sender) && !isServing(sender.name())) {
+            LOG.warn("No client is sent to the read replica {}, because security.replicas does not name it", sender);
+        }
         note(announced);
         publish();
+        List<NodeAnnouncement> passedOn = present.stream()
+                .filter(each -> each.member().equals(config.member()) || trustedReplicas.test(each.member()))
+                .toList();
         return CompletableFuture.completedFuture(new ByteWriter()
                 .list(own.canFeed() ? voters() : List.of(), (out, voter) -> out.text(voter.toString()))
-                .list(present, (out, presence) -> presence.write(out))
+                .list(passedOn, (out, presence) -> presence.write(out))
                 .toArray());
     }
 
@@ -169,8 +189,10 @@ public final class NodeDirectory {
             List<Member> voters = in.list(voter -> Member.parse(voter.text()));
             reportedVoters = voters.isEmpty() ? reportedVoters : voters;
             // A voter counts as present only by its own word, so that none is chosen to feed that is out of reach.
+            // Any node can announce a voter's role, so that too is believed only of the teller.
             in.list(NodeAnnouncement::read).stream()
-                    .filter(each -> each.member().equals(teller) || !reportedVoters.contains(each.member()))
+                    .filter(each -> each.member().equals(teller)
+                            || (!each.canFeed() && !reportedVoters.contains(each.member())))
                     .forEach(this::note);
             note(own);
             publish();
@@ -194,16 +216,23 @@ public final class NodeDirectory {
             present = now;
         }
         List<Member> voters = voters();
+        List<NodeAnnouncement> listed =
+                serving().filter(each -> trustedReplicas.test(each.member())).toList();
         int room = Math.max(1, voters.size()) * REPLICAS_THAT_FILL_A_VOTER;
-        int voterShare = Listing.FULL_SHARE * Math.max(0, room - replicas().size()) / room;
+        int voterShare = Listing.FULL_SHARE * Math.max(0, room - listed.size()) / room;
         listings = Listing.format(Stream.concat(
                         voters.stream().map(voter -> new Listing(config.urlOf(voter), zoneOf(voter), voterShare)),
-                        serving().map(each -> new Listing(config.urlOf(each.member()), each.zone(), each.share())))
+                        listed.stream()
+                                .map(each -> new Listing(config.urlOf(each.member()), each.zone(), each.share())))
                 .toList());
     }
 
     private Stream<NodeAnnouncement> serving() {
         return present.stream().filter(presence -> presence.role() == NodeStatus.Role.REPLICA);
+    }
+
+    private boolean isServing(String name) {
+        return serving().anyMatch(replica -> replica.member().name().equals(name));
     }
 
     private String zoneOf(Member voter) {

@@ -10,11 +10,13 @@ import io.fedcat.server.peer.Peers;
 import io.fedcat.server.rejoin.RejoinGate;
 import io.fedcat.server.storage.DiskHealth;
 import io.fedcat.server.storage.DiskState;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,8 +42,15 @@ public final class HealthMonitor {
     /** That many syncs of this length fit in the default election timeout. */
     private static final long USUAL_SYNC_MS = 50;
 
-    /** @param reached the voters that had answered its sender lately */
-    private record Answer(VoterHealth sender, List<VoterHealth> reached, long atCheck) {
+    /**
+     * @param reached the voters that had answered its sender lately
+     * @param log absent from the answers of the release before, which end without it
+     */
+    private record Answer(
+            VoterHealth sender,
+            List<VoterHealth> reached,
+            @Nullable LogSummary log,
+            long atCheck) {
         boolean reaches(Member voter) {
             return reached.stream().anyMatch(each -> each.name().equals(voter.name()));
         }
@@ -78,8 +87,8 @@ public final class HealthMonitor {
                 .toList();
         ByteWriter out = new ByteWriter();
         own().write(out);
-        return CompletableFuture.completedFuture(
-                out.list(reached, (item, voter) -> voter.write(item)).toArray());
+        out.list(reached, (item, voter) -> voter.write(item));
+        return CompletableFuture.completedFuture(ownLog().write(out).toArray());
     }
 
     private void check() {
@@ -90,15 +99,30 @@ public final class HealthMonitor {
         answers.keySet().retainAll(others);
         answers.values().removeIf(answer -> checks - answer.atCheck > CHECKS_UNTIL_UNREACHABLE);
         peers.useRelays(chooseRelays(others));
-        judgeDisk(reachable(others), voters.size());
-        reachable(others).forEach(capacities::heard);
+        LogSummary log = ownLog();
+        List<VoterHealth> reachable = reachable(log);
+        judgeDisk(
+                reachable,
+                log.sidesWith(answers.values().stream()
+                        .map(Answer::log)
+                        .filter(Objects::nonNull)
+                        .toList()));
+        reachable.stream()
+                .filter(voter -> others.stream().anyMatch(other -> other.name().equals(voter.name())))
+                .forEach(capacities::heard);
         others.forEach(this::ask);
     }
 
     private void ask(Member voter) {
         peers.call(voter, MessageType.HEALTH, QUESTION, TIMEOUT_MS).thenAccept(bytes -> {
             ByteReader in = new ByteReader(bytes);
-            answers.put(voter, new Answer(VoterHealth.read(in), in.list(VoterHealth::read), checks));
+            answers.put(
+                    voter,
+                    new Answer(
+                            VoterHealth.read(in),
+                            in.list(VoterHealth::read),
+                            in.remaining() > 0 ? LogSummary.read(in) : null,
+                            checks));
         });
     }
 
@@ -117,22 +141,33 @@ public final class HealthMonitor {
         return relays;
     }
 
-    /** The health of those voters that answer, directly or to a relay. */
-    private List<VoterHealth> reachable(List<Member> others) {
+    /**
+     * The health of the other voters that answer, directly or to a relay. One that has stored nothing of this log's last term
+     * is not relied on, since it may be in another history and never store anything.
+     */
+    private List<VoterHealth> reachable(LogSummary ownLog) {
         Map<String, VoterHealth> byName = new HashMap<>();
         answers.values().forEach(answer -> answer.reached.forEach(voter -> byName.put(voter.name(), voter)));
-        answers.forEach((voter, answer) -> byName.put(voter.name(), answer.sender));
-        byName.keySet().retainAll(others.stream().map(Member::name).toList());
+        answers.forEach((voter, answer) -> byName.put(
+                voter.name(),
+                answer.log != null && answer.log.end().term() < ownLog.end().term()
+                        ? answer.sender.notCleared()
+                        : answer.sender));
+        byName.remove(self.name());
         return List.copyOf(byName.values());
     }
 
-    private void judgeDisk(List<VoterHealth> others, int voters) {
+    private void judgeDisk(List<VoterHealth> others, List<List<Member>> sides) {
         DiskHealth health = disk.health();
         VoterHealth own = own();
-        boolean stalled = detector.check(own.diskLatencyMs(), others, voters);
+        boolean stalled = detector.check(own.diskLatencyMs(), others, sides);
+        long majorityMs = StallDetector.quorumLatencyMs(
+                        Stream.concat(others.stream(), Stream.of(own)).toList(), sides)
+                .orElse(0);
+        health.setMajorityLatencyMs(majorityMs);
         // A leader that has withdrawn must step down after the usual timeout, and so release the requests that it
         // holds.
-        health.setElectionDelayMs(stalled ? 0 : electionDelayMs(own, others, voters));
+        health.setElectionDelayMs(stalled ? 0 : electionDelayMs(Math.max(own.diskLatencyMs(), majorityMs)));
         if (stalled != health.isStalled()) {
             health.setStalled(stalled);
             LOG.warn(
@@ -144,12 +179,12 @@ public final class HealthMonitor {
     }
 
     /** An election that this voter stands in waits for its own disk, and for the disks of the fastest quorum. */
-    private static long electionDelayMs(VoterHealth own, List<VoterHealth> others, int voters) {
-        List<VoterHealth> all = new ArrayList<>(others);
-        all.add(own);
-        long syncMs = Math.max(
-                own.diskLatencyMs(), StallDetector.quorumLatencyMs(all, voters).orElse(0));
+    private static long electionDelayMs(long syncMs) {
         return syncMs <= USUAL_SYNC_MS ? 0 : SYNCS_PER_ELECTION * syncMs;
+    }
+
+    private LogSummary ownLog() {
+        return new LogSummary(disk.position(), disk.voterSet());
     }
 
     private VoterHealth own() {

@@ -1,6 +1,8 @@
 package io.fedcat.server.health;
 
+import io.fedcat.model.cluster.Member;
 import java.util.Collection;
+import java.util.List;
 import java.util.OptionalLong;
 
 /**
@@ -18,13 +20,23 @@ final class StallDetector {
 
     private int slowChecks;
 
-    /** The latency of the slowest disk in the fastest quorum of these voters. Empty if they are too few for a quorum. */
-    static OptionalLong quorumLatencyMs(Collection<VoterHealth> available, int voters) {
-        return available.stream()
-                .mapToLong(VoterHealth::diskLatencyMs)
-                .sorted()
-                .skip(voters / 2)
-                .findFirst();
+    /** The latency of the slowest disk that a majority on each side needs. Empty if these voters are too few for that. */
+    static OptionalLong quorumLatencyMs(Collection<VoterHealth> available, List<List<Member>> sides) {
+        long slowestMs = 0;
+        for (List<Member> side : sides) {
+            OptionalLong latencyMs = available.stream()
+                    .filter(voter ->
+                            side.stream().anyMatch(member -> member.name().equals(voter.name())))
+                    .mapToLong(VoterHealth::diskLatencyMs)
+                    .sorted()
+                    .skip(side.size() / 2)
+                    .findFirst();
+            if (latencyMs.isEmpty()) {
+                return latencyMs;
+            }
+            slowestMs = Math.max(slowestMs, latencyMs.getAsLong());
+        }
+        return OptionalLong.of(slowestMs);
     }
 
     /**
@@ -32,10 +44,11 @@ final class StallDetector {
      * which the disk is fast again, or at which the other voters cannot do without this one.
      *
      * @param others the other voters that can be reached
+     * @param sides the sets of voters of which a majority is needed: two while the voters change
      */
-    boolean check(long ownLatencyMs, Collection<VoterHealth> others, int voters) {
+    boolean check(long ownLatencyMs, Collection<VoterHealth> others, List<List<Member>> sides) {
         OptionalLong withoutThisVoter =
-                quorumLatencyMs(others.stream().filter(VoterHealth::cleared).toList(), voters);
+                quorumLatencyMs(others.stream().filter(VoterHealth::cleared).toList(), sides);
         boolean slow = ownLatencyMs > TOLERATED_MS
                 && withoutThisVoter.isPresent()
                 && ownLatencyMs / TIMES_SLOWER > withoutThisVoter.getAsLong();

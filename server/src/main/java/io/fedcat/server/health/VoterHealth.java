@@ -14,6 +14,10 @@ record VoterHealth(String name, long diskLatencyMs, boolean cleared, Capacity ca
         return new VoterHealth(in.text(), in.number(), in.flag(), Capacity.read(in));
     }
 
+    VoterHealth notCleared() {
+        return new VoterHealth(name, diskLatencyMs, false, capacity);
+    }
+
     void write(ByteWriter out) {
         capacity.write(out.text(name).number(diskLatencyMs).flag(cleared));
     }

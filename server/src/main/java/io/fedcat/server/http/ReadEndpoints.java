@@ -86,7 +86,8 @@ final class ReadEndpoints {
 
     /** For the cheap reads that a write needs. They share one line, which no principal's cuts can hold up. */
     void whenFresh(Consumer<CatalogView> reader, Consumer<Throwable> fail) {
-        whenFresh(ReadQueue.NODE, 0, reader, fail);
+        node.requireServing();
+        readQueue.enterWrite(reader, fail);
     }
 
     /** @param bytes the memory that the read holds while it waits, unless that is counted elsewhere */

@@ -1,6 +1,7 @@
 package io.fedcat.server.http;
 
 import io.fedcat.catalog.Catalog;
+import io.fedcat.catalog.CatalogView;
 import io.fedcat.catalog.access.RequiredGrants;
 import io.fedcat.catalog.access.Rights;
 import io.fedcat.model.Headers;
@@ -191,18 +192,18 @@ final class WriteEndpoints {
     }
 
     /**
-     * A retry whose outcome is in the catalog already is answered as a read is, behind the barrier. If it went through the
+     * Every write passes the read barrier first. So one that arrives without a majority never leaves this node, and cannot
+     * apply later. A round on the leader would not do, since a forwarded write could wait there while the leader is frozen.
+     *
+     * <p>A retry whose outcome is in the catalog already is answered from there. If it went through the
      * log again, then on disks that are slower than {@link #TIMEOUT_MS} no attempt would ever learn the outcome.
      * A read replica keeps no outcomes, and leaves this to the leader.
      */
     private CompletableFuture<EncodedOutcome> decide(Identity sender, String authorization, Submission submission) {
-        if (!(services.machine().view() instanceof Catalog applied && applied.remembers(submission.id()))) {
-            return forwarder().submit(sender, authorization, submission, onLoop);
-        }
-        CompletableFuture<Catalog> confirmed = new CompletableFuture<>();
-        reads.whenFresh(fresh -> confirmed.complete((Catalog) fresh), confirmed::completeExceptionally);
-        return confirmed.thenCompose(fresh -> fresh.remembers(submission.id())
-                ? CompletableFuture.completedFuture(EncodedOutcome.ofRetry(fresh, sender, submission))
+        CompletableFuture<CatalogView> confirmed = new CompletableFuture<>();
+        reads.whenFresh(confirmed::complete, confirmed::completeExceptionally);
+        return confirmed.thenCompose(fresh -> fresh instanceof Catalog whole && whole.remembers(submission.id())
+                ? CompletableFuture.completedFuture(EncodedOutcome.ofRetry(whole, sender, submission))
                 : forwarder().submit(sender, authorization, submission, onLoop));
     }
 

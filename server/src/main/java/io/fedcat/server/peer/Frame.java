@@ -10,6 +10,7 @@ import io.netty.handler.codec.ByteToMessageCodec;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
@@ -24,6 +25,17 @@ record Frame(long id, boolean failed, byte[] payload) {
 
     /** Room for a batch of entries that ends in one of the largest size. */
     private static final int MAX_BYTES = 4 * Limits.REQUEST_BYTES;
+
+    /** Tells a caller that its request is still on its way. No call has this id, so every release can ignore it. */
+    static final Frame SIGN_OF_LIFE = new Frame(0, false, new byte[0]);
+
+    /** A frame that takes longer than this to arrive is reported as {@link Arriving}, and then again as often. */
+    private static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** The event that more has come of a frame that is slow to arrive. */
+    enum Arriving {
+        SLOWLY
+    }
 
     static ChannelPipeline addCodec(Channel channel, LongAdder sentBytes) {
         return channel.pipeline().addLast(new FlushConsolidationHandler(), new Codec(sentBytes));
@@ -43,6 +55,9 @@ record Frame(long id, boolean failed, byte[] payload) {
 
     private static final class Codec extends ByteToMessageCodec<Frame> {
         private final LongAdder sentBytes;
+
+        private boolean inFrame;
+        private long reportAtNanos;
 
         Codec(LongAdder sentBytes) {
             this.sentBytes = sentBytes;
@@ -73,6 +88,13 @@ record Frame(long id, boolean failed, byte[] payload) {
                 Frame frame = new Frame(in.skipBytes(Integer.BYTES).readLong(), in.readBoolean(), new byte[length]);
                 in.readBytes(frame.payload);
                 out.add(frame);
+                inFrame = false;
+            } else if (!inFrame) {
+                inFrame = true;
+                reportAtNanos = System.nanoTime() + SLOW_NANOS;
+            } else if (System.nanoTime() - reportAtNanos >= 0) {
+                reportAtNanos = System.nanoTime() + SLOW_NANOS;
+                context.fireUserEventTriggered(Arriving.SLOWLY);
             }
         }
     }

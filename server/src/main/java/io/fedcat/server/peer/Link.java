@@ -1,6 +1,7 @@
 package io.fedcat.server.peer;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.CatalogException;
@@ -27,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The calling end of one connection. It dials in the background when there is something to send, and calls to a peer
- * that has just failed fail at once, so that a dead peer costs the others nothing.
+ * that has just failed fail at once, so that a dead peer costs the others nothing. No call times out while a
+ * large message is moving in either direction, or it would be sent again and again over a slow link.
  */
 final class Link {
     private static final long REDIAL_NANOS = MILLISECONDS.toNanos(20);
@@ -53,6 +55,7 @@ final class Link {
     private long lastId;
     private long redialAtNanos = System.nanoTime();
     private long quietSinceNanos;
+    private long movingUntilNanos = System.nanoTime();
     private String lastFailure = "";
 
     Link(
@@ -89,6 +92,7 @@ final class Link {
         pending = new HashMap<>();
         unsent.clear();
         lastFailure = why;
+        movingUntilNanos = System.nanoTime();
         redialAtNanos = System.nanoTime() + REDIAL_NANOS;
         if (dropped != null && dropped.channel != null) {
             dropped.channel.close();
@@ -125,6 +129,14 @@ final class Link {
     }
 
     private void timeOut(long id) {
+        long movingNanos = movingUntilNanos - System.nanoTime();
+        if (movingNanos > 0) {
+            pending.computeIfPresent(
+                    id,
+                    (same, call) ->
+                            new Pending(call.reply, loop.schedule(() -> timeOut(id), movingNanos, NANOSECONDS)));
+            return;
+        }
         if (System.nanoTime() - quietSinceNanos >= SILENCE_NANOS) {
             reset("it has gone silent");
             return;
@@ -135,7 +147,16 @@ final class Link {
         }
     }
 
+    private void sawMovement() {
+        quietSinceNanos = System.nanoTime();
+        movingUntilNanos = quietSinceNanos + SILENCE_NANOS;
+    }
+
     private void receive(Frame frame) {
+        if (frame.id() == Frame.SIGN_OF_LIFE.id()) {
+            sawMovement();
+            return;
+        }
         quietSinceNanos = System.nanoTime();
         Problem problem = frame.failed() ? Json.readReply(frame.payload(), Problem.class) : null;
         Pending call = pending.remove(frame.id());
@@ -209,6 +230,13 @@ final class Link {
         @Override
         protected void channelRead0(ChannelHandlerContext context, Frame frame) {
             receive(frame);
+        }
+
+        @Override
+        public void userEventTriggered(ChannelHandlerContext context, Object event) {
+            if (event instanceof Frame.Arriving && connection == this) {
+                sawMovement();
+            }
         }
 
         @Override

@@ -15,10 +15,11 @@ import java.util.function.Supplier;
 public final class Relay {
     /**
      * The verbs that a voter needs in order to serve. The others stay direct. In particular, followers still notice a leader
-     * that most of them reach only through a relay, and replace it.
+     * that most of them reach only through a relay, and replace it. {@code REPORT} must never be relayed, since
+     * the callee would record the caller's generation under the relay's name.
      */
-    static final List<MessageType> VERBS =
-            List.of(MessageType.RAFT, MessageType.CONFIRM, MessageType.SUBMIT, MessageType.CHANGE_VOTERS);
+    static final List<MessageType> VERBS = List.of(
+            MessageType.RAFT, MessageType.CONFIRM, MessageType.SUBMIT, MessageType.CHANGE_VOTERS, MessageType.AUDIT);
 
     private final Peers peers;
     private final Supplier<List<Member>> voters;

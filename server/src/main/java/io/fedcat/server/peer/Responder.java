@@ -14,7 +14,9 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.GeneralSecurityException;
 import java.util.Map;
+import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,11 +31,14 @@ final class Responder extends SimpleChannelInboundHandler<Frame> {
 
     private static final AtomicLong WARN_AT_NANOS = new AtomicLong(System.nanoTime());
 
+    private static final long RELAY_SIGN_EVERY_MS = 250;
+
     private final NodeConfig config;
     private final PeerSecurity guard;
     private final Map<MessageType, Peers.Handler> handlers;
     private final Strangers strangers;
     private @Nullable Hello hello;
+    private final AtomicInteger unanswered = new AtomicInteger();
 
     Responder(NodeConfig config, PeerSecurity guard, Map<MessageType, Peers.Handler> handlers, Strangers strangers) {
         this.config = config;
@@ -65,15 +70,49 @@ final class Responder extends SimpleChannelInboundHandler<Frame> {
             hello = offered;
             strangers.recognised((InetSocketAddress) context.channel().remoteAddress());
             Frame.suit(context.channel(), hello.verb());
+            if (hello.verb() == MessageType.RELAY) {
+                keepCallerWaiting(context);
+            }
             return;
         }
+        unanswered.incrementAndGet();
         requireNonNull(handlers.get(hello.verb()))
                 .handle(hello.from(), request.payload())
+                .whenComplete((reply, failure) -> unanswered.decrementAndGet())
                 .whenComplete((reply, failure) -> context.writeAndFlush(
                         failure == null
                                 ? new Frame(request.id(), false, reply)
                                 : new Frame(request.id(), true, Json.write(Problem.of(failure))),
                         context.voidPromise()));
+    }
+
+    /** The caller cannot tell a slow link from a dead one, since its kernel and any proxy take its bytes at once. */
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof Frame.Arriving && hello != null) {
+            giveSignOfLife(context);
+        }
+    }
+
+    /** Only a relay can see whether the second link is moving, so its own call's timeout stands in for the caller's. */
+    private void keepCallerWaiting(ChannelHandlerContext context) {
+        ScheduledFuture<?> signs = context.executor()
+                .scheduleWithFixedDelay(
+                        () -> {
+                            if (unanswered.get() > 0) {
+                                giveSignOfLife(context);
+                            }
+                        },
+                        RELAY_SIGN_EVERY_MS,
+                        RELAY_SIGN_EVERY_MS,
+                        TimeUnit.MILLISECONDS);
+        context.channel().closeFuture().addListener(closed -> signs.cancel(false));
+    }
+
+    private static void giveSignOfLife(ChannelHandlerContext context) {
+        if (context.channel().isWritable()) {
+            context.writeAndFlush(Frame.SIGN_OF_LIFE, context.voidPromise());
+        }
     }
 
     /** A peer that does not read its replies is not read from, so it cannot fill this node's memory. */

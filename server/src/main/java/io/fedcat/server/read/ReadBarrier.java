@@ -66,7 +66,12 @@ public final class ReadBarrier {
 
     /** The number of a round that has not begun yet, and will. */
     long ticket() {
-        return scheduler.want();
+        return ticket(true);
+    }
+
+    /** @param forReader false for a write. Movers yield to readers, and must not take their own writes for those. */
+    long ticket(boolean forReader) {
+        return scheduler.want(forReader);
     }
 
     /** Starts a round that no read waits for, from which the node learns its catalog's tag. */

@@ -109,11 +109,20 @@ public final class ReadQueue {
     }
 
     public void enter(String principal, long bytes, Read read) {
+        enter(principal, bytes, read, true);
+    }
+
+    /** Holds a write until a majority has answered a round that began after it arrived. */
+    public void enterWrite(Consumer<CatalogView> write, Consumer<Throwable> fail) {
+        enter(NODE, 0, Read.of(write, fail), false);
+    }
+
+    private void enter(String principal, long bytes, Read read, boolean forReader) {
         // Before the ticket, so that its round cannot pass unnoticed.
         if (!needsWaking.get()) {
             needsWaking.set(true);
         }
-        if (!waiting.offer(principal, new Waiting(barrier.ticket(), System.nanoTime(), bytes, read))) {
+        if (!waiting.offer(principal, new Waiting(barrier.ticket(forReader), System.nanoTime(), bytes, read))) {
             read.fail(overloaded());
         }
     }

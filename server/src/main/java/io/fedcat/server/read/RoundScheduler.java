@@ -50,8 +50,10 @@ final class RoundScheduler {
     }
 
     /** The number of a round that has not begun yet, and will. */
-    long want() {
-        reads.increment();
+    long want(boolean forReader) {
+        if (forReader) {
+            reads.increment();
+        }
         long round = started + 1;
         if (!wanted.get() && wanted.compareAndSet(false, true)) {
             loop.execute(this::plan);

@@ -57,13 +57,9 @@ record DiskReport(
                 in.number(),
                 Position.read(in),
                 Position.read(in),
-                new VoterSet(readMembers(in), readMembers(in)),
+                VoterSet.read(in),
                 in.flag(),
                 Generations.read(in));
-    }
-
-    private static List<Member> readMembers(ByteReader in) {
-        return in.list(each -> Member.parse(each.text()));
     }
 
     /** The voters on both sides of a change. Empty on an empty disk. */
@@ -75,9 +71,7 @@ record DiskReport(
         ByteWriter out = new ByteWriter().number(startId).number(term);
         stored.write(out);
         inUse.write(out);
-        for (List<Member> side : List.of(voterSet.current(), voterSet.outgoing())) {
-            out.list(side, (each, voter) -> each.text(voter.toString()));
-        }
+        voterSet.write(out);
         return generations.write(out.flag(cleared)).toArray();
     }
 }

@@ -32,6 +32,9 @@ public final class Recovery {
     /** Any ordinary start waits this long, so it is not worth a warning. */
     private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+    /** How long a change of the voters waits for a voter to store its first entry from a new leader. */
+    private static final long LAG_NANOS = TimeUnit.SECONDS.toNanos(3);
+
     private final long startId = new SecureRandom().nextLong();
     private final NodeConfig config;
     private final Network peers;
@@ -71,6 +74,30 @@ public final class Recovery {
         return node.equals(config.member())
                 ? CompletableFuture.completedFuture(gate.isCleared())
                 : DiskReport.ask(peers, node).handle((report, failure) -> failure == null && report.cleared());
+    }
+
+    /**
+     * Whether a voter is cleared, and stores the entries of this term's leader. One from another history answers heartbeats
+     * but stores nothing. One that only lags is given a little time.
+     */
+    public CompletableFuture<Boolean> storesEntriesOf(long term, Member voter) {
+        return voter.equals(config.member())
+                ? isCleared(voter)
+                : storesEntriesOf(term, voter, System.nanoTime() + LAG_NANOS);
+    }
+
+    private CompletableFuture<Boolean> storesEntriesOf(long term, Member voter, long deadlineNanos) {
+        return DiskReport.ask(peers, voter)
+                .thenCompose(report -> {
+                    boolean stores = report.cleared() && report.stored().term() >= term;
+                    return stores || !report.cleared() || System.nanoTime() - deadlineNanos > 0
+                            ? CompletableFuture.completedFuture(stores)
+                            : CompletableFuture.completedFuture(voter)
+                                    .thenComposeAsync(
+                                            same -> storesEntriesOf(term, same, deadlineNanos),
+                                            CompletableFuture.delayedExecutor(PAUSE_MS, MILLISECONDS, peers.loop()));
+                })
+                .exceptionally(silent -> false);
     }
 
     /** Completes once another node is cleared and its log names it as a voter. Fails if it stops answering. */

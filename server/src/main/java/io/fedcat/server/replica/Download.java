@@ -39,6 +39,13 @@ final class Download extends InputStream {
         return offer.flag() ? new ByteArrayInputStream(offer.rest()) : new Download(peers, voter, offer.number());
     }
 
+    /** Frees the voter of a payload that is not wanted after all. */
+    static void decline(ByteReader offer, Network peers, Member voter) {
+        if (!offer.flag()) {
+            new Download(peers, voter, offer.number()).close();
+        }
+    }
+
     @Override
     public int read() {
         return hasMore() ? chunk.get() & 0xff : -1;

@@ -15,6 +15,10 @@ public final class ConfigFile {
     private ConfigFile() {}
 
     public static NodeConfig read(Path file) throws IOException {
-        return Json.read(YAML, Files.readAllBytes(file), NodeConfig.class);
+        return parse(Files.readAllBytes(file));
+    }
+
+    public static NodeConfig parse(byte[] content) {
+        return Json.read(YAML, content, NodeConfig.class);
     }
 }

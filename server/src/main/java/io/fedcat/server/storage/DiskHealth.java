@@ -24,6 +24,7 @@ public final class DiskHealth {
     private long lastTookNanos;
     private long lastEndedNanos = System.nanoTime();
     private volatile long electionDelayMs;
+    private volatile long majorityLatencyMs;
     private volatile boolean stalled;
 
     public void timed(SyncedWrite write) throws IOException {
@@ -53,6 +54,15 @@ public final class DiskHealth {
 
     public void setElectionDelayMs(long delayMs) {
         electionDelayMs = delayMs;
+    }
+
+    /** What the slowest disk of the fastest majority takes to sync, which a commit waits for. */
+    public long majorityLatencyMs() {
+        return majorityLatencyMs;
+    }
+
+    public void setMajorityLatencyMs(long latencyMs) {
+        majorityLatencyMs = latencyMs;
     }
 
     /** Whether this node has withdrawn. It then exchanges no Raft messages, and turns clients away. */

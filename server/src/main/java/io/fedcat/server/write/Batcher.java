@@ -1,10 +1,10 @@
 package io.fedcat.server.write;
 
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.request.Request;
 import io.fedcat.model.request.RequestId;
 import io.fedcat.model.request.Submission;
 import io.fedcat.server.admission.WriteQueue;
-import io.fedcat.server.raft.RaftNode;
 import io.fedcat.server.state.AttributedRequest;
 import io.fedcat.server.state.Entries;
 import io.fedcat.server.state.Leadership;
@@ -17,6 +17,10 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.LongSupplier;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Puts many requests in one log entry, so that they share its syncs, messages and changes of thread. It has no timer: a
@@ -28,6 +32,19 @@ final class Batcher {
     /** A full entry gains nothing by waiting. This many allow 60,000 commits a second when an entry takes 100 ms. */
     private static final int MAX_FULL_UNDER_WAY = 24;
 
+    /**
+     * A change of schema fills an entry by itself. With only two entries to a sync, slow disks would save a few of those a
+     * second, and every other write would queue behind them. So each such time that a sync takes allows one more entry.
+     */
+    private static final long SYNC_MS_PER_ENTRY = 25;
+
+    /** Slow disks allow no more entries once this much is under way, since entries wait in every voter's memory. */
+    private static final long MAX_BYTES_FOR_SLOW_DISKS = 4 << 20;
+
+    interface Log {
+        CompletableFuture<List<Result>> propose(Leadership leadership, byte[] entry, List<Submission> parsed);
+    }
+
     private record Awaited(AttributedRequest sent, CompletableFuture<Result> result) {
         boolean isRetriedBy(AttributedRequest later) {
             return sent.sender().equals(later.sender())
@@ -36,7 +53,10 @@ final class Batcher {
         }
     }
 
-    private final RaftNode raft;
+    private final Supplier<@Nullable Leadership> leading;
+    private final Log log;
+    private final ObjLongConsumer<Request<?>> onQueued;
+    private final LongSupplier syncMs;
     private final WriteQueue<Awaited> queue = new WriteQueue<>();
 
     /**
@@ -48,13 +68,25 @@ final class Batcher {
     private final Executor outcomes =
             Executors.newSingleThreadExecutor(new DefaultThreadFactory("fedcat-outcomes", true));
     private int underWay;
+    private long bytesUnderWay;
 
-    Batcher(RaftNode raft) {
-        this.raft = raft;
+    /** @param onQueued told of each request that takes a place of its own, with its weight */
+    Batcher(
+            Supplier<@Nullable Leadership> leading,
+            Log log,
+            ObjLongConsumer<Request<?>> onQueued,
+            LongSupplier syncMs) {
+        this.leading = leading;
+        this.log = log;
+        this.onQueued = onQueued;
+        this.syncMs = syncMs;
     }
 
     /** @param bytes what the request weighs, with what it may add to the state */
     synchronized CompletableFuture<Result> submit(AttributedRequest sent, long bytes) {
+        if (leading.get() == null) {
+            return CompletableFuture.failedFuture(Leadership.lost());
+        }
         Awaited earlier = waitingById.get(sent.submission().id());
         if (earlier != null && earlier.isRetriedBy(sent)) {
             return earlier.result.copy();
@@ -64,17 +96,17 @@ final class Batcher {
             return CompletableFuture.failedFuture(
                     ErrorCode.OVERLOADED.exception("the leader has too many requests waiting"));
         }
+        onQueued.accept(sent.submission().request(), bytes);
         waitingById.put(sent.submission().id(), awaited);
         proposeWhatMayGo();
         return awaited.result;
     }
 
     private void proposeWhatMayGo() {
-        while (queue.count() > 0
-                && underWay < (queue.count() >= WriteQueue.MAX_IN_ENTRY ? MAX_FULL_UNDER_WAY : MAX_UNDER_WAY)) {
+        while (queue.count() > 0 && underWay < mostUnderWay()) {
             List<Awaited> batch = queue.take();
             batch.forEach(taken -> waitingById.remove(taken.sent.submission().id()));
-            Leadership leadership = raft.machine().leadership();
+            Leadership leadership = leading.get();
             if (leadership == null) {
                 fail(batch, Leadership.lost());
             } else {
@@ -83,21 +115,31 @@ final class Batcher {
         }
     }
 
+    private long mostUnderWay() {
+        if (queue.count() >= WriteQueue.MAX_IN_ENTRY) {
+            return MAX_FULL_UNDER_WAY;
+        }
+        long forSlowDisks = bytesUnderWay < MAX_BYTES_FOR_SLOW_DISKS ? syncMs.getAsLong() / SYNC_MS_PER_ENTRY : 0;
+        return Math.min(MAX_FULL_UNDER_WAY, Math.max(MAX_UNDER_WAY, forSlowDisks));
+    }
+
     private void propose(Leadership leadership, List<Awaited> batch) {
         long stampMs = leadership.stampMs();
         List<AttributedRequest> requests = batch.stream().map(Awaited::sent).toList();
         List<Submission> parsed =
                 requests.stream().map(AttributedRequest::submission).toList();
+        byte[] entry = Entries.submit(stampMs, requests);
+        int bytes = entry.length;
         underWay++;
-        var unused = raft.propose(leadership, Entries.submit(stampMs, requests), parsed)
-                .whenComplete((results, failure) -> {
-                    entryEnded();
-                    if (failure != null) {
-                        fail(batch, failure);
-                    } else {
-                        outcomes.execute(() -> complete(batch, results));
-                    }
-                });
+        bytesUnderWay += bytes;
+        var unused = log.propose(leadership, entry, parsed).whenComplete((results, failure) -> {
+            entryEnded(bytes);
+            if (failure != null) {
+                fail(batch, failure);
+            } else {
+                outcomes.execute(() -> complete(batch, results));
+            }
+        });
     }
 
     private static void complete(List<Awaited> batch, List<Result> results) {
@@ -106,7 +148,8 @@ final class Batcher {
         }
     }
 
-    private synchronized void entryEnded() {
+    private synchronized void entryEnded(int bytes) {
+        bytesUnderWay -= bytes;
         underWay--;
         proposeWhatMayGo();
     }

@@ -117,27 +117,28 @@ public final class Membership {
                     after.stream().filter(voter -> !before.contains(voter)).toList());
         }
         // A new voter is not asked, because it is not added until it is cleared.
-        return unableToVote(after.stream().filter(before::contains).toList()).thenComposeAsync(unable -> {
-            if (after.size() - unable.size() <= after.size() / 2) {
-                throw ErrorCode.BAD_MEMBERSHIP.exception(
-                        "expected a majority of %s to be up and cleared; found that %s are not. Remove the dead voters first, and let the others catch up.",
-                        after, unable.stream().map(Member::name).toList());
-            }
-            if (!leadership.equals(raft.machine().leadership())) {
-                throw Leadership.lost();
-            }
-            if (!leadership.voters().equals(before)) {
-                throw ErrorCode.UNAVAILABLE.exception("the voters have changed meanwhile");
-            }
-            return addOrRemove(before, after);
-        });
+        return unableToVote(leadership, after.stream().filter(before::contains).toList())
+                .thenComposeAsync(unable -> {
+                    if (after.size() - unable.size() <= after.size() / 2) {
+                        throw ErrorCode.BAD_MEMBERSHIP.exception(
+                                "expected a majority of %s to be up and cleared, and to store entries; found that %s are not. Remove the dead voters first, and let the others catch up.",
+                                after, unable.stream().map(Member::name).toList());
+                    }
+                    if (!leadership.equals(raft.machine().leadership())) {
+                        throw Leadership.lost();
+                    }
+                    if (!leadership.voters().equals(before)) {
+                        throw ErrorCode.UNAVAILABLE.exception("the voters have changed meanwhile");
+                    }
+                    return addOrRemove(before, after);
+                });
     }
 
-    /** Those that are dead, or not cleared. */
-    private CompletableFuture<List<Member>> unableToVote(List<Member> voters) {
+    /** Those that are dead, are not cleared, or store nothing that this leader sends. */
+    private CompletableFuture<List<Member>> unableToVote(Leadership leadership, List<Member> voters) {
         Map<Member, CompletableFuture<Boolean>> cleared = raft.liveVoters().stream()
                 .filter(voters::contains)
-                .collect(Collectors.toMap(voter -> voter, recovery::isCleared));
+                .collect(Collectors.toMap(voter -> voter, voter -> recovery.storesEntriesOf(leadership.term(), voter)));
         return CompletableFuture.allOf(cleared.values().toArray(CompletableFuture<?>[]::new))
                 .thenApply(unused -> voters.stream()
                         .filter(voter -> !cleared.containsKey(voter)

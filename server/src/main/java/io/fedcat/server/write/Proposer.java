@@ -24,6 +24,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** The leader's way into the log. It stamps each command with the catalog clock, and ticks so that the clock moves. */
@@ -48,14 +49,17 @@ public final class Proposer {
     private final MoverRateLimiter movers = new MoverRateLimiter(System.nanoTime());
     private final Batcher batcher;
 
-    /** @param capacity what a majority of the voters can hold. It must not block */
-    public Proposer(NodeConfig config, RaftNode raft, Supplier<Capacity> capacity) {
+    /**
+     * @param capacity what a majority of the voters can hold. It must not block
+     * @param syncMs how long a majority takes to sync
+     */
+    public Proposer(NodeConfig config, RaftNode raft, Supplier<Capacity> capacity, LongSupplier syncMs) {
         this.retentionMs = config.retentionMs();
         this.segmentBytes = Math.min(MAX_SEGMENT_BYTES, HISTORY_BYTES_PER_COMMIT * config.snapshotEvery());
         this.capacity = capacity;
         this.raft = raft;
         this.machine = raft.machine();
-        this.batcher = new Batcher(raft);
+        this.batcher = new Batcher(machine::leadership, raft::propose, heap::count, syncMs);
     }
 
     public void startTicking() {
@@ -85,7 +89,7 @@ public final class Proposer {
         long bytes = submission.bytes().length + groupBytes + HeapLimiter.growth(submission.request());
         try {
             requireRoomInHeap(submission);
-            heap.admit(submission.request(), bytes);
+            heap.requireRoom(submission.request());
         } catch (CatalogException full) {
             return CompletableFuture.failedFuture(full);
         }

@@ -66,7 +66,7 @@ class HeapLimiterTest {
     private static void admit(Request<?> request, MemoryPoolMXBean... pools) {
         HeapLimiter limiter = new HeapLimiter(new OldHeap(List.of(pools)));
         limiter.check();
-        limiter.admit(request, 1);
+        limiter.requireRoom(request);
     }
 
     private static MemoryPoolMXBean pool(String name, long used, long usedAfterCollection) {

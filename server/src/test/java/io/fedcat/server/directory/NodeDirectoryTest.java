@@ -28,7 +28,8 @@ class NodeDirectoryTest {
     @Test
     void aReplicaIsOfferedOnlyTheVotersThatItReaches() {
         for (Member voter : VOTERS) {
-            rosters.put(voter, NodeDirectory.ofVoter(config(voter), reaching(voter, VOTERS), () -> VOTERS));
+            rosters.put(
+                    voter, NodeDirectory.ofVoter(config(voter), reaching(voter, VOTERS), () -> VOTERS, any -> true));
         }
         rosters.values().forEach(voter -> voter.announce(NodeStatus.Role.FOLLOWER));
         Member self = member("replica");
@@ -45,7 +46,7 @@ class NodeDirectoryTest {
     @Test
     void aNodeIsListedOnceAndOnlyUnderItsOwnName() {
         Member self = VOTERS.get(0);
-        NodeDirectory voter = NodeDirectory.ofVoter(config(self), reaching(self, List.of()), () -> VOTERS);
+        NodeDirectory voter = NodeDirectory.ofVoter(config(self), reaching(self, List.of()), () -> VOTERS, any -> true);
         Member replica = member("replica");
         Member moved = Member.parse("replica@127.0.0.1:3:4");
 
@@ -55,6 +56,45 @@ class NodeDirectoryTest {
         assertThat(voter.replicas()).containsExactly(moved);
         assertThat(voter.answer(moved, announcementOf(member("other")))).isCompletedExceptionally();
         assertThat(voter.replicas()).doesNotContain(member("other"));
+    }
+
+    @Test
+    void clientsAreSentOnlyToTheReplicasThatTheOperatorNamedAndOnlyAtThoseAddresses() {
+        Member self = VOTERS.get(0);
+        Member named = Member.parse("named@127.0.0.1:11:12");
+        Member down = Member.parse("down@127.0.0.1:21:22");
+        NodeDirectory voter = NodeDirectory.ofVoter(
+                config(self), reaching(self, List.of()), () -> VOTERS, List.of(named, down)::contains);
+        rosters.put(self, voter);
+        voter.announce(NodeStatus.Role.LEADER).join();
+        Stream.of(named, Member.parse("down@127.0.0.1:31:32"), Member.parse("stranger@127.0.0.1:41:42"))
+                .forEach(each -> voter.answer(each, announcementOf(each)).join());
+        NodeDirectory replica = NodeDirectory.ofReplica(config(member("r")), reaching(member("r"), VOTERS));
+        replica.announce(NodeStatus.Role.CATCHING_UP).join();
+
+        assertThat(List.of(voter.listings(), replica.listings()))
+                .allSatisfy(listings -> assertThat(listings).contains(":11").doesNotContain(":31", ":41"));
+        assertThat(voter.replicas()).as("the operator can see them all").hasSize(3);
+    }
+
+    @Test
+    void aReplicaTakesNoOtherReplicaForAVoter() {
+        Member self = VOTERS.get(0);
+        NodeDirectory voter = NodeDirectory.ofVoter(config(self), reaching(self, List.of()), () -> VOTERS, any -> true);
+        rosters.put(self, voter);
+        voter.announce(NodeStatus.Role.FOLLOWER).join();
+        Member impostor = member("impostor");
+        voter.answer(
+                        impostor,
+                        new NodeAnnouncement(impostor, "", NodeStatus.Role.LEADER, 100)
+                                .write(new ByteWriter())
+                                .toArray())
+                .join();
+        NodeDirectory replica = NodeDirectory.ofReplica(config(member("r")), reaching(member("r"), VOTERS));
+
+        replica.announce(NodeStatus.Role.CATCHING_UP).join();
+
+        assertThat(replica.votersByNearness()).containsExactly(self);
     }
 
     private static byte[] announcementOf(Member replica) {

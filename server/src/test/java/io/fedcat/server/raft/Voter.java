@@ -136,7 +136,7 @@ final class Voter {
 
     /** The way in for clients' requests. */
     Forwarder forwarder() {
-        Proposer proposer = new Proposer(config, raft, () -> Capacity.UNLIMITED);
+        Proposer proposer = new Proposer(config, raft, () -> Capacity.UNLIMITED, () -> 0);
         LeaderServices leaderServices = new LeaderServices(
                 proposer,
                 new Membership(Path.of("unread"), raft, proposer, recovery),

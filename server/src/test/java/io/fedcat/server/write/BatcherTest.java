@@ -1,0 +1,82 @@
+package io.fedcat.server.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fedcat.model.access.Identity;
+import io.fedcat.model.claim.ClaimKind;
+import io.fedcat.model.claim.LaneSet;
+import io.fedcat.model.cluster.Member;
+import io.fedcat.model.request.AcquireClaim;
+import io.fedcat.model.request.RequestId;
+import io.fedcat.model.request.Submission;
+import io.fedcat.model.table.TableName;
+import io.fedcat.server.state.AttributedRequest;
+import io.fedcat.server.state.ReplicatedCatalog;
+import io.fedcat.server.state.Result;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class BatcherTest {
+    private static final Member SELF = Member.parse("a@127.0.0.1:1:2");
+
+    /** What a change of schema weighs, which fills an entry. */
+    private static final long HEAVY = 4 << 20;
+
+    private final ReplicatedCatalog machine = new ReplicatedCatalog(SELF);
+    private final List<CompletableFuture<List<Result>>> underWay = new ArrayList<>();
+    private final List<Long> counted = new ArrayList<>();
+
+    @Test
+    void heavyRequestsShareTheSyncOfASlowDisk() {
+        machine.lead(1, List.of(SELF));
+        submitHeavy(batcher(700), 10);
+        assertThat(underWay).hasSize(10);
+    }
+
+    @Test
+    void onFastDisksHeavyRequestsWaitInTheirLines() {
+        machine.lead(1, List.of(SELF));
+        submitHeavy(batcher(5), 10);
+        assertThat(underWay).hasSize(2);
+    }
+
+    @Test
+    void onlyARequestThatTakesAPlaceCountsAgainstTheHeap() {
+        Batcher batcher = batcher(5);
+        AttributedRequest resent = request("a.resent");
+        assertThat(batcher.submit(resent, HEAVY)).as("before it leads").isCompletedExceptionally();
+        assertThat(counted).isEmpty();
+
+        machine.lead(1, List.of(SELF));
+        submitHeavy(batcher, 2);
+        for (int attempt = 0; attempt < 20; attempt++) {
+            assertThat(batcher.submit(resent, HEAVY)).isNotDone();
+        }
+        assertThat(counted).hasSize(3);
+    }
+
+    private Batcher batcher(long syncMs) {
+        return new Batcher(
+                machine::leadership,
+                (leadership, entry, parsed) -> {
+                    underWay.add(new CompletableFuture<>());
+                    return underWay.get(underWay.size() - 1);
+                },
+                (request, bytes) -> counted.add(bytes),
+                () -> syncMs);
+    }
+
+    private static void submitHeavy(Batcher batcher, int count) {
+        for (int table = 0; table < count; table++) {
+            assertThat(batcher.submit(request("a.t" + table), HEAVY)).isNotDone();
+        }
+    }
+
+    private static AttributedRequest request(String table) {
+        AcquireClaim claim =
+                new AcquireClaim(TableName.parse(table), "log", ClaimKind.WRITE, LaneSet.NONE, "w", 1, false);
+        return new AttributedRequest(Identity.ANYONE, Submission.of(RequestId.random(0), claim));
+    }
+}
