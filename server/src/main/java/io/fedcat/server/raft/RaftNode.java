@@ -50,6 +50,9 @@ public final class RaftNode {
 
     static final int BYTES_PER_MESSAGE = 1 << 20;
 
+    /** How much of the log may share a sync. At the library's 256 KiB, a disk that syncs in 700 ms stored 370 KB a second. */
+    private static final int BYTES_PER_SYNC = (int) Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 64);
+
     private final Node node;
     private final ReplicatedCatalog machine;
     private final RaftInbox inbox;
@@ -112,6 +115,7 @@ public final class RaftNode {
         tuning.setMaxElectionDelayMs(electionTimeoutMs / 2);
         tuning.setMaxByteCountPerRpc(BYTES_PER_MESSAGE);
         tuning.setApplyBatch(256);
+        tuning.setMaxAppendBufferSize(BYTES_PER_SYNC);
         // Entries wait in memory until they are synced. By default only their number is limited, and each may be
         // megabytes.
         tuning.setMaxLogsInMemoryBytes(Math.max(128 << 20, Runtime.getRuntime().maxMemory() / 4));

@@ -60,8 +60,9 @@ final class Batcher {
     private final WriteQueue<Awaited> queue = new WriteQueue<>();
 
     /**
-     * The requests in the queue. A retry shares the place of its earlier attempt, so that retries cannot fill the queue
-     * while the log is slow. Their entry is proposed after both arrived, so the answer is as fresh as if each had its own.
+     * The requests in the queue or under way. A retry shares the place of its earlier attempt, so that retries cannot fill the
+     * queue and the log while the disks are slow. Their entry is applied after both arrived, so the answer is as fresh as if
+     * each had its own.
      */
     private final Map<RequestId, Awaited> waitingById = new HashMap<>();
 
@@ -105,9 +106,9 @@ final class Batcher {
     private void proposeWhatMayGo() {
         while (queue.count() > 0 && underWay < mostUnderWay()) {
             List<Awaited> batch = queue.take();
-            batch.forEach(taken -> waitingById.remove(taken.sent.submission().id()));
             Leadership leadership = leading.get();
             if (leadership == null) {
+                forget(batch);
                 fail(batch, Leadership.lost());
             } else {
                 propose(leadership, batch);
@@ -133,7 +134,7 @@ final class Batcher {
         underWay++;
         bytesUnderWay += bytes;
         var unused = log.propose(leadership, entry, parsed).whenComplete((results, failure) -> {
-            entryEnded(bytes);
+            entryEnded(batch, bytes);
             if (failure != null) {
                 fail(batch, failure);
             } else {
@@ -148,10 +149,15 @@ final class Batcher {
         }
     }
 
-    private synchronized void entryEnded(int bytes) {
+    private synchronized void entryEnded(List<Awaited> batch, int bytes) {
+        forget(batch);
         bytesUnderWay -= bytes;
         underWay--;
         proposeWhatMayGo();
+    }
+
+    private void forget(List<Awaited> batch) {
+        batch.forEach(ended -> waitingById.remove(ended.sent.submission().id(), ended));
     }
 
     private static void fail(List<Awaited> batch, Throwable why) {

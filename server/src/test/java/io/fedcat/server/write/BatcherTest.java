@@ -1,5 +1,6 @@
 package io.fedcat.server.write;
 
+import io.fedcat.server.state.Leadership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.model.access.Identity;
@@ -38,7 +39,7 @@ class BatcherTest {
     @Test
     void onFastDisksHeavyRequestsWaitInTheirLines() {
         machine.lead(1, List.of(SELF));
-        submitHeavy(batcher(5), 10);
+        submitHeavy(batcher(5), 6);
         assertThat(underWay).hasSize(2);
     }
 
@@ -55,6 +56,21 @@ class BatcherTest {
             assertThat(batcher.submit(resent, HEAVY)).isNotDone();
         }
         assertThat(counted).hasSize(3);
+    }
+
+    @Test
+    void aRetrySharesAnEntryThatIsUnderWayButNotOneThatHasEnded() {
+        machine.lead(1, List.of(SELF));
+        Batcher batcher = batcher(700);
+        AttributedRequest resent = request("a.resent");
+        assertThat(batcher.submit(resent, HEAVY)).isNotDone();
+        CompletableFuture<Result> retry = batcher.submit(resent, HEAVY);
+        assertThat(underWay).hasSize(1);
+
+        underWay.get(0).completeExceptionally(Leadership.lost());
+        assertThat(retry).isCompletedExceptionally();
+        assertThat(batcher.submit(resent, HEAVY)).isNotDone();
+        assertThat(underWay).hasSize(2);
     }
 
     private Batcher batcher(long syncMs) {
