@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
  * @param stored where its durable log ends, which is what {@code voter set} comes from
  * @param inUse the same, or the last entry that it has sent as a leader
  * @param generations those on its disk, including the generation that the query announced
+ * @param keptUp whether a leader has added to its log since this process was cleared. The release before does not say.
  */
 record DiskReport(
         long startId,
@@ -27,7 +28,8 @@ record DiskReport(
         Position inUse,
         VoterSet voterSet,
         boolean cleared,
-        Generations generations) {
+        Generations generations,
+        boolean keptUp) {
     /** The better log knows the voters better. An empty disk knows none. */
     static final Comparator<DiskReport> BY_KNOWLEDGE = Comparator.comparing(DiskReport::stored)
             .thenComparing(report -> report.voters().size());
@@ -59,7 +61,8 @@ record DiskReport(
                 Position.read(in),
                 VoterSet.read(in),
                 in.flag(),
-                Generations.read(in));
+                Generations.read(in),
+                in.remaining() > 0 && in.flag());
     }
 
     /** The voters on both sides of a change. Empty on an empty disk. */
@@ -72,6 +75,6 @@ record DiskReport(
         stored.write(out);
         inUse.write(out);
         voterSet.write(out);
-        return generations.write(out.flag(cleared)).toArray();
+        return generations.write(out.flag(cleared)).flag(keptUp).toArray();
     }
 }

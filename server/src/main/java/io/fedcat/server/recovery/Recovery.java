@@ -178,6 +178,7 @@ public final class Recovery {
     private DiskReport report() {
         // Read first, or the view could be from before this node had caught up.
         boolean cleared = gate.isCleared();
+        boolean keptUp = gate.hasKeptUp();
         DiskState.View view = disk.view();
         return new DiskReport(
                 startId,
@@ -186,7 +187,8 @@ public final class Recovery {
                 disk.positionInUse(),
                 view.voterSet(),
                 cleared,
-                gate.generations().stored());
+                gate.generations().stored(),
+                keptUp);
     }
 
     private void round() {
@@ -233,6 +235,7 @@ public final class Recovery {
             tryToOpen(survey, previous);
         }
         if (survey.countsAfter(previous)) {
+            survey.completeLog().ifPresent(gate::boundLossBy);
             gate.learn(survey.bestPosition());
         }
         if (!gate.isCleared() && !isOutsider() && System.nanoTime() - warnAtNanos > 0) {

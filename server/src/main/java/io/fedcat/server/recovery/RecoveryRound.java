@@ -1,5 +1,6 @@
 package io.fedcat.server.recovery;
 
+import java.util.Optional;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.server.storage.Generations;
 import io.fedcat.server.storage.Position;
@@ -62,6 +63,21 @@ record RecoveryRound(Member self, List<Member> peers, DiskReport own, Map<Member
                                                 .filter(voter -> countsInQuorum(previous, voter))
                                                 .count()
                                         > side.size() / 2);
+    }
+
+    /**
+     * Where the other's log ends, if this node is one of two voters and the other provably holds all that was saved. Nothing is saved without both
+     * of two voters, and the disk of a running process does not go back. So one that has kept up has missed nothing.
+     */
+    Optional<Position> completeLog() {
+        return answers.entrySet().stream().filter(answer -> {
+            DiskReport report = answer.getValue();
+            return report.keptUp()
+                    && !report.voterSet().isJoint()
+                    && voters().size() == 2
+                    && voters().equals(report.voters())
+                    && voters().containsAll(List.of(self, answer.getKey()));
+        }).map(answer -> answer.getValue().stored()).findAny();
     }
 
     /** All that anyone who answered knows of the members' witnesses. */

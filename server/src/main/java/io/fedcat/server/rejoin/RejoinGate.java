@@ -33,6 +33,12 @@ public final class RejoinGate implements DiskState.Listener {
     /** What this node knows that it acknowledged and no longer holds; null if it knows of no loss. */
     private @Nullable Position lost;
 
+    /** Where the log ended when this process was cleared. */
+    private Position clearedAt = Position.NONE;
+
+    /** Whether nothing that was saved lies beyond {@link #lost}. A restart forgets this, and needs a new proof. */
+    private boolean lossIsBounded;
+
     private long term;
     private Position position = Position.NONE;
 
@@ -92,6 +98,18 @@ public final class RejoinGate implements DiskState.Listener {
     }
 
     /**
+     * Takes in a proof that another voter's log, which ends here, holds all that was ever saved (clause 7). The loss then has
+     * a known bound, so this node may vote. The bound stays as the least floor, since that voter's disk could still go back.
+     */
+    public synchronized void boundLossBy(Position completeLog) {
+        if (phase == Phase.CATCHING_UP && knowsOfLoss()) {
+            LOG.info("The only other voter holds all that was saved, up to {}, so this one may vote for it", completeLog);
+            lost = completeLog;
+            lossIsBounded = true;
+        }
+    }
+
+    /**
      * An operator's word that nothing saved lies beyond these, whatever is known or unknown (clause 8).
      *
      * @param witnessGeneration used only if the gate is still closed
@@ -119,7 +137,7 @@ public final class RejoinGate implements DiskState.Listener {
     }
 
     public synchronized boolean passesPreVote(Position candidate) {
-        return phase != Phase.CLOSED && lost == null && !candidate.isBehind(floor);
+        return phase != Phase.CLOSED && !knowsOfLoss() && !candidate.isBehind(floor);
     }
 
     /** For appends, heartbeats, snapshots and TimeoutNow (clause 3). */
@@ -153,8 +171,16 @@ public final class RejoinGate implements DiskState.Listener {
         return floor;
     }
 
+    /**
+     * Whether a leader has added to this log since this process was cleared. Being cleared proves less, since an old disk is
+     * cleared at once if all the others are empty. No leader can be elected then.
+     */
+    public synchronized boolean hasKeptUp() {
+        return phase == Phase.CLEARED && clearedAt.isBehind(position);
+    }
+
     public synchronized boolean knowsOfLoss() {
-        return lost != null;
+        return lost != null && !lossIsBounded;
     }
 
     private void replaceFloor(Position best) {
@@ -169,6 +195,7 @@ public final class RejoinGate implements DiskState.Listener {
             floor = Position.NONE;
             lost = null;
             phase = Phase.CLEARED;
+            clearedAt = position;
             LOG.info("Cleared, at {}", position);
         }
     }

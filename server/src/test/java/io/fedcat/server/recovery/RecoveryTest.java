@@ -54,7 +54,7 @@ class RecoveryTest {
             @Override
             public CompletableFuture<byte[]> call(Member peer, MessageType verb, byte[] request, long timeoutMs) {
                 return CompletableFuture.completedFuture(
-                        new DiskReport(1, TERM, end, end, VoterSet.of(voters), true, Generations.NONE).encode());
+                        new DiskReport(1, TERM, end, end, VoterSet.of(voters), true, Generations.NONE, true).encode());
             }
 
             @Override

@@ -45,6 +45,26 @@ class RandomWalksTest {
         assertThat(served).isPositive();
     }
 
+    @ParameterizedTest(name = "{0} founders")
+    @ValueSource(ints = {2, 3})
+    void nothingSavedIsLostWhileOneOfTwoDisksIsBad(int founders, @TempDir Path witnesses) {
+        long badDisks = 0;
+        for (long seed = 0; seed < WALKS / 2; seed++) {
+            Walk walk = new Walk(seed, founders, seed % 4 > 1, witnesses).withOneOfTwoBad();
+            try {
+                walk.run();
+                walk.cluster.nodes.stream().filter(node -> !node.isUp()).forEach(Node::start);
+                // It may have to wait for an operator. The ledger judges whatever it does.
+                walk.cluster.resumes();
+            } catch (AssertionError | RuntimeException e) {
+                throw new AssertionError("With seed " + seed + ": " + e.getMessage() + walk.cluster, e);
+            }
+            badDisks += walk.badDisks;
+            walk.cluster.nodes.forEach(Node::kill);
+        }
+        assertThat(badDisks).isPositive();
+    }
+
     private static void walk(int founders, boolean movesHosts, Path witnesses) {
         long reads = 0;
         long leaderlessReads = 0;

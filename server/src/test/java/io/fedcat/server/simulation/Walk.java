@@ -27,6 +27,7 @@ final class Walk {
 
     private final SplittableRandom random;
     private final boolean movesHosts;
+    private boolean oneOfTwoMayBeBad;
     private final List<Consumer<Node>> events = new ArrayList<>();
 
     /** Nodes whose messages are held up for now. */
@@ -79,6 +80,12 @@ final class Walk {
                             .toList();
                     replicaReads.add(host.process().readAsReplica(leader.member, followers));
                 }));
+        return this;
+    }
+
+    /** Goes beyond what is promised: one of two voters may have a bad disk. */
+    Walk withOneOfTwoBad() {
+        oneOfTwoMayBeBad = true;
         return this;
     }
 
@@ -231,8 +238,9 @@ final class Walk {
         return cluster.nodes.stream().filter(Node::hasBadDisk).toList();
     }
 
-    private static boolean isMinority(List<Node> nodes, List<Member> voters) {
-        return 2 * nodes.stream().distinct().count() < voters.size();
+    private boolean isMinority(List<Node> nodes, List<Member> voters) {
+        long count = nodes.stream().distinct().count();
+        return 2 * count < voters.size() || (oneOfTwoMayBeBad && count == 1 && voters.size() == 2);
     }
 
     private <T> T pick(List<T> choices) {
