@@ -35,7 +35,7 @@ The code in the server's `gate` and `recovery` packages cites these clauses.
 5. Its **witness** records the term and position before any peer can learn of them.
 6. After a restart, the witness stands in for the first counted round, once a majority has confirmed that it is
    [the voter's latest](former-hosts.md). That condition was added after a review forked a cluster without it.
-7. A voter that knows it has lost data casts no vote until it is cleared.
+7. A voter that knows it has lost data casts no vote until it is cleared, unless it is one of two and [the other proves that it has lost nothing](one-of-two-voters-waited-for-an-operator.md).
 8. With no witness and a voter missing, it waits. It can be removed and added again while a majority serves; otherwise an
    operator must vouch for the disks.
 9. Founding is a command of its own. An empty directory can only join.
@@ -115,7 +115,7 @@ and do not leave removed voters running.
 
 Two cases lose nothing, but stop service until an operator vouches:
 
-- One of two voters knows that it has lost data. It casts no vote, and the other cannot win alone.
+- One of two voters knows that it has lost data. It casts no vote, and the other cannot win alone. Since then this [ends by itself](one-of-two-voters-waited-for-an-operator.md) if the other has kept running.
 - The best log is on a voter that knows it once had a better one, and the others have rebooted, so nobody can stand. It
   could hide its log from them, but if a second disk were bad, that would throw away saved commits that it still holds.
 

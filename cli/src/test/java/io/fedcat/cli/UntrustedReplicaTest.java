@@ -1,5 +1,7 @@
 package io.fedcat.cli;
 
+import io.fedcat.local.net.Port;
+import java.net.InetAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
@@ -17,10 +19,10 @@ import org.junit.jupiter.api.Test;
 class UntrustedReplicaTest {
     @Test
     void commandsAskTheVoterAboutAReplicaAndNeverDialIt() throws IOException {
-        HttpServer voterApi = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
-        HttpServer replicaApi = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
-        Member voter = new Member("n1", "127.0.0.1", voterApi.getAddress().getPort(), 2);
-        Member replica = new Member("r1", "127.0.0.1", replicaApi.getAddress().getPort(), 3);
+        HttpServer voterApi = HttpServer.create(new InetSocketAddress(InetAddress.getByName(Port.HOST), 0), 0);
+        HttpServer replicaApi = HttpServer.create(new InetSocketAddress(InetAddress.getByName(Port.HOST), 0), 0);
+        Member voter = new Member("n1", Port.HOST, voterApi.getAddress().getPort(), 2);
+        Member replica = new Member("r1", Port.HOST, replicaApi.getAddress().getPort(), 3);
         NodeStatus ofVoter = new NodeStatus(
                 "c", voter, NodeStatus.Role.LEADER, 1, voter, List.of(voter), List.of(replica), null, 7, 1, 9);
         NodeStatus ofReplica = new NodeStatus(

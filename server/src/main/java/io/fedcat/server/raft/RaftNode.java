@@ -51,7 +51,7 @@ public final class RaftNode {
     static final int BYTES_PER_MESSAGE = 1 << 20;
 
     /** How much of the log may share a sync. At the library's 256 KiB, a disk that syncs in 700 ms stored 370 KB a second. */
-    private static final int BYTES_PER_SYNC = (int) Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 64);
+    private static final int BYTES_PER_SYNC = (int) Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 128);
 
     private final Node node;
     private final ReplicatedCatalog machine;
@@ -104,7 +104,7 @@ public final class RaftNode {
                 node, machine, new RaftInbox((NodeImpl) node, gate, disk, machine, config.member()), newcomer);
     }
 
-    private static void tune(NodeOptions options, int electionTimeoutMs) {
+    static void tune(NodeOptions options, int electionTimeoutMs) {
         options.setElectionTimeoutMs(electionTimeoutMs);
         options.setSnapshotIntervalSecs(0); // MachineDriver goes by the log's growth instead.
         options.setTimerPoolSize(2);

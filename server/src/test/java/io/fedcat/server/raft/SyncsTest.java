@@ -1,5 +1,6 @@
 package io.fedcat.server.raft;
 
+import com.alipay.sofa.jraft.option.NodeOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -42,6 +43,14 @@ class SyncsTest {
             sole.write(1);
             assertThat(unsynced(sole, "log-end")).isEmpty();
         }
+    }
+
+    /** The library syncs whenever this much has gathered, however many more entries wait. */
+    @Test
+    void severalLargeEntriesMayShareASync() {
+        NodeOptions options = new NodeOptions();
+        RaftNode.tune(options, 300);
+        assertThat(options.getRaftOptions().getMaxAppendBufferSize()).isGreaterThanOrEqualTo(1 << 20);
     }
 
     private static Set<String> unsynced(Voter voter, String part) {
