@@ -16,5 +16,6 @@ The leader had also [counted its heap wrongly](the-leader-counted-writes-that-it
 The leader allows one entry under way for each 25 ms that its majority takes to sync, from 2 up to 24, while they hold less than 4 MiB.
 
 **Test.** `BatcherTest.heavyRequestsShareTheSyncOfASlowDisk` and `aRetrySharesAnEntryThatIsUnderWayButNotOneThatHasEnded`. `SyncsTest.severalLargeEntriesMayShareASync` checks only the setting.
+With the same seed, service now resumed three times out of three, after 10 to 15 s.
 
 **Cost.** A sync can take a 64th of the heap for a moment. On slow disks a cut can wait for up to 24 changes of schema to be applied, in place of two. Neither was measured.

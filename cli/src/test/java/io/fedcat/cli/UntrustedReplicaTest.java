@@ -1,15 +1,15 @@
 package io.fedcat.cli;
 
-import io.fedcat.local.net.Port;
-import java.net.InetAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
+import io.fedcat.local.net.Port;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeList;
 import io.fedcat.model.cluster.NodeStatus;
 import io.fedcat.model.codec.Json;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -19,8 +19,8 @@ import org.junit.jupiter.api.Test;
 class UntrustedReplicaTest {
     @Test
     void commandsAskTheVoterAboutAReplicaAndNeverDialIt() throws IOException {
-        HttpServer voterApi = HttpServer.create(new InetSocketAddress(InetAddress.getByName(Port.HOST), 0), 0);
-        HttpServer replicaApi = HttpServer.create(new InetSocketAddress(InetAddress.getByName(Port.HOST), 0), 0);
+        HttpServer voterApi = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        HttpServer replicaApi = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         Member voter = new Member("n1", Port.HOST, voterApi.getAddress().getPort(), 2);
         Member replica = new Member("r1", Port.HOST, replicaApi.getAddress().getPort(), 3);
         NodeStatus ofVoter = new NodeStatus(

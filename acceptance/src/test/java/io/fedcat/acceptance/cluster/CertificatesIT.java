@@ -165,7 +165,7 @@ class CertificatesIT {
         Callable<Boolean> isListed = () -> {
             reply(socket(stolen), "r2", voter, MessageType.ANNOUNCE, announcement);
             return api
-                    .ask(Call.get("/v1/node").with(Headers.NODES, "?"))
+                    .ask(Call.get("/v1/node").with(Headers.CATALOG, "?").with(Headers.NODES, "?"))
                     .header(Headers.NODES)
                     .map(Listing::parseAll)
                     .orElseThrow()

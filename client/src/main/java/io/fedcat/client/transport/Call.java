@@ -98,13 +98,13 @@ public record Call(
         return new Call(message, isWrite, extraMs, onlyNode);
     }
 
-    /** Whether it asks one node about itself, which needs no catalog. */
+    /** Whether it asks one node about itself or its peers, which needs no catalog. */
     boolean isAboutNode() {
         return node != null && message instanceof Http http && isAboutNode(http.uri.get());
     }
 
     static boolean isAboutNode(String uri) {
-        return uri.equals("/v1/node") || uri.startsWith("/v1/node/");
+        return uri.equals("/v1/node") || uri.equals("/v1/nodes") || uri.startsWith("/v1/node/");
     }
 
     boolean isCut() {

@@ -9,9 +9,9 @@ import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
-import io.vertx.core.Future;
 import io.fedcat.model.stream.Frames;
 import io.fedcat.model.stream.StreamReply;
+import io.vertx.core.Future;
 import io.vertx.core.Handler;
 import io.vertx.core.ThreadingModel;
 import io.vertx.core.Vertx;
@@ -131,12 +131,12 @@ class NodeConnectionsTest {
 
     private NodeConnections toNodeThatForbidsOnce(CompletableFuture<Void> letGo) {
         return toNode(request -> {
-                    ErrorCode code = refused.complete(true) ? ErrorCode.FORBIDDEN : ErrorCode.UNAVAILABLE;
-                    var unused = letGo.thenRun(() -> request.response()
-                            .setStatusCode(code.httpStatus())
-                            .putHeader("content-type", "application/json")
-                            .end(Buffer.buffer(Json.write(new Problem(code, "no")))));
-                });
+            ErrorCode code = refused.complete(true) ? ErrorCode.FORBIDDEN : ErrorCode.UNAVAILABLE;
+            var unused = letGo.thenRun(() -> request.response()
+                    .setStatusCode(code.httpStatus())
+                    .putHeader("content-type", "application/json")
+                    .end(Buffer.buffer(Json.write(new Problem(code, "no")))));
+        });
     }
 
     private NodeConnections toNode(Handler<HttpServerRequest> handler) {

@@ -51,7 +51,8 @@ public final class RaftNode {
     static final int BYTES_PER_MESSAGE = 1 << 20;
 
     /** How much of the log may share a sync. At the library's 256 KiB, a disk that syncs in 700 ms stored 370 KB a second. */
-    private static final int BYTES_PER_SYNC = (int) Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 128);
+    private static final int BYTES_PER_SYNC =
+            (int) Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 128);
 
     private final Node node;
     private final ReplicatedCatalog machine;

@@ -1,12 +1,12 @@
 package io.fedcat.server.recovery;
 
-import java.util.Optional;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.server.storage.Generations;
 import io.fedcat.server.storage.Position;
 import io.fedcat.server.storage.VoterSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -70,14 +70,17 @@ record RecoveryRound(Member self, List<Member> peers, DiskReport own, Map<Member
      * of two voters, and the disk of a running process does not go back. So one that has kept up has missed nothing.
      */
     Optional<Position> completeLog() {
-        return answers.entrySet().stream().filter(answer -> {
-            DiskReport report = answer.getValue();
-            return report.keptUp()
-                    && !report.voterSet().isJoint()
-                    && voters().size() == 2
-                    && voters().equals(report.voters())
-                    && voters().containsAll(List.of(self, answer.getKey()));
-        }).map(answer -> answer.getValue().stored()).findAny();
+        return answers.entrySet().stream()
+                .filter(answer -> {
+                    DiskReport report = answer.getValue();
+                    return report.keptUp()
+                            && !report.voterSet().isJoint()
+                            && voters().size() == 2
+                            && voters().equals(report.voters())
+                            && voters().containsAll(List.of(self, answer.getKey()));
+                })
+                .map(answer -> answer.getValue().stored())
+                .findAny();
     }
 
     /** All that anyone who answered knows of the members' witnesses. */

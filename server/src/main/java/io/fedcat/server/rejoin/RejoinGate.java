@@ -103,7 +103,9 @@ public final class RejoinGate implements DiskState.Listener {
      */
     public synchronized void boundLossBy(Position completeLog) {
         if (phase == Phase.CATCHING_UP && knowsOfLoss()) {
-            LOG.info("The only other voter holds all that was saved, up to {}, so this one may vote for it", completeLog);
+            LOG.info(
+                    "The only other voter holds all that was saved, up to {}, so this one may vote for it",
+                    completeLog);
             lost = completeLog;
             lossIsBounded = true;
         }

@@ -1,9 +1,9 @@
 package io.fedcat.server.raft;
 
-import com.alipay.sofa.jraft.option.NodeOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.alipay.sofa.jraft.option.NodeOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Set;

@@ -43,7 +43,9 @@ class TwoVotersTest {
         first.powerOff().restore(Disk.EMPTY).start();
         second.powerOff().restore(oldOfSecond).start();
         assertThat(cluster.resumes()).isFalse();
-        assertThat(second.gate().isCleared()).as("it cannot tell that it is old").isTrue();
+        assertThat(second.gate().isCleared())
+                .as("it cannot tell that it is old")
+                .isTrue();
 
         second.start();
         assertThat(cluster.resumes()).isFalse();

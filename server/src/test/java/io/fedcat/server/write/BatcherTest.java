@@ -1,6 +1,5 @@
 package io.fedcat.server.write;
 
-import io.fedcat.server.state.Leadership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.model.access.Identity;
@@ -12,6 +11,7 @@ import io.fedcat.model.request.RequestId;
 import io.fedcat.model.request.Submission;
 import io.fedcat.model.table.TableName;
 import io.fedcat.server.state.AttributedRequest;
+import io.fedcat.server.state.Leadership;
 import io.fedcat.server.state.ReplicatedCatalog;
 import io.fedcat.server.state.Result;
 import java.util.ArrayList;
