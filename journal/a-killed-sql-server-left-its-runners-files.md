@@ -8,6 +8,6 @@ Bug N28, caused by the fix of C8. Found by an independent test of security.
 
 **Fix.** Both threads end the process through `RunnerMain.end`, which deletes first, and which only one can enter.
 
-**Test.** `RunnerMainIT.aRunnerThatFailsDeletesItsDirectory`.
+**Test.** `RunnerMainIT.aRunnerOutlivesSigtermAndDeletesItsDirectoryWhenItFails`.
 
 **Cost.** None.

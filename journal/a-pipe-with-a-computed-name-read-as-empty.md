@@ -9,6 +9,8 @@ Bug B39. Found by an independent test of the fix for [B20](a-piped-file-read-as-
 **Fix.** It has DuckDB compute the argument that names the files, and looks at the strings in the value. It also follows the SQL that `query` is
 given. A pattern needs no look: in a trial, DuckDB's patterns matched no pipe and no device.
 
+A name that uses `current_setting` is refused, since the DuckDB that computes it has other settings than the query's.
+
 **Test.** `PruningIT.aFileThatCanBeReadOnlyOnceIsRefused`.
 
 **Cost.** A local query starts one more DuckDB for each list of files or computed name. Not measured.

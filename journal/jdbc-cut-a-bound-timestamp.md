@@ -7,12 +7,12 @@ Bug B37. Found by an independent test of the queries.
 **Cause.** In the driver, 18.3.0, `setTimestamp` at once turns its value into a `long` of milliseconds, in Avatica's `TypedValue.jdbcToSerial`. That is
 before the driver looks at the type that the server announced, so no announcement can save the microseconds.
 
-**Fix.** The server refuses a timestamp from JDBC that has a fraction of a second. The error gives two ways on: bind text, which is exact, or say with the
+**Fix.** The server refuses a timestamp from JDBC's `setTimestamp`. The error gives two ways on: bind text, which is exact, or say with the
 connection property `fedcat-bound-timestamps=millis` that milliseconds are enough.
 
-**What is left.** 10:00:00.000456 arrives as the same bytes as 10:00:00. The only further step is to refuse every `setTimestamp`, also the midnights
-of ordinary reports, which would undo the fix for B1. An application that binds timestamps with microseconds meets the refusal for 999 values in 1000.
+At first it let whole seconds through. But 10:00:00.000456 arrives as the same bytes as 10:00:00, so one value in a thousand still gave a wrong answer.
+The stored rows cannot settle it either: a row at exactly 10:00:00 passes `sent >= ?` for one of those values and not for the other.
 
 **Test.** `SqlServerIT.aTimestampThatJdbcMayHaveCutIsRefusedAndTextBindsItWhole`.
 
-**Cost.** An application that binds whole milliseconds needs the property.
+**Cost.** Every application that uses `setTimestamp` needs the property, also for the midnights of an ordinary report.

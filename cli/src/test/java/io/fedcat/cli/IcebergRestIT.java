@@ -9,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 import io.fedcat.cli.support.ExitCode;
 import io.fedcat.client.Credentials;
 import io.fedcat.client.FedcatClient;
+import io.fedcat.local.Directories;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.local.LocalNode;
 import io.fedcat.local.net.Port;
@@ -47,6 +48,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -185,6 +187,67 @@ class IcebergRestIT {
                 .extracting(field -> field.name())
                 .containsExactly("id", "harbour", "port");
         assertThat(rows(table)).as("the earlier snapshot").hasSize(6).contains("3 p3");
+    }
+
+    @Test
+    void theFirstLoadAfterTheCacheWasDeletedCanBeRead() throws IOException {
+        create("wiped.calls", "");
+        ingest("wiped.calls", 1);
+        for (int moved = 0; moved < 2; moved++) {
+            Directories.delete(
+                    Path.of(metadataFile(load("wiped.calls"))).resolve("../..").normalize());
+            assertThat(rows("wiped.calls")).containsExactly("1 p1");
+            move("wiped.calls", "log", "files");
+        }
+    }
+
+    @Test
+    void aValueThatDoesNotFitFailsOnlyTheQueriesThatNeedItsColumn() throws IOException, SQLException {
+        create("bad.calls", "");
+        ingest("bad.calls", 1);
+        run("schema add-column bad.calls weight string").text();
+        new Ingester(WorkerContext.of(client, STORES, TableName.parse("bad.calls"), "test"), "log")
+                .write(IntStream.rangeClosed(2, 20)
+                        .mapToObj(id -> Map.of("id", id, "weight", "n/a"))
+                        .toList());
+        run("schema drop-column bad.calls weight").text();
+        run("schema add-column bad.calls tons double").text();
+        run("schema remap-column bad.calls tons log weight").text();
+
+        Table table = load("bad.calls");
+        String files =
+                files(table.newScan()).stream().map(file -> "'" + file + "'").collect(joining(", "));
+        try (Connection duckdb = DriverManager.getConnection("jdbc:duckdb:");
+                Statement sql = duckdb.createStatement()) {
+            ResultSet ids = sql.executeQuery("SELECT sum(id) FROM read_parquet([%s])".formatted(files));
+            assertThat(ids.next()).isTrue();
+            assertThat(ids.getLong(1)).isEqualTo(210);
+            assertThatThrownBy(() -> sql.executeQuery("SELECT count(tons) FROM read_parquet([%s])".formatted(files)))
+                    .isInstanceOf(SQLException.class);
+        }
+        assertThat(files(table.newScan().filter(Expressions.notNull("tons"))))
+                .anyMatch(file -> file.toString().contains("do-not-fit"));
+        assertThat(table.properties().get("fedcat.misfit")).contains("does not fit the schema");
+    }
+
+    @Test
+    void aColumnThatIsAddedLaterMeetsNoFieldThatOnlyTheAttachedFilesHave() throws IOException, SQLException {
+        // The next column's id is 2, which in the attached files is the field that this table leaves out.
+        String theirs = IcebergTables.partitionedByPort(dir.resolve("wider"));
+        Path definition = Files.writeString(dir.resolve("narrow.yaml"), """
+                table: attached.narrow
+                columns: [{name: port, type: string}]
+                sources: [{name: log, kind: log, lanes: 1, location: log}, {name: files, kind: files, location: files}]
+                """);
+        run("table create -f", definition, "--store-dir", dir.resolve("narrow")).text();
+        run("table attach-iceberg attached.narrow", theirs).text();
+        run("schema add-column attached.narrow note string").text();
+        new Ingester(WorkerContext.of(client, STORES, TableName.parse("attached.narrow"), "test"), "log")
+                .write(List.of(Map.of("port", "Busan", "note", "new")));
+        move("attached.narrow", "log", "files");
+        run("folder attached.narrow --once --locations *").text();
+
+        assertThat(rows("attached.narrow")).containsExactly("Busan new", "Durban null", "Santos null");
     }
 
     @Test

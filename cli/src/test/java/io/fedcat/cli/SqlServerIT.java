@@ -20,6 +20,7 @@ import io.fedcat.stores.Stores;
 import io.grpc.StatusRuntimeException;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.net.URI;
@@ -264,11 +265,37 @@ class SqlServerIT {
             assertThat(bound(jdbc, numbers + "n >= ?", 1.5)).containsExactly("2");
             assertThat(bound(jdbc, numbers + "n < ?", 3_000_000_000L)).containsExactly("1", "2");
             assertThat(bound(jdbc, numbers + "n = ?", (1L << 32) + 1)).isEmpty();
-            assertThat(bound(jdbc, numbers + "key = ?::bigint", (1L << 53) + 1)).containsExactly("1");
+            assertThat(bound(jdbc, numbers + "n = ?::bigint", 1.9)).containsExactly("2");
+            assertThat(bound(jdbc, numbers + "key = ?::varchar::bigint", "9007199254740993"))
+                    .containsExactly("1");
+            assertThatThrownBy(() -> bound(jdbc, numbers + "key = ?::bigint", new BigDecimal("18446744073709551617")))
+                    .hasStackTraceContaining("fedcat-bound-bigints=long");
             assertThatThrownBy(() -> bound(jdbc, numbers + "key = ?", (1L << 53) + 1))
                     .hasStackTraceContaining("?::bigint");
             assertThat(bound(jdbc, "SELECT round(1.26::double, ?) LIMIT ?", 1, 1L))
                     .containsExactly("1.3");
+        }
+        try (Connection jdbc = server.jdbc(Map.of("token", analyst, "fedcat-bound-bigints", "long"))) {
+            assertThat(bound(jdbc, numbers + "key = ?::bigint", (1L << 53) + 1)).containsExactly("1");
+        }
+    }
+
+    @Test
+    void aDateOrTimeThatJdbcWouldReadAsAnotherIsRefused() throws SQLException {
+        Map<String, String> zones = Map.of(
+                "DATE '1582-10-10'", "Europe/Rome",
+                "[{day: DATE '10000-01-01'}]", "Europe/Rome",
+                "DATE '2011-12-30'", "Pacific/Apia",
+                "TIMESTAMP '1582-10-10 10:00:00'", "UTC",
+                "TIME '10:00:00.000456'", "UTC");
+        for (Map.Entry<String, String> value : zones.entrySet()) {
+            try (Connection jdbc = server.jdbc(Map.of("token", analyst, "fedcat-jvm-zone", value.getValue()))) {
+                assertThatThrownBy(() -> bound(jdbc, "SELECT " + value.getKey()))
+                        .hasStackTraceContaining("Cast the column to varchar");
+            }
+        }
+        try (Connection jdbc = server.jdbc(Map.of("token", analyst, "fedcat-read-times", "unchecked"))) {
+            assertThat(bound(jdbc, "SELECT DATE '1582-10-10'")).containsExactly("1582-10-10");
         }
     }
 
@@ -280,8 +307,8 @@ class SqlServerIT {
             assertThatThrownBy(() -> bound(jdbc, find, Timestamp.valueOf(sent)))
                     .hasStackTraceContaining("?::varchar::timestamp,");
             assertThat(bound(jdbc, find + "::varchar::timestamp", sent)).containsExactly("1");
-            assertThat(bound(jdbc, find, Timestamp.valueOf("2026-06-01 10:00:00")))
-                    .isEmpty();
+            assertThatThrownBy(() -> bound(jdbc, find, Timestamp.valueOf("2026-06-01 10:00:00.000456")))
+                    .hasStackTraceContaining("fedcat-bound-timestamps=millis");
         }
     }
 

@@ -13,8 +13,10 @@ import io.fedcat.local.LocalCluster;
 import io.fedcat.local.net.Port;
 import io.fedcat.local.stores.S3Server;
 import io.fedcat.local.stores.StoreServers;
+import io.fedcat.model.change.Alter;
 import io.fedcat.model.change.ColumnSpec;
 import io.fedcat.model.change.CreateTable;
+import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.schema.ColumnType;
@@ -92,6 +94,7 @@ class StockEnginesLongIT {
                 stopped = true;
                 steps.get();
                 checkLookupsByUuid(client, stores, dir, s3.location() + "/keys");
+                checkAValueThatDoesNotFit(client, stores, dir, s3.location() + "/misfits");
                 checkWhatEnginesWouldMisread(client, stores, dir, s3.location() + "/zeros");
             }
         } finally {
@@ -215,6 +218,45 @@ class StockEnginesLongIT {
                 .isEqualTo("1")));
     }
 
+    /** The front gives such a column a page that cannot be decoded, which no engine may take for nulls. */
+    private void checkAValueThatDoesNotFit(FedcatClient client, Stores stores, Path dir, String files)
+            throws Exception {
+        TableName name = TableName.parse("port.loads");
+        client.submit(Commit.of(
+                        "test",
+                        new CreateTable(
+                                name,
+                                List.of(
+                                        new ColumnSpec("id", ColumnType.parse("long"), true),
+                                        new ColumnSpec("weight", ColumnType.parse("string"), false)),
+                                List.of(
+                                        SourceSpec.log(
+                                                "log", dir.resolve("loads").toString(), 1),
+                                        SourceSpec.files("files", files)))))
+                .join()
+                .orThrow();
+        new Ingester(WorkerContext.of(client, stores, name, "test"), "log")
+                .write(List.of(Map.of("id", 1), Map.of("id", 2, "weight", "n/a")));
+        List<SchemaEdit> asNumber = List.of(
+                new SchemaEdit.Drop("weight"),
+                new SchemaEdit.Add("tons", ColumnType.parse("long")),
+                new SchemaEdit.Remap("tons", "log", "weight"));
+        client.submit(Commit.of(
+                        "test",
+                        new Alter(name, client.cut(name).join().table().schema().id(), asNumber)))
+                .join()
+                .orThrow();
+
+        onAll(engine -> {
+            assertThat(engine.run("SELECT sum(id) FROM fedcat.port.loads")).isEqualTo("3");
+            for (String query :
+                    List.of("count(tons) FROM fedcat.port.loads", "id FROM fedcat.port.loads WHERE tons > 0")) {
+                assertThatThrownBy(() -> engine.run("SELECT " + query), "%s on %s", engine, query)
+                        .isInstanceOf(StockEngine.QueryFailed.class);
+            }
+        });
+    }
+
     /** Each engine is right or fails, for -0.0 in the log and in a file, and for a file with a flipped bit. */
     private void checkWhatEnginesWouldMisread(FedcatClient client, Stores stores, Path dir, String files)
             throws Exception {
@@ -225,7 +267,8 @@ class StockEnginesLongIT {
                                 name,
                                 List.of(
                                         new ColumnSpec("port", ColumnType.parse("string"), true),
-                                        new ColumnSpec("delta", ColumnType.parse("double"), false)),
+                                        new ColumnSpec("delta", ColumnType.parse("double"), false),
+                                        new ColumnSpec("ratio", ColumnType.parse("float"), false)),
                                 List.of(
                                         SourceSpec.log(
                                                 "log", dir.resolve("tides").toString(), 1),
@@ -274,6 +317,16 @@ class StockEnginesLongIT {
         onAll(engine -> assertThat(catchThrowable(() -> engine.run(ports + hintFor(engine))))
                 .as("%s on a flipped bit", engine)
                 .isInstanceOf(StockEngine.QueryFailed.class));
+
+        new Ingester(context, "log").write(List.of(Map.of("port", "Santos", "ratio", -0.0f)));
+        onAll(engine -> {
+            String query = "SELECT count(ratio) FROM fedcat.port.tides" + hintFor(engine);
+            if (engine instanceof StockTrino) {
+                assertThatThrownBy(() -> engine.run(query)).hasMessageContaining("'ratio' has -0.0");
+            } else {
+                assertThat(engine.run(query)).as("%s", engine).isEqualTo("1");
+            }
+        });
     }
 
     /** It lets a query of a table with a -0.0 through. */

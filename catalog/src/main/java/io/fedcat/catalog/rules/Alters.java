@@ -61,7 +61,8 @@ final class Alters {
             String ending = add.uniqueField()
                     ? SchemaEdit.Add.uniqueEnding(draft.version(), add.salt() == 0 ? draft.salt() : add.salt())
                     : "";
-            mappings.values().forEach(mapping -> mapping.add(added, ending));
+            boolean besideAttached = table.sources().stream().anyMatch(Source::showsAttachedTable);
+            mappings.values().forEach(mapping -> mapping.add(added, ending, besideAttached));
             return "add " + added.name() + " " + added.type();
         }
         Column column = columns.get(edit.column());

@@ -58,8 +58,9 @@ final class MappingEditor {
      * Maps a new column, so that it is null in every row that the source has now.
      *
      * @param uniqueEnding what its key in a log ends in, if that is to be one that no record has yet. Otherwise it is empty.
+     * @param besideAttached whether the table has attached history
      */
-    void add(Column column, String uniqueEnding) {
+    void add(Column column, String uniqueEnding, boolean besideAttached) {
         if (source.kind() == SourceKind.LOG) {
             byColumn.put(logField(column, uniqueEnding));
             marks = marks.added(column.id(), source.lanes().end());
@@ -70,7 +71,9 @@ final class MappingEditor {
             return;
         }
         // Here a fresh field is numbered by its column, and no other may use it.
-        String name = Source.freshField(source.kind(), source.fieldOffset(), column);
+        String name = besideAttached
+                ? source.fieldBesideAttached(column)
+                : Source.freshField(source.kind(), source.fieldOffset(), column);
         byColumn.put(new Field(column.id(), name, version, false));
         if (source.kind() == SourceKind.ROWS) {
             marks = marks.added(column.id(), source.lanes().revision());
@@ -142,10 +145,7 @@ final class MappingEditor {
         boolean showsRows = source.bounds() instanceof LaneBounds lanes
                 ? !lanes.start().equals(lanes.end())
                 : !source.bounds().equals(FileBounds.NONE);
-        if (source.kind() != SourceKind.LOG
-                && remapped
-                && showsRows
-                && !field.name().equals(Source.freshField(source.kind(), source.fieldOffset(), column))) {
+        if (source.kind() != SourceKind.LOG && remapped && showsRows && !isKeptFor(column, field.name())) {
             throw ErrorCode.BAD_MAPPING.exception(
                     "expected '%s' to have only floats in '%s', so that widening changes no value; found that it was remapped"
                             + " to '%s', which may hold more digits. Widen it once that source shows no rows. Or, to let those"
@@ -191,12 +191,17 @@ final class MappingEditor {
             return;
         }
         long owner = Long.parseLong(numbered.group(1)) - source.fieldOffset();
-        if (owner > 0 && owner != column.id()) {
+        if (owner > 0 && owner != column.id() && !isKeptFor(column, name)) {
             throw ErrorCode.BAD_MAPPING.exception(
                     "expected for '%s' its own field in '%s', or one numbered up to the field offset, %d; found '%s',"
                             + " which is kept for the column with id %d",
                     column.name(), source.name(), source.fieldOffset(), name, owner);
         }
+    }
+
+    private boolean isKeptFor(Column column, String name) {
+        return name.equals(Source.freshField(source.kind(), source.fieldOffset(), column))
+                || name.equals(source.fieldBesideAttached(column));
     }
 
     private Field logField(Column column, String ending) {

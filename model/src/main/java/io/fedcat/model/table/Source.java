@@ -29,6 +29,12 @@ public record Source(
         @Omittable MarkChain marks,
         @Omittable @Nullable MovePolicy move,
         @Omittable @Nullable String marker) {
+    /**
+     * Columns that an attached Iceberg table lacks, and columns that are added later, get field ids above this one. Its owner
+     * counts up from 1, so no later snapshot gives those ids a meaning.
+     */
+    public static final int LAST_OWNER_FIELD = 1_000_000_000;
+
     public Source {
         mapping = PackedList.of(Field.PACKING, mapping);
     }
@@ -60,6 +66,17 @@ public record Source(
             case ROWS -> "c" + (fieldOffset + column.id());
             case FILES -> Integer.toString(fieldOffset + column.id());
         };
+    }
+
+    /**
+     * The field that a column gets here when it is added to a table with attached history. A stock engine looks for a column under one
+     * id in all files, and the attached ones may have a field that the table leaves out under the next id of its own file store.
+     */
+    public String fieldBesideAttached(Column column) {
+        // A store with so high an offset is out of the owner's way already, and its later columns could reach these
+        // ids.
+        boolean lifted = kind == SourceKind.FILES && !showsAttachedTable() && fieldOffset < LAST_OWNER_FIELD / 2;
+        return freshField(kind, lifted ? LAST_OWNER_FIELD : fieldOffset, column);
     }
 
     /** The bounds of a log or a row store. */

@@ -11,7 +11,8 @@ import java.util.stream.Stream;
 
 /**
  * The files of a table's cache that DuckDB reads by itself. They are checked already, since a damaged file is read from its store
- * instead, and that must be known before the view is defined.
+ * instead, and that must be known before the view is defined. DuckDB opens a file only when it gets to it, and the cache may be
+ * deleted by then, so it is given copies.
  */
 record CachedFiles(Map<Split.OfCache, LocalFile> files) {
     /** Each range of a partly wanted file lengthens the plan, and is a test of every row of that file. */
@@ -30,7 +31,7 @@ record CachedFiles(Map<Split.OfCache, LocalFile> files) {
                 .limit(MAX_PARTS);
         Map<Split.OfCache, LocalFile> files = new ConcurrentHashMap<>();
         Stream.concat(parts, cached.stream().filter(Split.OfCache::whole)).limit(max).toList().parallelStream()
-                .forEach(split -> LocalFile.of(scan.fileOf(split), database)
+                .forEach(split -> LocalFile.copied(scan.fileOf(split), database)
                         .filter(file -> isSound(file, stores, scan))
                         .ifPresent(file -> files.put(split, file)));
         return new CachedFiles(files);

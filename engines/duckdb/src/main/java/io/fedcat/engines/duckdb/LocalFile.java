@@ -17,9 +17,13 @@ import org.jspecify.annotations.Nullable;
 record LocalFile(Split.OfFile split, LocalCopyCache.@Nullable Copy copy) {
     /** Empty for a file whose copy has no room. A copy stays until the database is closed. */
     static Optional<LocalFile> of(Split.OfFile split, Database database) {
-        if (new Location(split.file().path()).mayBeOpenedByName()) {
-            return Optional.of(new LocalFile(split, null));
-        }
+        return new Location(split.file().path()).mayBeOpenedByName()
+                ? Optional.of(new LocalFile(split, null))
+                : copied(split, database);
+    }
+
+    /** As {@link #of}, but it copies a local file too. */
+    static Optional<LocalFile> copied(Split.OfFile split, Database database) {
         return LocalCopyCache.ofThisProcess().acquire(split.file()).map(copy -> {
             database.afterClose(copy::release);
             return new LocalFile(split, copy);

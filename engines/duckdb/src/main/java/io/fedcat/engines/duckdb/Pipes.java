@@ -66,6 +66,12 @@ final class Pipes {
         if (argument.has("literal")) {
             return List.of(argument.at("/literal/text").asText());
         }
+        if (Trees.nodesOfType(argument, "FUNCTION").stream()
+                .anyMatch(call -> call.path("function_name").asText().equalsIgnoreCase("current_setting"))) {
+            // The database that computes the name here has other settings than the query's own.
+            throw new QueryException("expected a file's name that does not depend on current_setting, since a pipe"
+                    + " can be read only once, and the name must be checked first. Write the setting's value");
+        }
         JsonNode echo = ParsedQuery.treeOf(database, ECHO);
         echo.withObject("/statements/0/node/from_table/function/arguments/0").set("expression", argument);
         // An error would abort the transaction of the query's own database.

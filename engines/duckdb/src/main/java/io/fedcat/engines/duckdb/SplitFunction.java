@@ -117,6 +117,11 @@ final class SplitFunction implements DuckDBTableFunction<TableScan, SplitFunctio
     }
 
     private <T> T noting(Supplier<T> work) {
+        // DuckDB's own threads have no such class loader, and libraries such as Snappy look for their resources with
+        // it.
+        if (Thread.currentThread().getContextClassLoader() == null) {
+            Thread.currentThread().setContextClassLoader(SplitFunction.class.getClassLoader());
+        }
         try {
             return work.get();
         } catch (RuntimeException e) {

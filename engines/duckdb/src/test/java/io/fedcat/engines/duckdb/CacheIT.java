@@ -39,6 +39,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -203,6 +204,60 @@ class CacheIT {
                     .singleElement()
                     .matches(again -> again.rows() == 100);
         }
+    }
+
+    @Test
+    void aRunningQueryOutlivesTheCache() throws IOException {
+        TestTable table = CATALOG.create("t.outlived");
+        table.put(LOG, 0, 20_000, id -> Map.of());
+        render(table);
+        SqlEngine engine = new SqlEngine(CATALOG.stores(), SqlOptions.forThreads(1));
+
+        try (QueryResult result = engine.query("FROM t.outlived", CATALOG.newest())) {
+            Disk.deleteTree(table.cacheFiles("files").get(0).resolve("../..").normalize());
+
+            assertThat(result.toList()).hasSize(20_000);
+        }
+    }
+
+    @Test
+    void theNextCompleteCoverAfterTheCacheWasDeletedHasNewFiles() throws IOException {
+        TestTable table = CATALOG.create("t.deleted");
+        table.put(LOG, 0, 100, id -> Map.of());
+        Table cut = table.cut().table();
+        try (Stores front = new Stores()) {
+            // These use up what may be checked in a second.
+            IntStream.range(0, 100).forEach(load -> front.cache(cut).complete(cut));
+            front.cache(cut).awaitUpkeep();
+            Disk.deleteTree(table.cacheFiles("files").get(0).resolve("../..").normalize());
+
+            assertThat(front.cache(cut).complete(cut).files())
+                    .singleElement()
+                    .matches(file -> Files.exists(Path.of(file.path())));
+        }
+    }
+
+    @Test
+    void filesThatWereCollectedDuringAPauseInTheirRenderingAreWrittenAgain() {
+        TestTable table = CATALOG.create("t.paused");
+        table.put(LOG, 0, 100, id -> Map.of());
+        Table cut = table.cut().table();
+        CacheDirectory directory =
+                CATALOG.stores().files(cut, cut.source(FILES)).cache();
+        AtomicLong now = new AtomicLong();
+        TableCache cache = new TableCache(CATALOG.stores(), () -> {
+            if (now.get() == 0 && !directory.listFiles().isEmpty()) {
+                directory.listFiles().keySet().forEach(directory::deleteFile);
+                now.set(Duration.ofHours(1).toNanos());
+            }
+            return now.get();
+        });
+
+        List<CachedFile> files = cache.complete(cut).files();
+        cache.awaitUpkeep();
+
+        assertThat(now).hasPositiveValue();
+        assertThat(files).singleElement().matches(file -> file.rows() == 100 && directory.hasFile(file.name()));
     }
 
     @Test

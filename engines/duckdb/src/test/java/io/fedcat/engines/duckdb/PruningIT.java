@@ -106,6 +106,7 @@ class PruningIT {
                 "read_csv(header = false, concat('/dev/', lower('NULL')))",
                 "read_text(['/dev/' || name FOR name IN ['null']])",
                 "t.events WHERE id IN (FROM read_json(printf('/dev/%s', 'null')))",
+                "read_csv(if(current_setting('threads') = 1, 'none', '/dev/null'))",
                 "query_table('/dev/' || 'null')",
                 "query('FROM read_csv(''/dev/'' || ''null'')')")) {
             assertThatThrownBy(() -> CATALOG.query("FROM " + from)).hasMessageContaining("can be read only once");

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param columns the columns that the client was told to expect; null if it was told none
  * @param parameters what was found when the template was prepared; null if it has no placeholder
  * @param timesAsText whether the client was told to expect times and timestamps as text
+ * @param prepared whether the query was prepared, as all of JDBC's are
  */
 public record Statement(
         String id,
@@ -31,7 +32,8 @@ public record Statement(
         String sql,
         @Nullable List<ResultColumn> columns,
         @Nullable Placeholders parameters,
-        boolean timesAsText) {
+        boolean timesAsText,
+        boolean prepared) {
     /**
      * @param types the type that DuckDB inferred for each placeholder
      * @param shape the template's {@link Description#shape}, since its columns' names and types may depend on the values
@@ -61,26 +63,32 @@ public record Statement(
 
     /** A query that was not prepared. */
     public static Statement plain(String sql) {
-        return new Statement("", "", sql, null, null, false);
+        return new Statement("", "", sql, null, null, false, false);
     }
 
     public static Statement prepared(String sql, Description description) {
         List<String> types = description.parameterTypes();
         // With parameters, the columns are known only once the values are.
         return types.isEmpty()
-                ? new Statement("", sql, sql, description.columns(), null, false)
-                : new Statement("", sql, sql, null, new Placeholders(types, description.shape()), false);
+                ? new Statement("", sql, sql, description.columns(), null, false, true)
+                : new Statement("", sql, sql, null, new Placeholders(types, description.shape()), false, true);
     }
 
     /** @param filled the template with a constant for each placeholder */
     public Statement bound(String filled) {
-        return new Statement("", template, filled, parameters == null ? columns : null, parameters, false);
+        return new Statement("", template, filled, parameters == null ? columns : null, parameters, false, true);
     }
 
     /** A ticket for one run. */
     public Ticket ticket(@Nullable List<ResultColumn> announced, boolean asText) {
         Statement run = new Statement(
-                UUID.randomUUID().toString(), parameters == null ? "" : template, sql, announced, parameters, asText);
+                UUID.randomUUID().toString(),
+                parameters == null ? "" : template,
+                sql,
+                announced,
+                parameters,
+                asText,
+                prepared);
         return new Ticket(Any.pack(TicketStatementQuery.newBuilder()
                         .setStatementHandle(run.handle())
                         .build())

@@ -1,15 +1,15 @@
 package io.fedcat.engines.rest;
 
 import io.fedcat.model.table.Table;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Shares the exports of one table among concurrent requests. One export runs at a time, and the requests that it cannot answer
- * share the next, which is made from the newest of their cuts. So a request waits for at most two exports, at any rate of requests.
+ * Shares the exports of one table among concurrent requests. One export runs at a time, and the requests that arrive meanwhile
+ * share the next, which is made from the newest cut so far. No request gets an export that began before it, since that export's files
+ * may have been deleted or damaged since. So a request waits for at most two exports, at any rate of requests.
  *
  * <p>A request may get a later version of the table than its own cut had, but never an earlier one. That is linearizable, because
  * the later version was committed after the request began and before it is answered. It is also pinned, because the request's
@@ -18,37 +18,27 @@ import org.jspecify.annotations.Nullable;
  * @param <T> the result of an export
  */
 final class ExportQueue<T> {
-    private record Export<T>(long changedAt, long startedAtNanos, CompletableFuture<T> result) {}
-
     private final Function<Table, T> exporter;
     private final Executor threads;
-    private final long reusableForNanos;
 
-    private @Nullable Export<T> latest;
+    private @Nullable Table newest;
     private boolean running;
 
-    /** The newest table that waits for an export, and the result that all waiting requests share. */
-    private @Nullable Table waiting;
+    /** The result that all waiting requests share; null if none waits. */
+    private @Nullable CompletableFuture<T> next;
 
-    private CompletableFuture<T> next = new CompletableFuture<>();
-
-    /** @param reusableFor how long after an export began it may be given to new requests */
-    ExportQueue(Function<Table, T> exporter, Executor threads, Duration reusableFor) {
+    ExportQueue(Function<Table, T> exporter, Executor threads) {
         this.exporter = exporter;
         this.threads = threads;
-        this.reusableForNanos = reusableFor.toNanos();
     }
 
     /** The result is shared with other requests, so the caller must not complete or cancel it. */
     synchronized CompletableFuture<T> request(Table table) {
-        if (latest != null
-                && latest.changedAt() >= table.changedAt()
-                && System.nanoTime() - latest.startedAtNanos() < reusableForNanos
-                && !latest.result().isCompletedExceptionally()) {
-            return latest.result();
+        if (newest == null || newest.changedAt() < table.changedAt()) {
+            newest = table;
         }
-        if (waiting == null || waiting.changedAt() < table.changedAt()) {
-            waiting = table;
+        if (next == null) {
+            next = new CompletableFuture<>();
         }
         CompletableFuture<T> result = next;
         startNext();
@@ -56,14 +46,12 @@ final class ExportQueue<T> {
     }
 
     private synchronized void startNext() {
-        if (running || waiting == null) {
+        if (running || next == null || newest == null) {
             return;
         }
-        Table table = waiting;
+        Table table = newest;
         CompletableFuture<T> result = next;
-        waiting = null;
-        next = new CompletableFuture<>();
-        latest = new Export<>(table.changedAt(), System.nanoTime(), result);
+        next = null;
         running = true;
         result.completeAsync(() -> exporter.apply(table), threads).whenComplete((done, failure) -> finish());
     }

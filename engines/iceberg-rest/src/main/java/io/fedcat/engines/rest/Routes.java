@@ -6,6 +6,7 @@ import io.fedcat.model.Limits;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.table.TableName;
+import io.fedcat.stores.iceberg.SnapshotExporter;
 import io.netty.util.NetUtil;
 import io.vertx.core.Future;
 import io.vertx.core.Handler;
@@ -93,13 +94,16 @@ final class Routes implements Handler<HttpServerRequest> {
         }
         String namespace = names.group("namespace");
         String table = names.group("table");
+        boolean allowsNegativeZero = "allow".equalsIgnoreCase(request.getHeader(SnapshotExporter.NEGATIVE_ZERO_HEADER));
         return callers.as(request.getHeader(HttpHeaders.AUTHORIZATION), caller -> {
             if (namespace == null) {
                 return listNamespaces(caller, request.getParam("parent", ""));
             }
             if (table != null) {
                 TableReference reference = TableReference.parse(namespace, table);
-                return head ? caller.cut(reference).thenApply(found -> Reply.NO_CONTENT) : loadTable(caller, reference);
+                return head
+                        ? caller.cut(reference).thenApply(found -> Reply.NO_CONTENT)
+                        : loadTable(caller, reference, allowsNegativeZero);
             }
             if (names.group("tables") != null) {
                 return listTables(caller, namespace);
@@ -109,10 +113,11 @@ final class Routes implements Handler<HttpServerRequest> {
     }
 
     /** Every request takes a cut of its own, even if the reply is at hand. The cut checks the grant and the quorum, and is the pin. */
-    private CompletableFuture<Reply> loadTable(Caller caller, TableReference reference) {
+    private CompletableFuture<Reply> loadTable(Caller caller, TableReference reference, boolean allowsNegativeZero) {
         return caller.cut(reference)
                 .thenCompose(table -> snapshots.load(table, reference.version() != null))
-                .thenApply(body -> new Reply(200, body));
+                .thenApply(bodies -> new Reply(
+                        200, allowsNegativeZero ? bodies.allowingNegativeZero().get() : bodies.usual()));
     }
 
     private static CompletableFuture<Reply> listNamespaces(Caller caller, String parent) {

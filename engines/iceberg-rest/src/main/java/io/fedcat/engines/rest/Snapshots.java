@@ -10,6 +10,8 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.rest.responses.LoadTableResponse;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,10 @@ final class Snapshots implements AutoCloseable {
             long table,
             @Nullable Long changedAt) {}
 
+    /** The bodies for callers without and with {@link SnapshotExporter#NEGATIVE_ZERO_HEADER}. */
+    @SuppressWarnings("ArrayRecordComponent") // Many requests share one body, and nothing changes or compares it.
+    record Replies(byte[] usual, Supplier<byte[]> allowingNegativeZero) {}
+
     private final Stores stores;
 
     /** Each busy table has a thread, so a table whose store hangs delays no other. */
@@ -37,7 +43,7 @@ final class Snapshots implements AutoCloseable {
         return thread;
     });
 
-    private final Cache<Key, ExportQueue<byte[]>> queues = Caffeine.newBuilder()
+    private final Cache<Key, ExportQueue<Replies>> queues = Caffeine.newBuilder()
             .maximumSize(MAX_QUEUES)
             .expireAfterAccess(FORGET_WHEN_IDLE_FOR)
             .build();
@@ -50,7 +56,7 @@ final class Snapshots implements AutoCloseable {
      * @param table of a cut that has just been received
      * @param exactly whether the reply must show this very version of the table, and not a later one
      */
-    CompletableFuture<byte[]> load(Table table, boolean exactly) {
+    CompletableFuture<Replies> load(Table table, boolean exactly) {
         stores.allowedLocations().admit(table);
         Key key = new Key(table.catalogId(), table.restoredAt(), table.id(), exactly ? table.changedAt() : null);
         return queues.get(key, unused -> newQueue()).request(table);
@@ -61,13 +67,18 @@ final class Snapshots implements AutoCloseable {
         threads.shutdownNow();
     }
 
-    private ExportQueue<byte[]> newQueue() {
+    private ExportQueue<Replies> newQueue() {
         SnapshotExporter exporter = new SnapshotExporter(stores);
         return new ExportQueue<>(
-                table -> Reply.json(LoadTableResponse.builder()
-                        .withTableMetadata(exporter.export(table))
-                        .build()),
-                threads,
-                SnapshotExporter.REUSABLE_FOR);
+                table -> {
+                    TableMetadata metadata = exporter.export(table);
+                    return new Replies(json(metadata), () -> json(SnapshotExporter.allowingNegativeZero(metadata)));
+                },
+                threads);
+    }
+
+    private static byte[] json(TableMetadata metadata) {
+        return Reply.json(
+                LoadTableResponse.builder().withTableMetadata(metadata).build());
     }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fedcat.model.schema.Schema;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -19,7 +18,7 @@ class ExportQueueTest {
 
     @Test
     void requestsThatArriveDuringAnExportShareTheNextAndNeverGetAnOlderVersion() {
-        ExportQueue<Long> queue = new ExportQueue<>(Table::changedAt, started::add, Duration.ofHours(1));
+        ExportQueue<Long> queue = new ExportQueue<>(Table::changedAt, started::add);
         CompletableFuture<Long> first = queue.request(at(5));
         CompletableFuture<Long> older = queue.request(at(4));
         CompletableFuture<Long> newest = queue.request(at(7));
@@ -27,19 +26,18 @@ class ExportQueueTest {
 
         started.remove().run();
         assertThat(first).isCompletedWithValue(5L);
-        assertThat(older).isCompletedWithValue(5L);
         assertThat(newer).isNotDone();
 
         started.remove().run();
         assertThat(newer).isCompletedWithValue(7L);
         assertThat(newest).isCompletedWithValue(7L);
-        assertThat(queue.request(at(7))).isCompletedWithValue(7L);
+        assertThat(older).isCompletedWithValue(7L);
         assertThat(started).isEmpty();
     }
 
     @Test
-    void anExportIsNotReusedOnceTheCollectorMayHaveScheduledItsFiles() {
-        ExportQueue<Long> queue = new ExportQueue<>(Table::changedAt, started::add, Duration.ZERO);
+    void noRequestGetsAnExportThatBeganBeforeIt() {
+        ExportQueue<Long> queue = new ExportQueue<>(Table::changedAt, started::add);
         queue.request(at(5));
         started.remove().run();
 
@@ -57,8 +55,7 @@ class ExportQueueTest {
                     }
                     return table.changedAt();
                 },
-                Runnable::run,
-                Duration.ofHours(1));
+                Runnable::run);
 
         assertThat(queue.request(at(5))).isCompletedExceptionally();
         assertThat(queue.request(at(5))).isCompletedWithValue(5L);

@@ -36,6 +36,6 @@ class SnapshotsTest {
     }
 
     private static String load(Snapshots snapshots, Table table) {
-        return new String(snapshots.load(table, false).join(), UTF_8);
+        return new String(snapshots.load(table, false).join().usual(), UTF_8);
     }
 }

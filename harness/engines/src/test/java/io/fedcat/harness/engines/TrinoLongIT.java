@@ -172,12 +172,12 @@ class TrinoLongIT {
         assertThat(trino.one(join)).isEqualTo("3");
     }
 
-    /** The catalog is secured, and Trino may read only one namespace. Its workers are frozen to make the query last. */
+    /** The catalog is secured, and Trino may read only one namespace, whose name has a capital. Its workers are frozen to make the query last. */
     @Test
     void aLongQueryTakesAPinAndThenNeedsNoCatalog(@TempDir Path dir) throws IOException {
         try (BriefCatalog brief = new BriefCatalog(dir)) {
-            brief.create("r.slow");
-            BriefCatalog.Login reader = brief.loginWith(new Grant("trino", Privilege.READ, new Scope("r")));
+            brief.create("R.slow");
+            BriefCatalog.Login reader = brief.loginWith(new Grant("trino", Privilege.READ, new Scope("R")));
             trino.query("""
                     CREATE CATALOG brief USING fedcat
                     WITH ("fedcat.url" = '%s', "fedcat.ca-file" = '%s', "fedcat.credential-file" = '%s')""".formatted(reader.url(), reader.authorityFile(), reader.credentialFile()));

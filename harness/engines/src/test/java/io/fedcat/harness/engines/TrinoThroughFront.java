@@ -24,6 +24,7 @@ public final class TrinoThroughFront implements Engine {
         trino.query("""
                 CREATE CATALOG front USING iceberg WITH (
                     "iceberg.catalog.type" = 'rest', "iceberg.rest-catalog.uri" = '%s',
+                    "iceberg.rest-catalog.http-headers" = 'fedcat-negative-zero:allow',
                     "fs.s3.enabled" = 'true', "s3.endpoint" = '%s', "s3.region" = '%s', "s3.path-style-access" = 'true',
                     "s3.aws-access-key" = '%s', "s3.aws-secret-key" = '%s')""".formatted(
                         frontUrl,

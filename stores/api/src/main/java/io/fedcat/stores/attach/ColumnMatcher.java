@@ -22,12 +22,6 @@ import java.util.Set;
  * field of exactly its name, or the operator says which field it has or that it has none.
  */
 public final class ColumnMatcher {
-    /**
-     * Columns that the Iceberg table lacks, and columns that are added later, get field ids above this one. Its owner
-     * counts up from 1, so no later snapshot gives those ids a meaning.
-     */
-    private static final int LAST_OWNER_FIELD = 1_000_000_000;
-
     private final ExistingTable existing;
     private final Table table;
     private final Map<Column, String> named = new HashMap<>();
@@ -55,7 +49,7 @@ public final class ColumnMatcher {
         Map<Integer, Integer> kept = table.find(name).map(this::fieldsToKeep).orElse(Map.of());
         Map<String, String> mapping = new HashMap<>();
         List<String> problems = new ArrayList<>();
-        int lastId = LAST_OWNER_FIELD;
+        int lastId = Source.LAST_OWNER_FIELD;
         for (Column column : table.schema().columns()) {
             try {
                 Optional<ExistingField> field = fieldOf(column, kept);
@@ -67,7 +61,7 @@ public final class ColumnMatcher {
                 problems.add("'" + column.name() + "' " + mismatch.getMessage());
             }
         }
-        if (lastId - LAST_OWNER_FIELD == table.schema().columns().size()) {
+        if (lastId - Source.LAST_OWNER_FIELD == table.schema().columns().size()) {
             problems.add("every column would be null");
         }
         if (!problems.isEmpty()) {
@@ -105,7 +99,7 @@ public final class ColumnMatcher {
         }
         Optional<ExistingField> field =
                 existing.fields().stream().filter(each -> each.id() == keptId).findAny();
-        if (field.isEmpty() && keptId <= LAST_OWNER_FIELD) {
+        if (field.isEmpty() && keptId <= Source.LAST_OWNER_FIELD) {
             throw new StoreException("has the field id %d, which the Iceberg table no longer has. %s"
                     .formatted(keptId, advice(column, "FIELD")));
         }

@@ -49,6 +49,8 @@ public interface CacheDirectory {
     /** The length of each cached file, by its name. */
     Map<String, Long> listFiles();
 
+    boolean hasFile(String name);
+
     void deleteFile(String name);
 
     /** The names of the indexes, in the order of their versions and the newest first. */

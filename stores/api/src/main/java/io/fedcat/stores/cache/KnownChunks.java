@@ -72,11 +72,19 @@ final class KnownChunks {
         index = newest;
     }
 
-    /** Drops the files that are gone, unless that was done lately. */
+    /** Drops the files that are gone. If that was done lately, it asks for only one, which shows whether the whole cache was deleted. */
     void dropMissingFiles() {
-        if (isOlder(listedAt, LIST_FILES_EVERY)) {
+        if (isOlder(listedAt, LIST_FILES_EVERY)
+                || !chunks.keySet().stream().limit(1).allMatch(directory::hasFile)) {
             dropMissingFiles(FileCheck.of(directory, all()));
         }
+    }
+
+    /** Drops those that are not. */
+    boolean areAllPresent(List<Chunk> used) {
+        FileCheck check = FileCheck.of(directory, used);
+        check.missing().forEach(this::discard);
+        return check.missing().isEmpty();
     }
 
     /** Whether a {@link FileCheck} should be begun in the background, so that no caller has to wait for one. */

@@ -16,17 +16,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 
 /** Writes the files that a {@link RenderPlan} asks for, for one cut, on several threads. */
 final class Rendering {
     /** Each job holds a file's rows in memory. */
-    private static final ForkJoinPool WRITERS =
-            new ForkJoinPool(Math.min(8, Runtime.getRuntime().availableProcessors()));
+    private static final Executor WRITERS =
+            new SharedThreads("cache-writer", Math.min(8, Runtime.getRuntime().availableProcessors()));
 
     /** It has few threads, so that most cores stay free for the files that callers are waiting for. */
-    private static final ForkJoinPool MERGERS = new ForkJoinPool(2);
+    private static final Executor MERGERS = new SharedThreads("cache-merger", 2);
 
     private static final long MAX_READ_AHEAD_POSITIONS = 4_096;
 
@@ -39,6 +39,8 @@ final class Rendering {
         RENDERER,
         /** A caller is waiting for every row. */
         CALLER,
+        /** A caller is waiting for every row that fits the schema. */
+        TOLERANT_CALLER,
         /** The files of earlier callers are being merged in the background. */
         UPKEEP
     }
@@ -136,7 +138,7 @@ final class Rendering {
                 damaged.add(e.fileName());
                 job = job.withoutFile(e.fileName());
             } catch (MisfitException e) {
-                if (purpose != Purpose.RENDERER) {
+                if (purpose != Purpose.RENDERER && purpose != Purpose.TOLERANT_CALLER) {
                     throw e;
                 }
                 misfits.add(e);

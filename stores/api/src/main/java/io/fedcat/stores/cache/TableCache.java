@@ -8,8 +8,6 @@ import io.fedcat.stores.Stores;
 import io.fedcat.stores.error.MisfitException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Projection;
-import java.time.Duration;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +34,6 @@ public final class TableCache {
     /** A renderer that is far behind publishes its progress after this many files. */
     private static final int MAX_JOBS_PER_ROUND = 32;
 
-    private static final Duration SHARE_COVER_FOR = Duration.ofSeconds(1);
-
     private static final Executor UPKEEP = Executors.newCachedThreadPool(task -> {
         Thread thread = new Thread(task, "cache-upkeep");
         thread.setDaemon(true);
@@ -53,19 +50,23 @@ public final class TableCache {
      */
     public record Progress(int files, long decoded, long copied, List<MisfitException> misfits, boolean more) {}
 
-    private record Completed(Cover cover, long nanoTime) {}
-
     private final Stores stores;
-    private final Map<Long, Completed> completed = new HashMap<>();
+    private final LongSupplier nanoClock;
+    private final IndexReader indexes = new IndexReader(UPKEEP);
     private final Scrubber scrubberOfRounds = Scrubber.slow();
     private final Scrubber scrubberOfCovers = Scrubber.quick();
     private @Nullable KnownChunks known;
     private CompletableFuture<Void> merging = CompletableFuture.completedFuture(null);
     private CompletableFuture<Void> checking = CompletableFuture.completedFuture(null);
-    private volatile Index lastRead = Index.NONE;
 
     public TableCache(Stores stores) {
+        this(stores, System::nanoTime);
+    }
+
+    /** @param nanoClock tells how long a rendering took */
+    public TableCache(Stores stores, LongSupplier nanoClock) {
         this.stores = stores;
+        this.nanoClock = nanoClock;
     }
 
     /** The file store beside which the cache is kept, and whose field ids it uses: the first that fedcat may write to. */
@@ -75,12 +76,11 @@ public final class TableCache {
                 .findFirst();
     }
 
-    /** Covers as much of a cut as is cached now. It writes nothing, and a cache that cannot be read counts as empty. */
+    /** Covers as much of a cut as is cached now. It writes nothing, and a cache that fails or is silent counts as empty. */
     public Cover available(Table table) {
         if (homeOf(table).isPresent() && hasLaneRows(table)) {
             try {
-                Index index = Index.newest(directory(table), lastRead);
-                lastRead = index;
+                Index index = indexes.newest(() -> directory(table));
                 return SourceCover.join(choose(table, index.chunks()));
             } catch (StoreException e) {
                 LOG.log(System.Logger.Level.DEBUG, () -> "Reading " + table.name() + " without its cache", e);
@@ -95,25 +95,33 @@ public final class TableCache {
      *
      * @throws StoreException if rows cannot be read or do not fit the schema, or the table has no file store of its own
      */
-    public synchronized Cover complete(Table table) {
+    public Cover complete(Table table) {
+        return complete(table, Rendering.Purpose.CALLER);
+    }
+
+    /** As {@link #complete}, but rows that do not fit the schema are left as gaps. After a few in one lane, so is the rest of it. */
+    public Cover completeButForMisfits(Table table) {
+        return complete(table, Rendering.Purpose.TOLERANT_CALLER);
+    }
+
+    private synchronized Cover complete(Table table, Rendering.Purpose purpose) {
         if (!hasLaneRows(table)) {
             return new Cover(List.of(), List.of());
         }
-        long now = System.nanoTime();
-        completed.values().removeIf(earlier -> now - earlier.nanoTime() > SHARE_COVER_FOR.toNanos());
-        Completed shared = completed.get(table.changedAt());
-        if (shared != null) {
-            return shared.cover();
-        }
         KnownChunks chunks = known(table);
-        List<SourceCover> covers = new Rendering(stores, table, chunks, Rendering.Purpose.CALLER)
-                .run(chooseToComplete(table, chunks), RenderPlan::toComplete, Integer.MAX_VALUE);
-        chunks.settle(
-                table.changedAt(), covers.stream().flatMap(SourceCover::chunks).toList(), false);
-        startUpkeep(table, chunks, covers);
-        Cover cover = SourceCover.join(covers);
-        completed.put(table.changedAt(), new Completed(cover, System.nanoTime()));
-        return cover;
+        while (true) {
+            long began = nanoClock.getAsLong();
+            List<SourceCover> covers = new Rendering(stores, table, chunks, purpose)
+                    .run(chooseToComplete(table, chunks), RenderPlan::toComplete, Integer.MAX_VALUE);
+            List<Chunk> used = covers.stream().flatMap(SourceCover::chunks).toList();
+            chunks.settle(table.changedAt(), used, false);
+            // After a pause, or a very long rendering, the collector may have taken the first files, which no index had
+            // listed.
+            if (nanoClock.getAsLong() - began < KnownChunks.LEASE.toNanos() || chunks.areAllPresent(used)) {
+                startUpkeep(table, chunks, covers);
+                return SourceCover.join(covers);
+            }
+        }
     }
 
     /** Brings the cache closer to a cut, merges small files, and publishes the result for all readers. */

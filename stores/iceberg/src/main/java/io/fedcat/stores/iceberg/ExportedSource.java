@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -24,20 +25,31 @@ import org.apache.iceberg.io.SupportsPrefixOperations;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Supplies one file store's manifests to successive exported snapshots, which list them unchanged. Each manifest is read
+ * Supplies one file store's manifests to successive exported snapshots, which list nearly all unchanged. Each manifest is read
  * once, to check it, and is remembered for as long as the source's bounds have it. One thread at a time may call it.
  */
 final class ExportedSource {
     /** @param written the schema in the manifest's header */
     private record Checked(Listing listing, ExportedManifest entry, Schema written) {}
 
-    /** @param misreadByFlink values of the files that only Flink gets wrong */
-    record Export(List<ExportedManifest> manifests, List<MisreadValueFinder.Misread> misreadByFlink) {}
+    /**
+     * @param manifests those that are listed as they are
+     * @param rewritten what is listed in place of the others
+     * @param misread values of the files that only some engines get wrong
+     */
+    record Export(
+            List<ExportedManifest> manifests,
+            List<ManifestWithoutNaNBounds> rewritten,
+            List<MisreadValueFinder.Misread> misread) {}
+
+    private record Rewrite(String manifest, List<FileField> floating) {}
 
     private final SupportsPrefixOperations io;
     private final Layout layout;
     private final Map<String, Checked> checked = new ConcurrentHashMap<>();
     private final Map<String, Set<Integer>> fieldsByManifest = new ConcurrentHashMap<>();
+    private final Map<Rewrite, Optional<ManifestWithoutNaNBounds>> rewrites = new HashMap<>();
+    private final FooterScrubber footers;
     private final MisreadFiles misread;
     private final MisreadValueFinder values = new MisreadValueFinder();
 
@@ -48,6 +60,7 @@ final class ExportedSource {
     ExportedSource(IcebergStore store) {
         this.io = store.io();
         this.layout = store.layout();
+        this.footers = new FooterScrubber(io, layout);
         this.misread = new MisreadFiles(io, layout);
     }
 
@@ -82,10 +95,31 @@ final class ExportedSource {
                 requireNullEitherWay(columns.source(), own.get(i), exported.get(i), manifests);
             }
         }
-        requireNoneMisread(columns.source(), own.subList(0, columns.size()), manifests, written);
-        return new Export(
-                manifests.stream().map(Checked::entry).toList(),
-                requireNoneHidden(columns.source(), own.subList(0, columns.size()), manifests));
+        List<FileField> fields = own.subList(0, columns.size());
+        footers.check(manifests.stream().map(Checked::listing).toList(), fields, isAttached());
+        requireNoneMisread(columns.source(), fields, manifests, written);
+        List<MisreadValueFinder.Misread> misreadValues = requireNoneHidden(columns.source(), fields, manifests);
+
+        // fedcat's own manifests have no bounds of floats or doubles.
+        List<FileField> floating = fields.stream()
+                .filter(field -> isAttached() && ManifestWithoutNaNBounds.concerns(field))
+                .toList();
+        rewrites.keySet()
+                .removeIf(known ->
+                        !paths.contains(known.manifest()) || !known.floating().equals(floating));
+        List<ExportedManifest> unchanged = new ArrayList<>();
+        List<ManifestWithoutNaNBounds> rewritten = new ArrayList<>();
+        for (Checked manifest : manifests) {
+            rewrites.computeIfAbsent(
+                            new Rewrite(pathOf(manifest), floating),
+                            unknown -> ManifestWithoutNaNBounds.of(manifest.listing(), layout, floating))
+                    .ifPresentOrElse(rewritten::add, () -> unchanged.add(manifest.entry()));
+        }
+        return new Export(unchanged, rewritten, misreadValues);
+    }
+
+    private boolean isAttached() {
+        return snapshot != null && snapshot.wasAttached();
     }
 
     /** Returns the values that hide no rows. Those that could in one of fedcat's own files have been refused by their footer. */
@@ -96,7 +130,7 @@ final class ExportedSource {
                 pathOf(manifest), () -> manifest.listing().bareFiles(file -> layout.resolve(file.location()))));
         List<MisreadValueFinder.Misread> found = values.in(io, files, fields);
         for (MisreadValueFinder.Misread each : found) {
-            if (each.found().hidesRows() && snapshot != null && snapshot.wasAttached()) {
+            if (each.found().hidesRows() && isAttached()) {
                 throw new NotExportableException(
                         "expected files in '%s' that stock engines filter rightly; found %s, in which %s. Read this table with fedcat's plugins"
                                 .formatted(source, each.found().file(), each.describe()));
@@ -107,7 +141,7 @@ final class ExportedSource {
 
     private void requireNoneMisread(
             String source, List<FileField> fields, List<Checked> manifests, List<Schema> written) {
-        boolean attached = snapshot != null && snapshot.wasAttached();
+        boolean attached = isAttached();
         misread.first(manifests.stream().map(Checked::listing).toList(), fields, written, !attached)
                 .ifPresent(found -> {
                     throw new NotExportableException(

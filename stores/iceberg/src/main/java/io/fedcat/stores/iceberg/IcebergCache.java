@@ -95,7 +95,7 @@ final class IcebergCache implements CacheDirectory {
                 .orElseGet(() -> write(version, columns, copied, fresh, read));
     }
 
-    private static CachedFile cached(org.apache.iceberg.DataFile file, Projection columns) {
+    static CachedFile cached(org.apache.iceberg.DataFile file, Projection columns) {
         Map<Integer, CachedFile.FieldMetrics> metrics = new HashMap<>();
         for (FileField field : FileField.of(columns).subList(0, columns.size())) {
             Long nulls = file.nullValueCounts().get(field.id());
@@ -160,6 +160,16 @@ final class IcebergCache implements CacheDirectory {
     @Override
     public Map<String, Long> listFiles() {
         return list(files);
+    }
+
+    @Override
+    public boolean hasFile(String name) {
+        try {
+            return io.newInputFile(files + name).exists();
+        } catch (RuntimeException e) {
+            // Each FileIO has exceptions of its own.
+            throw new StoreException("could not look for " + files + name, e);
+        }
     }
 
     @Override

@@ -56,14 +56,11 @@ final class MisreadValueFinder {
                 .distinct()
                 .collect(toConcurrentMap(Function.identity(), file -> judge(io, file, fields)));
         // One of each kind is enough to refuse a reader.
-        List<Found> all = byFile.values().stream().flatMap(List::stream).toList();
-        return new Group(
-                byFile,
-                List.of(true, false).stream()
-                        .flatMap(hides -> all.stream()
-                                .filter(found -> found.hidesRows() == hides)
-                                .limit(1))
-                        .toList());
+        Map<List<Object>, Found> kinds = new HashMap<>();
+        byFile.values().stream()
+                .flatMap(List::stream)
+                .forEach(found -> kinds.putIfAbsent(List.of(found.field(), found.hidesRows()), found));
+        return new Group(byFile, List.copyOf(kinds.values()));
     }
 
     /** A fold lists the same files in another manifest. */

@@ -5,6 +5,8 @@ import io.fedcat.model.table.Snapshot;
 import io.fedcat.stores.row.Projection;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
@@ -133,7 +135,19 @@ final class NextSnapshot implements TableOperations {
     private Snapshot save(SnapshotUpdate<?> update) {
         // Only the collector deletes.
         update.deleteWith(unused -> {});
-        update.commit();
+        // On the threads that Iceberg shares among all tables, a few stores that hang would stop every fold.
+        ExecutorService own = Executors.newSingleThreadExecutor(task -> {
+            Thread thread = new Thread(task, "iceberg-commit");
+            thread.setDaemon(true);
+            return thread;
+        });
+        try {
+            update.scanManifestsWith(own);
+            update.writeManifestsWith(own, 1);
+            update.commit();
+        } finally {
+            own.shutdown();
+        }
         long id = current.currentSnapshot().snapshotId();
         // The catalog keeps the history. Without this, each metadata file would be larger than the last.
         TableMetadata alone = TableMetadata.buildFrom(current)

@@ -1,13 +1,18 @@
 package io.fedcat.stores.iceberg;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
 
 import io.fedcat.model.codec.Json;
+import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.cache.CachedFile;
+import io.fedcat.stores.cache.Cover;
 import io.fedcat.stores.cache.TableCache;
 import io.fedcat.stores.error.NotExportableException;
 import io.fedcat.stores.error.StoreException;
@@ -23,8 +28,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.DataOperations;
@@ -45,6 +52,7 @@ import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.inmemory.InMemoryOutputFile;
 import org.apache.iceberg.io.OutputFile;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Presents a whole table of a cut as an ordinary Iceberg table with one snapshot. The snapshot lists the manifests of every
@@ -61,7 +69,7 @@ public final class SnapshotExporter {
      * How long after an export began it may still be given to a new cut of the unchanged table. The collector's grace covers
      * this time and the cache's own lease.
      */
-    public static final Duration REUSABLE_FOR = Duration.ofSeconds(10);
+    private static final Duration REUSABLE_FOR = Duration.ofSeconds(10);
 
     /**
      * A request does not say which engine sent it. But Flink alone takes a table's properties for options of its scan. This one
@@ -69,9 +77,27 @@ public final class SnapshotExporter {
      */
     private static final String FLINK_OPTION = "split-lookback";
 
+    /**
+     * Trino alone parses this property when it only reads, so a message in its place stops Trino as the other stops Flink. Trino 483
+     * compares floats by their bits in a short IN list, into which it also turns the other side of a join.
+     */
+    private static final String TRINO_OPTION = TableProperties.WRITE_TARGET_FILE_SIZE_BYTES;
+
+    /**
+     * With the value "allow", this header lets Trino read a table in which a float is -0.0. It is off because Trino then loses such rows
+     * in IN lists and joins. Turn it on if no query puts a float column in either. See journal/trino-lost-a-float-that-was-negative-zero.md.
+     */
+    public static final String NEGATIVE_ZERO_HEADER = "fedcat-negative-zero";
+
+    /** An engine's own error says only that it could not decompress a page, so this property says why. */
+    private static final String MISFIT_PROPERTY = "fedcat.misfit";
+
+    private record Last(long changedAt, long beganAtNanos, Set<CachedFile> fitting, TableMetadata metadata) {}
+
     private final Stores stores;
     private final MisreadValueFinder cachedValues = new MisreadValueFinder();
     private final Map<IcebergStore, ExportedSource> sources = new HashMap<>();
+    private @Nullable Last last;
 
     public SnapshotExporter(Stores stores) {
         this.stores = stores;
@@ -79,11 +105,13 @@ public final class SnapshotExporter {
 
     /**
      * Writes the snapshot, whose id is the version at which the table last changed. Rows that are not cached yet are rendered.
+     * An unchanged table gets its last snapshot again, if that is recent and its files are still there.
      *
      * @throws NotExportableException if no Iceberg snapshot can show the table's rows correctly
      * @throws StoreException if a store cannot be read or written
      */
     public TableMetadata export(Table table) {
+        long began = System.nanoTime();
         Source home = TableCache.homeOf(table)
                 .orElseThrow(() -> new NotExportableException(
                         "expected %s to have a file store of its own, beside which to write its snapshots; found none. Attach a source of kind files"
@@ -94,17 +122,32 @@ public final class SnapshotExporter {
         Schema schema = new Schema(Schemas.of(columns).columns().subList(0, columns.size()));
 
         List<ExportedManifest> manifests = new ArrayList<>();
-        List<Misread> misreadByFlink = new ArrayList<>();
+        List<ManifestWithoutNaNBounds> rewritten = new ArrayList<>();
+        List<Misread> misread = new ArrayList<>();
         for (ExportedSource.Export stored : exportFileStores(table, FileField.of(columns))) {
             manifests.addAll(stored.manifests());
-            misreadByFlink.addAll(stored.misreadByFlink());
+            rewritten.addAll(stored.rewritten());
+            misread.addAll(stored.misread());
         }
-        List<CachedFile> cached = stores.cache(table).complete(table).files();
+        Cover cover = stores.cache(table).completeButForMisfits(table);
+        List<CachedFile> fitting = new Cover(cover.pieces(), List.of()).files();
+        if (last != null && isReusable(last, table, fitting, store)) {
+            return last.metadata();
+        }
+        List<MisfitFile> misfits = writeMisfits(table, cover, home);
+        List<CachedFile> cached = Stream.concat(
+                        fitting.stream(), misfits.stream().map(MisfitFile::file))
+                .toList();
         Map<String, Supplier<List<String>>> cachedFiles = new HashMap<>();
         cached.forEach(file -> cachedFiles.put(file.path(), () -> List.of(file.path())));
-        misreadByFlink.addAll(cachedValues.in(store.io(), cachedFiles, FileField.of(columns)));
+        misread.addAll(cachedValues.in(store.io(), cachedFiles, FileField.of(columns)));
         try {
             List<InMemoryOutputFile> files = new ArrayList<>();
+            for (ManifestWithoutNaNBounds manifest : rewritten) {
+                OutputFile copy = newFile(store, table, ".avro", files);
+                write(copy, manifest.bytes());
+                manifests.add(manifest.at(copy.location()));
+            }
             if (!cached.isEmpty()) {
                 manifests.add(writeManifest(newFile(store, table, ".avro", files), table, schema, cached));
             }
@@ -113,12 +156,13 @@ public final class SnapshotExporter {
             ExportedManifest.writeList(list, table.changedAt(), manifests);
             OutputFile file = newFile(store, table, ".metadata.json", files);
             TableMetadata metadata = metadata(
-                    store, table, schema, snapshot(table, list, manifests), properties(table, misreadByFlink), file);
+                    store, table, schema, snapshot(table, list, manifests), properties(table, misread, misfits), file);
             write(file, TableMetadataParser.toJson(metadata).getBytes(UTF_8));
             // Nobody knows their names yet, so they may become durable in any order, and a caller waits for only one
             // round trip.
             files.parallelStream()
                     .forEach(each -> write(store.io().newOutputFile(each.location()), each.toByteArray()));
+            last = new Last(table.changedAt(), began, Set.copyOf(fitting), metadata);
             return metadata;
         } catch (IOException | RuntimeException e) {
             // Each FileIO has exceptions of its own.
@@ -127,6 +171,35 @@ public final class SnapshotExporter {
                             .formatted(table.name(), store.layout().home()),
                     e);
         }
+    }
+
+    /** The same snapshot for a caller who has sent {@link #NEGATIVE_ZERO_HEADER}. */
+    public static TableMetadata allowingNegativeZero(TableMetadata exported) {
+        return TableMetadata.buildFrom(TableMetadata.buildFrom(exported)
+                        .removeProperties(Set.of(TRINO_OPTION))
+                        .build())
+                .discardChanges()
+                .withMetadataLocation(exported.metadataFileLocation())
+                .build();
+    }
+
+    /** Anyone may delete the cache, and with it the files of the last snapshot. */
+    private static boolean isReusable(Last last, Table table, List<CachedFile> fitting, IcebergStore store) {
+        return last.changedAt() == table.changedAt()
+                && System.nanoTime() - last.beganAtNanos() < REUSABLE_FOR.toNanos()
+                && last.fitting().equals(Set.copyOf(fitting))
+                && store.cache()
+                        .hasFile(Layout.nameOf(last.metadata().currentSnapshot().manifestListLocation()));
+    }
+
+    private List<MisfitFile> writeMisfits(Table table, Cover cover, Source home) {
+        return cover.gaps().stream()
+                .collect(groupingBy(Cover.Gap::source, mapping(Cover.Gap::range, toList())))
+                .entrySet()
+                .stream()
+                .map(gaps -> MisfitFile.write(
+                        stores, table, table.source(gaps.getKey()), gaps.getValue(), home, open(table, home)))
+                .toList();
     }
 
     private List<ExportedSource.Export> exportFileStores(Table table, List<FileField> exported) {
@@ -191,16 +264,30 @@ public final class SnapshotExporter {
         return new ExportedManifest(manifest.toManifestFile(), 0, 0);
     }
 
-    private static Map<String, String> properties(Table table, List<Misread> misreadByFlink) {
+    private static Map<String, String> properties(Table table, List<Misread> misread, List<MisfitFile> misfits) {
         Map<String, String> properties = new HashMap<>(
                 Map.of(NextSnapshot.OWNER_PROPERTY, table.name().toString(), TableProperties.GC_ENABLED, "false"));
-        if (!misreadByFlink.isEmpty()) {
+        if (!misfits.isEmpty()) {
+            properties.put(
+                    MISFIT_PROPERTY, String.valueOf(misfits.get(0).misfit().getMessage()));
+        }
+        if (!misread.isEmpty()) {
             properties.put(
                     FLINK_OPTION,
                     ("(fedcat refuses Flink, because %s. For a query that does not depend on such values, add the hint"
                                     + " OPTIONS('split-lookback'='10'). See docs/iceberg-rest.md)")
-                            .formatted(misreadByFlink.get(0).describe()));
+                            .formatted(misread.get(0).describe()));
         }
+        misread.stream()
+                .map(Misread::field)
+                .filter(field -> field.type().kind() == ColumnType.Kind.FLOAT)
+                .findFirst()
+                .ifPresent(field -> properties.put(
+                        TRINO_OPTION,
+                        ("(fedcat refuses Trino, because the float '%s' has -0.0, which Trino loses in IN lists and joins."
+                                        + " Widen the column to double. Or, if no query puts it in either, set"
+                                        + " iceberg.rest-catalog.http-headers=%s:allow. See docs/iceberg-rest.md)")
+                                .formatted(field.name(), NEGATIVE_ZERO_HEADER)));
         return properties;
     }
 

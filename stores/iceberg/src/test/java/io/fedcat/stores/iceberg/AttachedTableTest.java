@@ -2,6 +2,7 @@ package io.fedcat.stores.iceberg;
 
 import static io.fedcat.stores.contract.FileStoreContract.bounds;
 import static io.fedcat.stores.contract.FileStoreContract.scan;
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
@@ -11,8 +12,11 @@ import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.table.FileBounds;
+import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;
+import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
 import io.fedcat.stores.FileStore;
 import io.fedcat.stores.OwnLocations;
 import io.fedcat.stores.Stores;
@@ -23,8 +27,13 @@ import io.fedcat.stores.error.NotExportableException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.iceberg.parquet.FileField;
 import io.fedcat.stores.row.Origin;
+import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
+import io.fedcat.stores.row.RowReader;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,15 +42,29 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.KeyValue;
+import org.apache.parquet.format.Statistics;
+import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -51,6 +74,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class AttachedTableTest {
     private static final String FIELD_IDS = ", FIELD_IDS {region: 1, id: 2}";
+
+    private static final Schema DOUBLES = new Schema(optional(1, "delta", Types.DoubleType.get()));
 
     private final Stores stores = new Stores();
 
@@ -152,6 +177,161 @@ class AttachedTableTest {
         } else {
             assertThat(refusal).isNull();
         }
+    }
+
+    @Test
+    void anEngineThatGoesByTheBoundsOfAManifestStillFindsItsNaN() throws Exception {
+        Table table = tableOver(doubles("unnest([1.5, 'NaN'::DOUBLE])", footer -> {}));
+        TableMetadata exported = new SnapshotExporter(stores).export(table);
+
+        try (CloseableIterable<FileScanTask> planned = new BaseTable(
+                        new StaticTableOperations(exported, new LocalFileIO()), "exported")
+                .newScan()
+                .filter(Expressions.greaterThan("delta", 1e9))
+                .planFiles()) {
+            assertThat(planned).singleElement().matches(task -> task.file().recordCount() == 2);
+        }
+    }
+
+    /** Arrow's writers leave NaN out of a footer's bounds. */
+    @ParameterizedTest
+    @CsvSource({"NaN, true", "1.0, false"})
+    void aNaNThatAFootersBoundsLeaveOutIsNotShownToStockEngines(String second, boolean refused) throws Exception {
+        byte[] bound =
+                ByteBuffer.allocate(8).order(LITTLE_ENDIAN).putDouble(1.5).array();
+        Table table = tableOver(doubles(
+                "unnest([1.5, '%s'::DOUBLE])".formatted(second),
+                footer -> footer.getRow_groups()
+                        .get(0)
+                        .getColumns()
+                        .get(0)
+                        .getMeta_data()
+                        .setStatistics(new Statistics().setMin_value(bound).setMax_value(bound))));
+
+        Throwable refusal = catchThrowable(() -> new SnapshotExporter(stores).export(table));
+
+        if (refused) {
+            assertThat(refusal).isInstanceOf(NotExportableException.class).hasMessageContainingAll("NaN", "plugins");
+        } else {
+            assertThat(refusal).isNull();
+        }
+    }
+
+    @Test
+    void aFileWhoseFooterIsDamagedIsNotShownToStockEnginesUntilItIsRestored() throws Exception {
+        Table table = tableOver(doubles("unnest([1.5, 1.0])", footer -> {}));
+        Path file = directory.resolve("theirs/data/a.parquet");
+        SnapshotExporter front = new SnapshotExporter(stores);
+        front.export(table);
+
+        editFooter(file, footer -> footer.getSchema().get(1).setField_id(5));
+        for (SnapshotExporter each : List.of(front, front, new SnapshotExporter(stores))) {
+            assertThatThrownBy(() -> each.export(table)).hasMessageContainingAll("a.parquet", "damaged");
+        }
+
+        editFooter(file, footer -> footer.getSchema().get(1).setField_id(1));
+        front.export(table);
+    }
+
+    @Test
+    void aFieldIdThatDiffersFromTheFootersCopyOfTheSchemaFailsTheScan() throws Exception {
+        Table table = tableOver(doubles(
+                "unnest([1.5, 1.0])",
+                footer -> footer.addToKey_value_metadata(
+                        new KeyValue("iceberg.schema").setValue(SchemaParser.toJson(DOUBLES)))));
+        Source history = table.source("history");
+        Supplier<List<Row>> rows =
+                () -> scan(stores.files(table, history), history.files(), Projection.all(table, history));
+        assertThat(rows.get()).hasSize(2);
+
+        editFooter(
+                directory.resolve("theirs/data/a.parquet"),
+                footer -> footer.getSchema().get(1).setField_id(5));
+
+        assertThatThrownBy(rows::get).hasMessageContaining("damaged");
+    }
+
+    @Test
+    void trinoIsRefusedATableWithAFloatThatIsNegativeZeroUnlessItAllowsThat() {
+        String stopsTrino = TableProperties.WRITE_TARGET_FILE_SIZE_BYTES;
+        assertThat(exportOwn(-0.0, 0.0f).properties()).doesNotContainKey(stopsTrino);
+
+        TableMetadata exported = exportOwn(-0.0, -0.0f);
+        TableMetadata allowed = SnapshotExporter.allowingNegativeZero(exported);
+
+        assertThat(exported.properties().get(stopsTrino)).contains("'ratio' has -0.0");
+        assertThat(allowed.properties()).doesNotContainKey(stopsTrino).containsKey("split-lookback");
+        assertThat(allowed.metadataFileLocation()).isEqualTo(exported.metadataFileLocation());
+    }
+
+    private TableMetadata exportOwn(double delta, float ratio) {
+        Fixture own = events().add(3, "delta", "double").add(4, "ratio", "float");
+        Manifest manifest = store(own)
+                .write(1, own.all(), RowReader.of(List.of(Row.of(new Origin("log", 0, 0), 0, 1L, "a", delta, ratio))))
+                .orElseThrow();
+        return new SnapshotExporter(stores).export(own.table().with(own.source().with(bounds(null, manifest))));
+    }
+
+    /** An owner's table of one file with two rows, whose manifest has the bounds 1 and 1.5. */
+    private PlainIceberg doubles(String values, Consumer<FileMetaData> change) throws Exception {
+        PlainIceberg theirs = new PlainIceberg(TableMetadata.newTableMetadata(
+                DOUBLES,
+                PartitionSpec.unpartitioned(),
+                directory.resolve("theirs").toString(),
+                Map.of()));
+        DataFile file = theirs.file("a.parquet", "", values + "::DOUBLE delta", ", FIELD_IDS {delta: 1}");
+        Path path = directory.resolve("theirs/data/a.parquet");
+        editFooter(path, change);
+        Metrics metrics = new Metrics(
+                2L,
+                null,
+                Map.of(1, 2L),
+                Map.of(1, 0L),
+                null,
+                Map.of(1, Conversions.toByteBuffer(Types.DoubleType.get(), 1.0)),
+                Map.of(1, Conversions.toByteBuffer(Types.DoubleType.get(), 1.5)));
+        theirs.table()
+                .newAppend()
+                .appendFile(DataFiles.builder(PartitionSpec.unpartitioned())
+                        .copy(file)
+                        .withFileSizeInBytes(Files.size(path))
+                        .withMetrics(metrics)
+                        .build())
+                .commit();
+        return theirs;
+    }
+
+    /** A table with a file store of its own, and the owner's table as its history. */
+    private Table tableOver(PlainIceberg theirs) {
+        ExistingTable existing = Stores.inspect(theirs.current().location());
+        Fixture own = Fixture.of(SourceKind.FILES, directory.resolve("own").toString())
+                .drop("note")
+                .change("id", "delta", "double");
+        Source history = new Source(
+                "history",
+                SourceKind.FILES,
+                existing.location(),
+                0,
+                own.source().mapping(),
+                bounds(new Snapshot(existing.snapshotId(), existing.snapshot().metadata(), 1)));
+        return own.table().with(1, own.table().schema(), List.of(own.source(), history));
+    }
+
+    private static void editFooter(Path file, Consumer<FileMetaData> change) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        int length = ByteBuffer.wrap(bytes).order(LITTLE_ENDIAN).getInt(bytes.length - 8);
+        int start = bytes.length - 8 - length;
+        FileMetaData footer = Util.readFileMetaData(new ByteArrayInputStream(bytes, start, length));
+        change.accept(footer);
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        out.write(bytes, 0, start);
+        Util.writeFileMetaData(footer, out);
+        out.write(ByteBuffer.allocate(4)
+                .order(LITTLE_ENDIAN)
+                .putInt(out.size() - start)
+                .array());
+        out.write(bytes, 0, 4);
+        Files.write(file, out.toByteArray());
     }
 
     @Test

@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -51,8 +52,10 @@ import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.ThreadPools;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class IcebergStoreTest {
@@ -66,6 +69,25 @@ class IcebergStoreTest {
     void openStore() {
         events = Fixture.of(SourceKind.FILES, directory.toString());
         store = new IcebergStore(Tenancy.of(events.table(), events.source()), new LocalFileIO());
+    }
+
+    @Test
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aFoldNeedsNoneOfTheThreadsThatIcebergSharesAmongTables() {
+        CompletableFuture<Void> hungStores = new CompletableFuture<>();
+        try {
+            for (int thread = 0; thread < ThreadPools.WORKER_THREAD_POOL_SIZE; thread++) {
+                ThreadPools.getWorkerPool().execute(hungStores::join);
+            }
+            Snapshot first = store.fold(2, events.all(), bounds(null, write(rows(0, 3))));
+            Snapshot second = store.fold(2, events.all(), bounds(first, write(rows(3, 5))));
+
+            assertThat(store.count(
+                            store.compact(2, events.all(), second, 1 << 20).orElse(second)))
+                    .isEqualTo(5);
+        } finally {
+            hungStores.complete(null);
+        }
     }
 
     @Test

@@ -25,13 +25,25 @@ public record Request(String method, Map<String, String> headers, List<byte[]> m
      */
     public static final String JVM_ZONE = "fedcat-jvm-zone";
 
-    // With the value "millis", it lets JDBC's setTimestamp bind fractions of a second. It is off because the driver
+    // With the value "millis", it lets JDBC's setTimestamp bind at all. It is off because the driver
     // drops microseconds unseen. Turn it on if the application's timestamps have none, or if they do not matter.
     // See journal/jdbc-cut-a-bound-timestamp.md.
     public static final String BOUND_TIMESTAMPS = "fedcat-bound-timestamps";
 
+    // With the value "long", it lets JDBC's setLong bind numbers from 2^53 on to ?::bigint. It is off because the
+    // driver
+    // then cuts a bound 1.9 to 1, unseen. Turn it on if the application binds only a long there.
+    // See journal/jdbc-cut-a-fraction-bound-to-a-bigint.md.
+    public static final String BOUND_BIGINTS = "fedcat-bound-bigints";
+
+    // With the value "unchecked", a Java client's prepared statements get every date and time. It is off because JDBC
+    // turns
+    // a few of them into others. Turn it on for ADBC, or if times arrive as text and dates are read with getString.
+    // See journal/jdbc-read-another-day-or-time.md.
+    public static final String READ_TIMES = "fedcat-read-times";
+
     public static final List<String> PASSED_HEADERS =
-            List.of(USER_AGENT, JVM_ZONE, BOUND_TIMESTAMPS, Statement.VERSION);
+            List.of(USER_AGENT, JVM_ZONE, BOUND_TIMESTAMPS, BOUND_BIGINTS, READ_TIMES, Statement.VERSION);
 
     @Override
     public String toString() {

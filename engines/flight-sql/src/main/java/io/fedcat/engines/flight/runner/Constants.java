@@ -125,8 +125,9 @@ final class Constants {
         }
         if (Math.abs(value) >= FIRST_AMBIGUOUS_DOUBLE) {
             throw refusal(("a parameter of about %s may have been rounded by the driver. Write its placeholder as"
-                            + " ?::bigint, or as ?::double if it is no whole number")
-                    .formatted(value));
+                            + " ?::varchar::bigint and use setString, or as ?::double if it is no whole number. Or, if only a long"
+                            + " is ever bound to ?::bigint, write that, and add &%s=long to the connection's URL")
+                    .formatted(value, Request.BOUND_BIGINTS));
         }
         return whole((long) value, placeholder);
     }
@@ -165,11 +166,12 @@ final class Constants {
             throw refusal("the JDBC driver shifts a timestamptz by its JVM's time zone, which the server does not know."
                     + " Write the placeholder as ?::varchar::timestamptz, and use setString(instant.toString())."
                     + " Or start the JVM with -Duser.timezone=UTC, and add \"&" + Request.JVM_ZONE
-                    + "=\" + ZoneId.systemDefault() to the connection's URL");
+                    + "=\" + ZoneId.systemDefault() + \"&" + Request.BOUND_TIMESTAMPS
+                    + "=millis\" to the connection's URL");
         }
         // The driver's setter drops the microseconds, whatever type was announced, so nothing shows whether there were
         // any.
-        if (isAsAnnounced(vector) && !client.bindsMillis() && value.get(ChronoField.NANO_OF_SECOND) != 0) {
+        if (isAsAnnounced(vector) && !client.bindsMillis()) {
             throw refusal(
                     ("the JDBC driver cuts a timestamp to milliseconds, so %s may not be the value that was bound."
                                     + " Write the placeholder as ?::varchar::%s, and use setString. Or, if milliseconds are enough,"

@@ -5,29 +5,41 @@ import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import org.apache.arrow.flight.CallHeaders;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What a client's headers say about the harm that the JDBC driver may do to its times.
+ * What a client's headers say about the harm that the JDBC driver may do to its values.
  *
- * @param zoneBlind whether the client may be that driver in a JVM outside UTC. It shifts Arrow's times and timestamps by its JVM's
- *     zone, and does not tell the zone.
+ * @param mayBeJdbc JDBC has the user agent of any Java client of gRPC
+ * @param zone that of the client's JVM; null if it has not named one
  * @param bindsMillis whether the application has said that the timestamps it binds may be cut to milliseconds, as that driver does
+ * @param bindsLongs whether it has said that it binds only a {@code long} to {@code ?::bigint}, where that driver cuts a fraction off
+ * @param readsAnyTime whether it has said that it reads dates and times without that driver's {@code java.sql} classes
  */
-record JavaClient(boolean zoneBlind, boolean bindsMillis) {
+record JavaClient(
+        boolean mayBeJdbc, @Nullable ZoneId zone, boolean bindsMillis, boolean bindsLongs, boolean readsAnyTime) {
     static JavaClient of(CallHeaders headers) {
-        return new JavaClient(isZoneBlind(headers), "millis".equalsIgnoreCase(headers.get(Request.BOUND_TIMESTAMPS)));
+        return new JavaClient(
+                String.valueOf(headers.get(Request.USER_AGENT)).contains("grpc-java"),
+                zoneOf(headers.get(Request.JVM_ZONE)),
+                "millis".equalsIgnoreCase(headers.get(Request.BOUND_TIMESTAMPS)),
+                "long".equalsIgnoreCase(headers.get(Request.BOUND_BIGINTS)),
+                "unchecked".equalsIgnoreCase(headers.get(Request.READ_TIMES)));
     }
 
-    /** JDBC has the user agent of any Java client of gRPC. UTC has several names, such as Debian's Etc/UTC. */
-    private static boolean isZoneBlind(CallHeaders headers) {
-        if (!String.valueOf(headers.get(Request.USER_AGENT)).contains("grpc-java")) {
-            return false;
-        }
-        String zone = headers.get(Request.JVM_ZONE);
+    /**
+     * Whether the client may be that driver in a JVM outside UTC. It shifts Arrow's times and timestamps by its JVM's zone. UTC has
+     * several names, such as Debian's Etc/UTC.
+     */
+    boolean zoneBlind() {
+        return mayBeJdbc && (zone == null || !zone.normalized().equals(ZoneOffset.UTC));
+    }
+
+    private static @Nullable ZoneId zoneOf(@Nullable String name) {
         try {
-            return zone == null || !ZoneId.of(zone).normalized().equals(ZoneOffset.UTC);
+            return name == null ? null : ZoneId.of(name);
         } catch (DateTimeException unknownZone) {
-            return true;
+            return null;
         }
     }
 }

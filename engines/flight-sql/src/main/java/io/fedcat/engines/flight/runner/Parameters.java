@@ -27,11 +27,12 @@ final class Parameters {
 
     private Parameters() {}
 
-    static Schema announce(Description query) {
+    static Schema announce(Description query, JavaClient client) {
+        boolean takesInt64 = !client.mayBeJdbc() || client.bindsLongs();
         return new Schema(IntStream.rangeClosed(1, query.parameterTypes().size())
                 .mapToObj(number -> announce(
                         new ResultColumn("$" + number, query.parameterTypes().get(number - 1)),
-                        query.castToBigint().contains(number)))
+                        takesInt64 && query.castToBigint().contains(number)))
                 .toList());
     }
 

@@ -97,7 +97,14 @@ final class Queries {
                     .map(cut -> Map.of(Statement.VERSION, Long.toString(cut.version())))
                     .orElse(Map.of());
             Schema columns = ArrowTypes.schemaOf(rows.columns(), statement.timesAsText());
-            send(new Schema(columns.getFields(), metadata), rows::next, client);
+            JavaClient reader = caller.client();
+            JdbcValues jdbc = new JdbcValues(reader.zone());
+            send(
+                    new Schema(columns.getFields(), metadata),
+                    statement.prepared() && reader.mayBeJdbc() && !reader.readsAnyTime()
+                            ? () -> jdbc.checked(columns.getFields(), rows.next())
+                            : rows::next,
+                    client);
         }
     }
 

@@ -68,7 +68,8 @@ final class QueryProducer extends MetadataProducer {
         client.onNext(new Result(Any.pack(ActionCreatePreparedStatementResult.newBuilder()
                         .setPreparedStatementHandle(statement.handle())
                         .setDatasetSchema(bytesOf(ArrowTypes.schemaOf(description.columns(), timesAsText(call))))
-                        .setParameterSchema(bytesOf(Parameters.announce(description)))
+                        .setParameterSchema(bytesOf(
+                                Parameters.announce(description, Caller.of(call).client())))
                         .build())
                 .toByteArray()));
         client.onCompleted();

@@ -47,6 +47,7 @@ public final class RunnerMain {
 
     public static void main(String[] arguments) throws IOException {
         ProcessDefaults.pin();
+        ignoreRequestsToStop();
         Path directory = Path.of(arguments[0]);
         BufferedReader fromServer = new BufferedReader(new InputStreamReader(System.in, UTF_8));
         try {
@@ -60,6 +61,26 @@ public final class RunnerMain {
             LoggerFactory.getLogger(RunnerMain.class).error("A runner has lost its server", e);
         } finally {
             end(directory, 0);
+        }
+    }
+
+    /**
+     * A terminal or a service manager signals the server and its runners together. The server then gives running queries their grace,
+     * and its end ends the runners. The classes are found by name because the compiler warns of any other use of them.
+     */
+    private static void ignoreRequestsToStop() {
+        try {
+            Class<?> signal = Class.forName("sun.misc.Signal");
+            Class<?> handler = Class.forName("sun.misc.SignalHandler");
+            for (String name : List.of("TERM", "INT")) {
+                signal.getMethod("handle", signal, handler)
+                        .invoke(
+                                null,
+                                signal.getConstructor(String.class).newInstance(name),
+                                handler.getField("SIG_IGN").get(null));
+            }
+        } catch (ReflectiveOperationException e) {
+            LoggerFactory.getLogger(RunnerMain.class).warn("A signal to this runner will end its query at once", e);
         }
     }
 

@@ -26,7 +26,8 @@ class RunnerMainIT {
     /** Standard input stays open, as it does for a moment when a killed server's socket is reset first. */
     @Test
     @Timeout(value = 5, unit = MINUTES)
-    void aRunnerThatFailsDeletesItsDirectory(@TempDir Path dir) throws IOException, InterruptedException {
+    void aRunnerOutlivesSigtermAndDeletesItsDirectoryWhenItFails(@TempDir Path dir)
+            throws IOException, InterruptedException {
         Path own = Files.createDirectory(dir.resolve("runner"));
         Setup setup = new Setup(List.of(), 1, null, List.of(dir.toString()), SqlOptions.forThreads(1), 1, 1);
         try (ServerSocketChannel server = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
@@ -52,6 +53,7 @@ class RunnerMainIT {
                 link.readLength();
                 link.readEnding();
 
+                runner.toHandle().destroy();
                 link.write(new Request("no such method", Map.of(), List.of()));
 
                 assertThat(runner.waitFor()).isEqualTo(1);

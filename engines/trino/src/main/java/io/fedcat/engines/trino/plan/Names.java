@@ -11,6 +11,7 @@ import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
+import io.trino.spi.TrinoException;
 import io.trino.spi.connector.SchemaTableName;
 import java.util.List;
 import java.util.Map;
@@ -45,13 +46,27 @@ public record Names(FedcatClient client) {
                 .collect(toMap(Names::of, table -> table, (earlier, later) -> later)));
     }
 
-    /** Tries the name as it is, and lists the catalog only if that finds nothing. */
+    /**
+     * Tries the name as it is, and lists the catalog only if that finds nothing. A grant on a name with capitals does not cover the name
+     * in lower case, so a denial may mean the same.
+     */
     <T> Optional<T> find(SchemaTableName name, Function<TableName, Optional<T>> lookUp) {
         return unless(ErrorCode.MALFORMED, () -> new TableName(name.getSchemaName(), name.getTableName()))
-                .flatMap(exact -> lookUp.apply(exact)
-                        .or(() -> Optional.ofNullable(
-                                        list(Optional.of(name.getSchemaName())).get(name))
-                                .flatMap(lookUp)));
+                .flatMap(exact -> {
+                    try {
+                        return lookUp.apply(exact).or(() -> listedAs(name).flatMap(lookUp));
+                    } catch (TrinoException failure) {
+                        if (failure.getCause() instanceof CatalogException refusal
+                                && refusal.code() == ErrorCode.FORBIDDEN) {
+                            return lookUp.apply(listedAs(name).orElseThrow(() -> failure));
+                        }
+                        throw failure;
+                    }
+                });
+    }
+
+    private Optional<TableName> listedAs(SchemaTableName name) {
+        return Optional.ofNullable(list(Optional.of(name.getSchemaName())).get(name));
     }
 
     /** For listings, which are no part of a query's cut. */

@@ -36,6 +36,9 @@ final class ForeignPages {
 
     ForeignPages(ParquetFooter.Bytes file, ParquetFooter footer) throws IOException {
         this.file = file;
+        if (FooterCheck.contradictsItself(footer)) {
+            throw new IOException("the footer gives a column two ids");
+        }
         List<SchemaElement> leaves = footer.leaves();
         for (RowGroup group : footer.metadata().getRow_groups()) {
             if (group.getColumnsSize() != leaves.size()) {

@@ -76,6 +76,15 @@ public final class Misreadings {
         return Optional.empty();
     }
 
+    /** Some writers give NaN itself as the upper bound, which hides nothing. */
+    static boolean hasUpperBoundBelowNaN(ColumnMetaData chunk) {
+        Statistics known = chunk.getStatistics();
+        if (known == null || !(known.isSetMax_value() || known.isSetMax())) {
+            return false;
+        }
+        return !Double.isNaN(numberOf(known.isSetMax_value() ? known.getMax_value() : known.getMax()));
+    }
+
     private static boolean hasBounds(ColumnMetaData chunk) {
         Statistics known = chunk.getStatistics();
         return known != null && (known.isSetMin_value() || known.isSetMin());

@@ -7,6 +7,7 @@ import io.fedcat.stores.cache.CacheDirectory;
 import io.fedcat.stores.cache.CachedFile;
 import io.fedcat.stores.cache.DamagedCacheException;
 import io.fedcat.stores.cache.LaneRanges;
+import io.fedcat.stores.cache.SharedThreads;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Row;
@@ -17,9 +18,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -41,7 +43,7 @@ public final class QuickWriter {
     /** Fresh ranges are read and decoded in this many parts at once. Reading the newest rows of many lanes is partly waiting. */
     private static final int SLICES = 16;
 
-    private static final ForkJoinPool READERS = new ForkJoinPool(SLICES);
+    private static final Executor READERS = new SharedThreads("cache-reader", SLICES);
 
     private record Key(String path, List<FileField> fields) {}
 
@@ -57,8 +59,15 @@ public final class QuickWriter {
     private final FileIO io;
     private final List<FileField> fields;
     private final int laneIndex;
+    private final Set<Integer> unreadable;
 
     public QuickWriter(FileIO io, List<FileField> fields) {
+        this(io, fields, Set.of());
+    }
+
+    /** @param unreadable the ids of the fields on which every reader is to fail */
+    public QuickWriter(FileIO io, List<FileField> fields, Set<Integer> unreadable) {
+        this.unreadable = unreadable;
         this.io = io;
         this.fields = fields;
         this.laneIndex = fields.indexOf(FileField.LANE);
@@ -201,7 +210,7 @@ public final class QuickWriter {
 
     private DataFile save(String location, List<ColumnVector> columns) {
         try {
-            SimpleParquet.Encoded file = SimpleParquet.encode(columns);
+            SimpleParquet.Encoded file = SimpleParquet.encode(columns, unreadable);
             String path = location.substring(0, location.lastIndexOf(".parquet")) + file.suffix();
             try (OutputStream out = io.newOutputFile(path).createOrOverwrite()) {
                 file.bytes().writeTo(out);

@@ -5,9 +5,11 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
@@ -32,13 +34,18 @@ final class SimpleParquet {
 
     private static final byte[] MAGIC = ParquetFooter.magic();
 
+    private static final byte[] NO_FRAME = "a value does not fit the schema".getBytes(StandardCharsets.US_ASCII);
+
     /** @param suffix the end of the file's name, which has its tail's checksum */
     record Encoded(ByteArrayOutputStream bytes, String suffix) {}
 
     private SimpleParquet() {}
 
-    /** @param columns at least one, and all of one size */
-    static Encoded encode(List<ColumnVector> columns) throws IOException {
+    /**
+     * @param columns at least one, and all of one size
+     * @param unreadable the ids of the fields whose pages are to hold what no decompressor takes
+     */
+    static Encoded encode(List<ColumnVector> columns, Set<Integer> unreadable) throws IOException {
         int rows = columns.get(0).size();
         ByteArrayOutputStream file = new ByteArrayOutputStream(1024 + 4 * rows * columns.size());
         file.write(MAGIC);
@@ -46,7 +53,9 @@ final class SimpleParquet {
         List<ColumnChunk> chunks = new ArrayList<>();
         for (ColumnVector column : rows == 0 ? List.<ColumnVector>of() : columns) {
             ByteArrayOutputStream chunk = new ByteArrayOutputStream();
-            chunks.add(new ColumnChunk(0).setMeta_data(writeChunk(column, file.size(), chunk)));
+            chunks.add(new ColumnChunk(0)
+                    .setMeta_data(writeChunk(
+                            column, !unreadable.contains(column.field().id()), file.size(), chunk)));
             parts.add(Checksums.partOf(column.field().id(), file.size(), chunk.toByteArray()));
             chunk.writeTo(file);
         }
@@ -90,8 +99,8 @@ final class SimpleParquet {
         return Optional.of(columns);
     }
 
-    private static ColumnMetaData writeChunk(ColumnVector column, long start, ByteArrayOutputStream out)
-            throws IOException {
+    private static ColumnMetaData writeChunk(
+            ColumnVector column, boolean readable, long start, ByteArrayOutputStream out) throws IOException {
         boolean hasDictionary = column.dictionarySize() > 0;
         Encoding encoding = hasDictionary ? Encoding.RLE_DICTIONARY : Encoding.PLAIN;
         // Naming PLAIN keeps engines from skipping the file by its dictionary, in which Iceberg would misorder UUIDs.
@@ -109,19 +118,20 @@ final class SimpleParquet {
             PageHeader header = new PageHeader()
                     .setType(PageType.DICTIONARY_PAGE)
                     .setDictionary_page_header(new DictionaryPageHeader(column.dictionarySize(), Encoding.PLAIN));
-            uncompressed += writePage(header, column.encodeDictionary(), out);
+            uncompressed += writePage(header, column.encodeDictionary(), readable, out);
         }
         chunk.setData_page_offset(start + out.size());
         PageHeader header = new PageHeader()
                 .setType(PageType.DATA_PAGE)
                 .setData_page_header(new DataPageHeader(column.size(), encoding, Encoding.RLE, Encoding.RLE));
-        uncompressed += writePage(header, column.encodeValues(), out);
+        uncompressed += writePage(header, column.encodeValues(), readable, out);
         return chunk.setTotal_compressed_size(out.size()).setTotal_uncompressed_size(uncompressed);
     }
 
     /** Returns the size that the page and its header would have without compression. */
-    private static int writePage(PageHeader header, ByteBuffer page, ByteArrayOutputStream out) throws IOException {
-        byte[] compressed = FrameChecksums.compress(page);
+    private static int writePage(PageHeader header, ByteBuffer page, boolean readable, ByteArrayOutputStream out)
+            throws IOException {
+        byte[] compressed = readable ? FrameChecksums.compress(page) : NO_FRAME;
         int before = out.size();
         Util.writePageHeader(
                 header.setUncompressed_page_size(page.limit()).setCompressed_page_size(compressed.length), out);

@@ -69,7 +69,9 @@ final class Sql {
                 fields,
                 field -> "%s: {name: %s, type: '%s', default_value: NULL}"
                         .formatted(field.id(), literal(field.name()), type(field)));
-        return "read_parquet(%s, hive_partitioning = false, schema = MAP {%s})".formatted(paths(paths), schema);
+        // The bounds in an attached file's footer may leave out NaN.
+        return "read_parquet(%s, hive_partitioning = false, can_have_nan = true, schema = MAP {%s})"
+                .formatted(paths(paths), schema);
     }
 
     static String copy(String query, List<FileField> fields, String path) {

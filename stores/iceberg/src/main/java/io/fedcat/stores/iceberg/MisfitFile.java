@@ -1,0 +1,101 @@
+package io.fedcat.stores.iceberg;
+
+import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.LaneStore;
+import io.fedcat.stores.Stores;
+import io.fedcat.stores.cache.CachedFile;
+import io.fedcat.stores.error.MisfitException;
+import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.iceberg.parquet.FileField;
+import io.fedcat.stores.iceberg.parquet.QuickWriter;
+import io.fedcat.stores.row.Projection;
+import io.fedcat.stores.row.Row;
+import io.fedcat.stores.row.RowReader;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows that stay out of the cache because a value among them does not fit the schema, as a file for one snapshot. The columns that
+ * have such a value cannot be decoded and have no statistics. So an engine fails if it needs one of them, as fedcat's own do, and
+ * answers all other queries. No index lists the file.
+ *
+ * @param misfit the first that was met
+ */
+record MisfitFile(CachedFile file, MisfitException misfit) {
+    /**
+     * @param ranges of the source, among which a row does not fit
+     * @throws MisfitException if no column can be read, or the rows are too many for one file
+     */
+    static MisfitFile write(
+            Stores stores, Table table, Source source, List<LaneRange> ranges, Source home, IcebergStore store) {
+        LaneStore lanes = stores.lanes(table, source);
+        List<Column> columns = table.schema().columns();
+        Projection inFiles = Projection.all(table, home);
+        List<FileField> fields = FileField.ofCached(inFiles);
+        List<Column> fitting = new ArrayList<>();
+        Set<Integer> unreadable = new HashSet<>();
+        List<MisfitException> misfits = new ArrayList<>();
+        for (int i = 0; i < columns.size(); i++) {
+            Projection one = Projection.of(table, source, List.of(columns.get(i)));
+            try (RowReader rows = RowReader.concat(ranges, range -> lanes.read(range, one))) {
+                Stream.generate(rows::next).takeWhile(Objects::nonNull).forEach(row -> {});
+                fitting.add(columns.get(i));
+            } catch (MisfitException e) {
+                misfits.add(e);
+                unreadable.add(fields.get(i).id());
+            }
+        }
+        if (misfits.isEmpty()) {
+            throw new StoreException("expected a row that does not fit the schema in %s; found none".formatted(ranges));
+        }
+        if (fitting.isEmpty()) {
+            throw misfits.get(0);
+        }
+        Projection readable = Projection.of(table, source, fitting);
+        int[] places = fitting.stream().mapToInt(columns::indexOf).toArray();
+        CachedFile file = new QuickWriter(store.io(), fields, unreadable)
+                .tryWrite(
+                        store.newCachedFile(table.changedAt(), ".rows-that-do-not-fit-the-schema.parquet"),
+                        List.of(),
+                        ranges,
+                        range -> padded(lanes.read(range, readable), places, columns.size()))
+                .map(written -> IcebergCache.cached(written, inFiles))
+                .orElseThrow(() -> misfits.get(0));
+        // An engine would otherwise answer from the count of nulls, without opening the file.
+        Map<Integer, CachedFile.FieldMetrics> metrics = new HashMap<>(file.metrics());
+        metrics.keySet().removeAll(unreadable);
+        return new MisfitFile(new CachedFile(file.path(), file.rows(), file.bytes(), metrics), misfits.get(0));
+    }
+
+    private static RowReader padded(RowReader rows, int[] places, int width) {
+        return new RowReader() {
+            @Override
+            public @Nullable Row next() {
+                Row row = rows.next();
+                if (row == null) {
+                    return null;
+                }
+                @Nullable Object[] values = new Object[width];
+                for (int i = 0; i < places.length; i++) {
+                    values[places[i]] = row.get(i);
+                }
+                return Row.of(row.origin(), row.position(), values);
+            }
+
+            @Override
+            public void close() {
+                rows.close();
+            }
+        };
+    }
+}
