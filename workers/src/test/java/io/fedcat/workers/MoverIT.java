@@ -7,7 +7,6 @@ import static io.fedcat.workers.fixture.Shipments.route;
 import static io.fedcat.workers.fixture.Shipments.setStatus;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.fedcat.model.change.AddLanes;
 import io.fedcat.model.change.SchemaEdit;
@@ -16,7 +15,6 @@ import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Table;
-import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.workers.correct.Correction;
 import io.fedcat.workers.event.Event;
 import io.fedcat.workers.event.Listener;
@@ -132,7 +130,6 @@ class MoverIT extends OnOneTable {
         Files.write(segment, damaged);
         Mover mover = new Mover(shipments.context("mover"), route(LOG, FILES));
 
-        eventually(() -> catchThrowable(mover::drain) instanceof MissingDataException);
         eventually(() -> {
             mover.drain();
             LaneBounds log = shipments.table().source(LOG).lanes();

@@ -143,6 +143,14 @@ public final class Stores implements AutoCloseable {
         reserveAt(source.location()).ifPresent(Reserve::releaseIfFull);
     }
 
+    /** Ends {@link #makeRoomToCollect}. It writes to the location, so the store must have been {@linkplain #requireSound surveyed}. */
+    public void keepRoomToCollect(Table table, Source source) {
+        open(table, source);
+        if (!source.showsAttachedTable()) {
+            reserveAt(source.location()).ifPresent(Reserve::replenish);
+        }
+    }
+
     private static Optional<Reserve> reserveAt(String address) {
         return Optional.of(new Location(address)).filter(Location::isLocal).map(local -> new Reserve(local.path()));
     }

@@ -137,6 +137,7 @@ public final class Collector extends Worker {
             }
         }
         TableCache.homeOf(table).ifPresent(home -> collectCache(table, home));
+        table.sources().forEach(source -> context.stores().keepRoomToCollect(table, source));
     }
 
     private void collectEach(Table table, Retention retention, Predicate<Source> wanted) {

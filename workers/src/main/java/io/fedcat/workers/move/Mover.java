@@ -80,7 +80,6 @@ public final class Mover extends Worker {
         stoppedLanes.wakeRested();
         Optional<LaneSet> block = freeAndDue(table);
         if (block.isEmpty()) {
-            stoppedLanes.throwNewFailure();
             checkIdleLog(table);
             return false;
         }

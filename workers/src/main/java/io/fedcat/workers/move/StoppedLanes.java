@@ -12,7 +12,6 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The records that a mover could not pass. What stops one may go away without a commit, as when its Avro schema arrives, so each is
@@ -27,32 +26,17 @@ final class StoppedLanes {
     private final Map<Integer, Stop> stops = new HashMap<>();
     private final Set<Integer> resting = new HashSet<>();
     private long lastStopNanos;
-    private @Nullable StoreException storeFailure;
 
     /** Returns whether this is news. */
     boolean add(Table table, RecordFailure at, StoreException why) {
-        boolean isMisfit = why instanceof MisfitException;
-        String wayOut = isMisfit ? "Widen, remap or drop the column" : "Mend that";
+        String wayOut = why instanceof MisfitException ? "Widen, remap or drop the column" : "Mend that";
         Stop stop = new Stop(
                 at.position(),
                 table.schema().id(),
                 "%s. %s, or discard the record".formatted(why.getMessage(), wayOut));
         resting.add(at.lane());
         lastStopNanos = System.nanoTime();
-        boolean isNews = !stop.equals(stops.put(at.lane(), stop));
-        if (isNews && !isMisfit) {
-            storeFailure = why;
-        }
-        return isNews;
-    }
-
-    /** A record that could not be read is a failure, and not just a row to be mended. It is thrown once the others have moved. */
-    void throwNewFailure() {
-        StoreException failure = storeFailure;
-        storeFailure = null;
-        if (failure != null) {
-            throw failure;
-        }
+        return !stop.equals(stops.put(at.lane(), stop));
     }
 
     /** Lets the lanes be tried again if they have rested. */

@@ -29,23 +29,33 @@ public record Reserve(Path location) {
      * @throws NoRoomException if they would take the room that a collector has just been given
      */
     public void setAside() {
-        long free = Disk.freeBytes(location);
-        if (free < 2L * BYTES) {
+        if (Disk.freeBytes(location) < 2L * BYTES) {
             throw new NoRoomException(
                     ("expected room on the disk of %s; found it full. Writes go on once rows have moved to another disk and a"
                                     + " collector has freed them, or once you have made room")
                             .formatted(location));
         }
-        if (free < PLENTY && Disk.size(file()) < BYTES) {
-            // A file system that compresses would give zeros no room.
-            byte[] noise = new byte[BYTES];
-            ThreadLocalRandom.current().nextBytes(noise);
+        if (isMissing()) {
             try {
                 Disk.createDirectories(location);
-                DiskFiles.write(file(), noise);
+                write();
             } catch (IOException e) {
                 throw new StoreException("could not write " + file(), e);
             }
+        }
+    }
+
+    /**
+     * For a collector that has ended its round. If it could free nothing yet, other programs must not take the room that a later round
+     * needs.
+     */
+    public void replenish() {
+        try {
+            if (isMissing()) {
+                write();
+            }
+        } catch (IOException e) {
+            // As much as fitted has been set aside. A location that does not exist, or is read-only, needs none.
         }
     }
 
@@ -61,6 +71,17 @@ public record Reserve(Path location) {
         } catch (IOException e) {
             // The location may be read-only, or no directory. If the room was needed, the write that needs it says so.
         }
+    }
+
+    private boolean isMissing() {
+        return isNeeded(location) && Disk.size(file()) < BYTES;
+    }
+
+    private void write() throws IOException {
+        // A file system that compresses would give zeros no room.
+        byte[] noise = new byte[BYTES];
+        ThreadLocalRandom.current().nextBytes(noise);
+        DiskFiles.write(file(), noise);
     }
 
     private Path file() {

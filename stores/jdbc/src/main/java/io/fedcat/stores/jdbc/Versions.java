@@ -250,8 +250,9 @@ final class Versions {
         long serverMs = sql.query(
                         row -> row.getLong(1), "SELECT " + sql.dialect().clockMs())
                 .get(0);
-        long latestMs =
-                LaneStore.latestPlausibleMs(Instant.ofEpochMilli(Math.max(timeMs, Math.max(serverMs, modifiedAtMs))));
+        long nowMs = Math.max(System.currentTimeMillis(), Math.max(serverMs, modifiedAtMs));
+        // A writer that is only a little fast keeps its rows' time for corrections. They wait twice as long at most.
+        long latestMs = LaneStore.latestPlausibleMs(Instant.ofEpochMilli(nowMs + Math.abs(nowMs - timeMs)));
         List<Long> first = sql.query(
                 row -> row.getLong(1),
                 "SELECT first_position FROM arrivals WHERE end_position > ? AND time_ms BETWEEN ? AND ? ORDER BY end_position LIMIT 1",

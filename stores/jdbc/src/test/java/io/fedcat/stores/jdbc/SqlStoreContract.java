@@ -94,6 +94,14 @@ abstract class SqlStoreContract extends RowStoreContract {
     }
 
     @Test
+    void rowsOfAWriterThatIsALittleFastStayForCorrections() throws SQLException, IOException {
+        fill();
+        tamper("UPDATE arrivals SET time_ms = time_ms + " + Duration.ofMinutes(30).toMillis());
+
+        assertThat(open().positionAt(SHOWN, Instant.now().minus(Duration.ofHours(1)))).isZero();
+    }
+
+    @Test
     void doesNotSayThatASalvageChangedNothing() throws SQLException, IOException {
         fill();
         tamper("DELETE FROM versions WHERE fedcat_position = 0");

@@ -30,6 +30,11 @@ class FullLogIT {
                 log.join(1, 1);
                 long end = log.append(0, ids(0, 150_000));
                 SmallDisk.fill(disk);
+                // In this round no record has moved yet, and the other program goes on writing after it.
+                stores.makeRoomToCollect(events.table(), events.source());
+                log.collect(events.retaining(LaneVector.of(0), LaneVector.EMPTY));
+                stores.keepRoomToCollect(events.table(), events.source());
+                SmallDisk.fill(disk);
 
                 stores.makeRoomToCollect(events.table(), events.source());
                 assertThatThrownBy(() -> log.append(0, ids(0, 1)), "a producer must not take the collector's room");

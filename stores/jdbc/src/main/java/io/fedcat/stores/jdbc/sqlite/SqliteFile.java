@@ -46,8 +46,11 @@ final class SqliteFile implements AutoCloseable {
     /** A process may have thousands of lanes open, and the system caches their files anyway. So a writer keeps no pages at all. */
     private static final int READER_CACHE_KIB = 128;
 
-    /** SQLite's default. So much of a transaction may reach the log only when it commits. */
-    private static final int WRITER_CACHE_BYTES = 2 << 20;
+    /** SQLite's default. */
+    private static final int WRITER_CACHE_KIB = 2000;
+
+    /** What is in the cache reaches the log only at the commit, so a disk that is getting full must have room for that too. */
+    private static final int TIGHT_WRITER_CACHE_KIB = 256;
 
     /** Should another program fill the disk, the reserve must be enough for the database to take its log over. */
     private static final int MAX_PENDING_GROWTH = Reserve.BYTES / 4;
@@ -164,6 +167,8 @@ final class SqliteFile implements AutoCloseable {
     void write(Database.Update update) throws SQLException {
         SQLiteConnection connection = writer();
         connection.setBusyTimeout(PATIENCE_MS + (int) (Disk.size(path) / BYTES_PER_FURTHER_MS));
+        boolean tight = Reserve.isNeeded(path);
+        run(connection, "PRAGMA cache_size = -" + (tight ? TIGHT_WRITER_CACHE_KIB : WRITER_CACHE_KIB));
         long growth;
         try {
             growth = inTransaction(connection, "BEGIN IMMEDIATE", locked -> {
@@ -178,27 +183,27 @@ final class SqliteFile implements AutoCloseable {
         } catch (SQLException | NoRoomException e) {
             if (e instanceof NoRoomException || foundDiskFull(e)) {
                 // What the transaction wrote to the log would keep the disk full.
-                tryCheckpoint("TRUNCATE");
+                tryCheckpoint();
             }
             throw e;
         }
-        if (growth > MAX_PENDING_GROWTH && Reserve.isNeeded(path)) {
-            tryCheckpoint("PASSIVE");
+        if (tight && growth > MAX_PENDING_GROWTH) {
+            tryCheckpoint();
         }
         run(connection, "PRAGMA shrink_memory");
     }
 
     /** A log that the database has no room to take over can never be emptied, and then no deletion frees anything. */
     private void requireRoomToGrow(long growth) {
-        if (Disk.freeBytes(path) < growth + WRITER_CACHE_BYTES) {
+        if (Disk.freeBytes(path) < growth + (TIGHT_WRITER_CACHE_KIB << 10)) {
             throw new NoRoomException(
                     "expected room for %s to grow by %d bytes; found its disk too full".formatted(path, growth));
         }
     }
 
-    private void tryCheckpoint(String mode) {
+    private void tryCheckpoint() {
         try {
-            checkpoint(mode);
+            checkpoint();
         } catch (SQLException e) {
             // It changes no row, and the collector's next one reports the failure.
         }
@@ -214,14 +219,10 @@ final class SqliteFile implements AutoCloseable {
 
     /** Empties the write-ahead log, unless someone is using it. Only then do the files shrink. */
     void checkpoint() throws SQLException {
-        checkpoint("TRUNCATE");
-    }
-
-    private void checkpoint(String mode) throws SQLException {
         if (Disk.size(logOf(path)) > 0) {
             SQLiteConnection connection = writer();
             connection.setBusyTimeout(CHECKPOINT_PATIENCE_MS);
-            run(connection, "PRAGMA wal_checkpoint(" + mode + ")");
+            run(connection, "PRAGMA wal_checkpoint(TRUNCATE)");
         }
     }
 
