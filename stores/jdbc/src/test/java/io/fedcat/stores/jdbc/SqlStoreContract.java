@@ -96,9 +96,11 @@ abstract class SqlStoreContract extends RowStoreContract {
     @Test
     void rowsOfAWriterThatIsALittleFastStayForCorrections() throws SQLException, IOException {
         fill();
-        tamper("UPDATE arrivals SET time_ms = time_ms + " + Duration.ofMinutes(30).toMillis());
+        tamper("UPDATE arrivals SET time_ms = time_ms + "
+                + Duration.ofMinutes(30).toMillis());
 
-        assertThat(open().positionAt(SHOWN, Instant.now().minus(Duration.ofHours(1)))).isZero();
+        assertThat(open().positionAt(SHOWN, Instant.now().minus(Duration.ofHours(1))))
+                .isZero();
     }
 
     @Test
