@@ -1,5 +1,6 @@
 package io.fedcat.harness.engines.differential;
 
+import java.time.temporal.ChronoField;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
@@ -65,9 +66,9 @@ final class JdbcClient implements Engine {
             case LONG -> typed + "::bigint";
             case DECIMAL -> typed + "::" + type;
             case DATE -> isPlainInEveryZone((LocalDate) value) ? typed : text;
-            case TIME -> ((LocalTime) value).getNano() == 0 ? typed : text;
+            case TIME -> ((LocalTime) value).get(ChronoField.NANO_OF_SECOND) == 0 ? typed : text;
             case TIMESTAMP ->
-                ((LocalDateTime) value).getNano() == 0 && isPlainInEveryZone(((LocalDateTime) value).toLocalDate())
+                ((LocalDateTime) value).get(ChronoField.NANO_OF_SECOND) == 0 && isPlainInEveryZone(((LocalDateTime) value).toLocalDate())
                         ? typed
                         : text;
             case TIMESTAMPTZ -> text;
