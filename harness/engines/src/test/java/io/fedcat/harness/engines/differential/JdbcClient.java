@@ -1,6 +1,5 @@
 package io.fedcat.harness.engines.differential;
 
-import java.time.temporal.ChronoField;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
@@ -20,6 +19,7 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
+import java.time.temporal.ChronoField;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -68,7 +68,8 @@ final class JdbcClient implements Engine {
             case DATE -> isPlainInEveryZone((LocalDate) value) ? typed : text;
             case TIME -> ((LocalTime) value).get(ChronoField.NANO_OF_SECOND) == 0 ? typed : text;
             case TIMESTAMP ->
-                ((LocalDateTime) value).get(ChronoField.NANO_OF_SECOND) == 0 && isPlainInEveryZone(((LocalDateTime) value).toLocalDate())
+                ((LocalDateTime) value).get(ChronoField.NANO_OF_SECOND) == 0
+                                && isPlainInEveryZone(((LocalDateTime) value).toLocalDate())
                         ? typed
                         : text;
             case TIMESTAMPTZ -> text;
