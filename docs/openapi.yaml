@@ -599,6 +599,21 @@ paths:
             example: {tables: [tidewater.shipment_events]}
       responses: *outcomes
 
+  /v1/departures/forget:
+    post:
+      operationId: forgetDeparture
+      tags: [cluster]
+      summary: Say that nothing is left to free of a departed source, so that its store may be retired.
+      description: The receipt is `released`. It needs `write` on the table, and changes nothing if the table's retention does not list the source.
+      parameters: [$ref: "#/components/parameters/RequestId"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/ForgetDeparture"}
+            example: {table: tidewater.shipment_events, version: 42, source: rows}
+      responses: *outcomes
+
   /v1/voters:
     get:
       operationId: listVoters
@@ -1514,6 +1529,7 @@ components:
           properties:
             token: {$ref: "#/components/schemas/Number", description: "A row store's highest revision, or the token of a file store's snapshot, or 0."}
             manifest_rows: {$ref: "#/components/schemas/Number", description: The rows of a file store that its snapshot lacks.}
+        freed: {type: boolean, description: "Whether a collector has found nothing left to free, or an operator has given the store up. Left out if false."}
     RetainedStore:
       description: >-
         What the retained versions use of one source of one table, while it had this location and identity. A row or file store
@@ -1541,6 +1557,15 @@ components:
         version: {$ref: "#/components/schemas/Version"}
         tables: {type: array, items: {$ref: "#/components/schemas/ListedTable"}}
         more: {type: boolean, description: Whether others follow the last one.}
+        dropped:
+          description: On the last page, the tables that were dropped or have no source, and that have departed sources to free. Left out if there are none.
+          type: array
+          items:
+            type: object
+            required: [name, version]
+            properties:
+              name: {$ref: "#/components/schemas/TableName"}
+              version: {$ref: "#/components/schemas/Version", description: With which the last of those sources departed.}
     ListedTable:
       type: object
       required: [name, id, changed_at, schema_id, columns, sources]
@@ -1737,7 +1762,7 @@ components:
       required: [to, privilege, scope]
       properties:
         to: {$ref: "#/components/schemas/Text", description: "A principal, or `group:` and a group of the OIDC provider."}
-        privilege: {type: string, enum: [read, write, alter, monitor, admin]}
+        privilege: {type: string, enum: [read, write, alter, monitor, admin, pool]}
         scope: {type: string, description: "`*`, a namespace or a table. For `monitor`, always `*`."}
     AccessList:
       type: object
@@ -1771,6 +1796,13 @@ components:
               version: {$ref: "#/components/schemas/Version"}
         quarantined: {type: array, items: {$ref: "#/components/schemas/TableName"}}
         more: {type: boolean}
+    ForgetDeparture:
+      type: object
+      required: [table, version, source]
+      properties:
+        table: {$ref: "#/components/schemas/TableName"}
+        version: {$ref: "#/components/schemas/Version", description: That of the departed source.}
+        source: {type: string}
     LiftQuarantine:
       type: object
       required: [tables]

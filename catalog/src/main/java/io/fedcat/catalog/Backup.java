@@ -12,6 +12,7 @@ import io.fedcat.catalog.retention.Horizon;
 import io.fedcat.catalog.retention.Pins;
 import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
+import io.fedcat.catalog.tables.Departures;
 import io.fedcat.catalog.tables.Tables;
 import io.fedcat.model.access.Grant;
 import io.fedcat.model.codec.ByteReader;
@@ -53,7 +54,7 @@ public final class Backup {
         this.restores = restores;
     }
 
-    /** It copies nothing, since a catalog never changes. */
+    /** It copies no table, since a catalog never changes. */
     public static Backup of(Catalog catalog, String cluster, long nowMs) {
         State state = catalog.state();
         Label label = new Label(
@@ -63,7 +64,12 @@ public final class Backup {
                 state.claims().lastToken(),
                 state.clockMs(),
                 state.horizon().retentionMs());
-        return new Backup(label, state.tables(), state.access(), state.restores());
+        // Pins end with their cluster, but their cuts, and the older backups that they keep, still show what has
+        // departed since.
+        Departures departures = state.tables()
+                .departures()
+                .sparedUntil(state.horizon().version(), state.pins().expiries());
+        return new Backup(label, state.tables().with(departures), state.access(), state.restores());
     }
 
     public Label label() {
@@ -111,7 +117,9 @@ public final class Backup {
         }
         return new Catalog(new State(
                 nowMs,
-                tables.withIdsAfter(first).forgetOld(first, label.clockMs),
+                tables.withIdsAfter(first)
+                        .with(tables.departures().afterRestore(label.clockMs, nowMs, label.retentionMs))
+                        .forgetOld(first, first, nowMs),
                 Versions.after(first - 1).plus(VersionEntry.encode(first, nowMs, "a restore", null, List.of())),
                 Claims.none(first),
                 Pins.none(first),

@@ -204,6 +204,23 @@ public final class Catalog implements CatalogView {
         return new TableList(version(), found.subList(0, Math.min(limit, found.size())), found.size() > limit);
     }
 
+    /** Likewise, with {@link TableList#dropped}. It looks at every departed source that is not yet freed. */
+    public TableList tablesWithDropped(@Nullable String namespace, @Nullable TableName after, int limit, Rights asker) {
+        TableList page = tables(namespace, after, limit, asker);
+        if (page.more()) {
+            return page;
+        }
+        List<TableList.Dropped> dropped = state.tables().departures().waiting(namespace, state.freeable()).stream()
+                .filter(table -> asker.has(Privilege.READ, table.name()))
+                .filter(table -> !state.restores().quarantined().contains(table.name()))
+                .filter(table -> {
+                    TableState live = state.tables().find(table.name());
+                    return live == null || live.table().sources().isEmpty();
+                })
+                .toList();
+        return new TableList(page.version(), page.tables(), false, dropped);
+    }
+
     /** The holder of the table's pool claim, if it has one. */
     public @Nullable String poolOf(Table table) {
         Claim claim = poolClaimOn(table);
@@ -279,8 +296,8 @@ public final class Catalog implements CatalogView {
         TableState newest = state.tables().find(name);
         long first = newest != null && horizon < since && since <= version() ? since : horizon;
         StoreUse use = new StoreUse(newest);
-        List<Retention.Departed> departed = state.tables().departures().behind(horizon, name);
-        if (departed.isEmpty() || state.tables().hasHistory(name)) {
+        List<Retention.Departed> departed = state.tables().departures().of(name, state.freeable());
+        if (!state.tables().departures().has(name) || state.tables().hasHistory(name)) {
             timeline(name).forEachSince(first, use::add);
         }
         if (first > horizon && use.sourcesChanged()) {

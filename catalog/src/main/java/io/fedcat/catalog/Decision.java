@@ -6,6 +6,7 @@ import io.fedcat.catalog.access.TenantPins;
 import io.fedcat.catalog.claims.Claims;
 import io.fedcat.catalog.error.BrokenInvariant;
 import io.fedcat.catalog.rules.Committer;
+import io.fedcat.catalog.tables.Departures;
 import io.fedcat.catalog.tables.Tables;
 import io.fedcat.model.change.Change;
 import io.fedcat.model.change.DropTable;
@@ -15,6 +16,7 @@ import io.fedcat.model.error.Problem;
 import io.fedcat.model.request.AcquireClaim;
 import io.fedcat.model.request.ChangeAccess;
 import io.fedcat.model.request.Commit;
+import io.fedcat.model.request.ForgetDeparture;
 import io.fedcat.model.request.LiftQuarantine;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.Receipt;
@@ -79,6 +81,7 @@ record Decision(State state, Outcome<?> outcome, List<TableName> changed) {
             case RELEASE_PIN -> released(state.with(state.pins().release(((ReleasePin) request).name())));
             case CHANGE_ACCESS ->
                 saved(state.with(state.access().change((ChangeAccess) request)), new Receipt.AccessChanged());
+            case FORGET_DEPARTURE -> forget(state, (ForgetDeparture) request);
             case LIFT_QUARANTINE -> released(state.with(state.restores().lift(((LiftQuarantine) request).tables())));
         };
     }
@@ -113,6 +116,12 @@ record Decision(State state, Outcome<?> outcome, List<TableName> changed) {
         Tables tables = state.tables();
         return state.with(tables.with(tables.departures().without(name, state.version())))
                 .with(state.restores().lift(List.of(name)));
+    }
+
+    private static Decision forget(State state, ForgetDeparture request) {
+        state.restores().requireNotQuarantined(request.table());
+        Departures departures = state.tables().departures().freed(request, state.freeable());
+        return released(state.with(state.tables().with(departures)));
     }
 
     private static Decision acquire(State state, AcquireClaim request, @Nullable String principal) {

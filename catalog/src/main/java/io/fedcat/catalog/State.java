@@ -11,9 +11,12 @@ import io.fedcat.catalog.restore.Restores;
 import io.fedcat.catalog.retention.Horizon;
 import io.fedcat.catalog.retention.Pins;
 import io.fedcat.catalog.rules.Committer;
+import io.fedcat.catalog.tables.Departures;
+import io.fedcat.catalog.tables.TableState;
 import io.fedcat.catalog.tables.Tables;
 import io.fedcat.model.access.Privilege;
 import io.fedcat.model.access.Scope;
+import io.fedcat.model.table.TableName;
 
 /** All that replicas agree on. Each part is immutable and has one concern. */
 record State(
@@ -41,6 +44,20 @@ record State(
 
     long version() {
         return versions.last();
+    }
+
+    /** Which departed sources may be freed now. */
+    Departures.Freeable freeable() {
+        // While a quarantine lasts this may be a trial copy, and the catalog that was backed up may still have cuts of
+        // its dropped tables.
+        long withheldBelow = restores.quarantined().isEmpty() ? 0 : restores.lastVersion();
+        return (table, version, fromMs) ->
+                version <= horizon.version() && fromMs <= clockMs && (version >= withheldBelow || wasRestored(table));
+    }
+
+    private boolean wasRestored(TableName name) {
+        TableState live = tables.find(name);
+        return live != null && live.table().id() < restores.lastVersion();
     }
 
     /** Moves the clock forward, never back, and ends what has expired by then. */
@@ -71,7 +88,7 @@ record State(
         Versions kept = versions.forgetBelow(moved.version()).sealAt(tick.segmentBytes());
         return new State(
                 clockMs,
-                tables.identified(tick.candidateId()).forgetOld(moved.version(), clockMs),
+                tables.identified(tick.candidateId()).forgetOld(horizon.version(), moved.version(), clockMs),
                 kept,
                 claims,
                 pins,

@@ -59,7 +59,8 @@ class AccessTest {
 
     @ParameterizedTest
     @CsvSource({
-        "ADMIN, *, READ WRITE ALTER MONITOR ADMIN",
+        "ADMIN, *, READ WRITE ALTER MONITOR ADMIN POOL",
+        "POOL, tidewater, READ WRITE POOL",
         "MONITOR, *, MONITOR",
         "WRITE, tidewater, READ WRITE",
         "ALTER, tidewater.events, READ ALTER",
@@ -110,6 +111,18 @@ class AccessTest {
         long token = submit(east, poolTakeover()).orThrow().claim().token();
 
         assertRefused(submit(eve, poolTakeover()), FORBIDDEN);
+        assertThat(submit(west, poolTakeover()).orThrow().claim().token()).isGreaterThan(token);
+    }
+
+    @Test
+    void poolsOfOneNamespaceTakeATableOverButItsWriterDoesNot() {
+        Identity east = principal("east", Privilege.POOL, "tidewater");
+        Identity west = principal("west", Privilege.POOL, "tidewater");
+        long token = submit(east, poolTakeover()).orThrow().claim().token();
+
+        assertRefused(
+                submit(principal("eve", WRITE, "tidewater"), poolTakeover()), FORBIDDEN, "pool on tidewater.events");
+        assertRefused(submit(principal("far", Privilege.POOL, "other"), poolTakeover()), FORBIDDEN);
         assertThat(submit(west, poolTakeover()).orThrow().claim().token()).isGreaterThan(token);
     }
 

@@ -134,6 +134,32 @@ class BackupTest {
     }
 
     @Test
+    void aTableThatWasDroppedBeforeTheBackupIsFreedOnceNoQuarantineLasts() throws IOException {
+        f.save(Fixture.create(OTHER, 1));
+        f.save(new DropTable(EVENTS, f.schemaId()));
+        restore(backUp(TAKEN), 1);
+        f.outwaitRetention();
+        assertThat(f.catalog.retention(EVENTS).departed()).isEmpty();
+
+        f.submit(new LiftQuarantine(List.of(OTHER))).orThrow();
+
+        assertThat(f.catalog.retention(EVENTS).departed()).hasSize(3);
+    }
+
+    @Test
+    void aDroppedTableIsSparedAfterARestoreForAsLongAsItsPinWouldHaveLasted() throws IOException {
+        long dayMs = 86_400_000;
+        f.submit(new TakePin("audit", null, "tester", dayMs)).orThrow();
+        f.save(new DropTable(EVENTS, f.schemaId()));
+        restore(backUp(TAKEN), 1);
+
+        f.tick(dayMs - 1);
+        assertThat(f.catalog.retention(EVENTS).departed()).isEmpty();
+        f.tick(1);
+        assertThat(f.catalog.retention(EVENTS).departed()).hasSize(3);
+    }
+
+    @Test
     void aDropInQuarantineFreesTheNameAndGivesNoCollectorTheStores() throws IOException {
         restore(backUp(TAKEN), 1);
 

@@ -45,6 +45,8 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The state machine refuses what the voters could not hold, and no namespace can take all of it. */
 class BudgetTest {
@@ -375,12 +377,13 @@ class BudgetTest {
         assertThat(send(mallory, id, new RenewClaims(List.of(1L)))).isInstanceOf(Outcome.Unknown.class);
     }
 
-    @Test
-    void oneNamespacesDropsDoNotMakeAnothersStoresForgotten() {
+    @ParameterizedTest
+    @ValueSource(strings = {"sandbox.t", "tidewater.scratch"})
+    void oneTablesDropsDoNotMakeAnothersStoresForgotten(String table) {
         f.save(new DropTable(EVENTS, f.schemaId()));
         for (int i = 0; i <= Limits.DEPARTED_SOURCES / 3; i++) {
-            long schemaId = f.submit(create("sandbox.t", 1)).orThrow().version();
-            f.save(new DropTable(TableName.parse("sandbox.t"), schemaId));
+            long schemaId = f.submit(create(table, 1)).orThrow().version();
+            f.save(new DropTable(TableName.parse(table), schemaId));
         }
         f.outwaitRetention();
 

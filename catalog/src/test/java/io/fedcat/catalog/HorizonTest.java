@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.fedcat.catalog.access.Rights;
 import io.fedcat.catalog.error.BrokenInvariant;
 import io.fedcat.model.Limits;
 import io.fedcat.model.change.AttachSource;
@@ -20,6 +21,8 @@ import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.report.Clock;
+import io.fedcat.model.report.TableList;
+import io.fedcat.model.request.ForgetDeparture;
 import io.fedcat.model.request.ReleasePin;
 import io.fedcat.model.request.RenewPin;
 import io.fedcat.model.request.TakePin;
@@ -32,6 +35,7 @@ import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class HorizonTest {
@@ -120,6 +124,44 @@ class HorizonTest {
 
         f.tick(Limits.DEPARTED_FOR_MS);
         assertThatThrownBy(() -> f.catalog.retention(EVENTS)).hasMessageContaining("the name of a table");
+    }
+
+    @Test
+    void theWeekBeginsOnlyWhenTheLastPinHasEnded() {
+        f.submit(new TakePin("audit", null, "tester", DAY_MS)).orThrow();
+        f.save(new DropTable(EVENTS, f.schemaId()));
+        for (int halfDays = 0; halfDays < 16; halfDays++) {
+            f.tick(DAY_MS / 2);
+            f.submit(new RenewPin("audit", DAY_MS)).orThrow();
+        }
+
+        f.tick(2 * DAY_MS);
+
+        assertThat(f.catalog.retention(EVENTS).departed()).hasSize(3);
+    }
+
+    @Test
+    void aDroppedTableIsListedForPoolsFromWhenTheHorizonPassesUntilItIsFreed() {
+        long dropped = f.save(new DropTable(EVENTS, f.schemaId()));
+        f.submit(new ForgetDeparture(EVENTS, dropped, "files")).orThrow();
+        assertThat(dropped(null)).isEmpty();
+
+        f.outwaitRetention();
+        f.submit(new ForgetDeparture(EVENTS, dropped, "log")).orThrow();
+        f.submit(new ForgetDeparture(EVENTS, dropped, "rows")).orThrow();
+        assertThat(dropped("tidewater")).containsExactly(new TableList.Dropped(EVENTS, dropped));
+        assertThat(dropped("other")).isEmpty();
+
+        f.submit(new ForgetDeparture(EVENTS, dropped, "files")).orThrow();
+        f.catalog = Snapshots.restore(Snapshots.of(f.catalog));
+        assertThat(dropped(null)).isEmpty();
+        assertThat(f.catalog.retention(EVENTS).departed()).hasSize(3).allMatch(Departed::freed);
+    }
+
+    private List<TableList.Dropped> dropped(@Nullable String namespace) {
+        return f.catalog
+                .tablesWithDropped(namespace, null, 10, Rights.OF_ANYONE)
+                .dropped();
     }
 
     @Test

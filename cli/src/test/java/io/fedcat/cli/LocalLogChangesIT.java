@@ -47,6 +47,23 @@ class LocalLogChangesIT extends OnALog {
     }
 
     @Test
+    void aLogThatWasRetiredBeforeItWasFreedIsAnErrorWithAWayOut() throws IOException {
+        run("table detach @ log").text();
+        Disk.deleteTree(log);
+        Files.writeString(log, "no longer a log");
+        awaitHorizon();
+        assertThat(run("collector @ --once --json")
+                        .assertFailed(ExitCode.FAILED, "")
+                        .out())
+                .contains("fedcat table detach " + table + " log --discard");
+
+        run("table detach @ log --discard").text();
+
+        run("collector @ --once").text();
+        assertThat(ids()).isEqualTo(range(0, 10));
+    }
+
+    @Test
     void aLogThatIsAttachedAgainShowsNoRowTwice() {
         run("table detach @ log").text();
 

@@ -9,13 +9,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.fedcat.local.Directories;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.local.LocalNode;
+import io.fedcat.model.change.DetachSource;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.claim.FileToken;
 import io.fedcat.model.request.ReleaseClaim;
+import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.workers.collect.Collector;
 import io.fedcat.workers.correct.Correction;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.fixture.Shipments;
@@ -25,6 +30,8 @@ import io.fedcat.workers.ingest.Ingester;
 import io.fedcat.workers.ingest.ResumableIngest;
 import io.fedcat.workers.ingest.ResumableIngest.Options;
 import io.fedcat.workers.move.Mover;
+import io.fedcat.workers.pool.PoolOptions;
+import io.fedcat.workers.pool.WorkerPool;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -164,6 +171,42 @@ class CollectorIT {
 
         shipments.expectNoValuesOf("status");
         shipments.assertExact();
+    }
+
+    @Test
+    void aPoolThatNeverRanADroppedTableFreesIt() {
+        fillEveryStore();
+        shipments.drop();
+
+        try (WorkerPool unused = WorkerPool.start(shipments.client(), StoreSettings.NONE, PoolOptions.of("late"))) {
+            await().atMost(Shipments.PATIENCE)
+                    .untilAsserted(() -> assertThat(departed()).hasSize(3).allMatch(Retention.Departed::freed));
+        }
+
+        assertThat(parquetFiles()).isZero();
+        assertThat(filesIn(ROWS)).noneMatch(file -> file.toString().endsWith(".db"));
+        assertThat(filesIn(LOG)).noneMatch(file -> file.getFileName().toString().startsWith("hold-"));
+    }
+
+    @Test
+    void aStoreThatWasFreedMayBeRetired() throws IOException {
+        shipments.ingest(ROWS, 10);
+        shipments.move(ROWS, FILES);
+        Path store = Path.of(shipments.table().source(ROWS).location());
+        shipments.commit(
+                new DetachSource(shipments.name(), shipments.table().schema().id(), ROWS));
+        collectUntil(() -> assertThat(departed()).hasSize(1).allMatch(Retention.Departed::freed));
+
+        Directories.delete(store);
+        Files.writeString(store, "no longer a store");
+        Steps steps = new Steps();
+        new Collector(shipments.context("collector", steps), Collector.DEFAULT_EVERY).round();
+
+        assertThat(steps.of(Step.FAILED)).isEmpty();
+    }
+
+    private List<Retention.Departed> departed() {
+        return shipments.client().retention(shipments.name()).join().departed();
     }
 
     /** Adds 300 rows to each of the files, the row store and the log, in that order. */

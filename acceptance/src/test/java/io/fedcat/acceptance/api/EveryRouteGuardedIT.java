@@ -33,6 +33,7 @@ import io.fedcat.model.error.Problem;
 import io.fedcat.model.report.PoolReport;
 import io.fedcat.model.request.ChangeAccess;
 import io.fedcat.model.request.Commit;
+import io.fedcat.model.request.ForgetDeparture;
 import io.fedcat.model.request.LiftQuarantine;
 import io.fedcat.model.request.ReleaseClaim;
 import io.fedcat.model.request.ReleasePin;
@@ -99,6 +100,7 @@ class EveryRouteGuardedIT {
                         new RenewPin("held", 7_200_000),
                         new ReleasePin("held"),
                         new LiftQuarantine(List.of(TABLE)),
+                        new ForgetDeparture(TABLE, 1, Events.LOG),
                         ChangeAccess.addGrants(new Grant("eve", ADMIN, Scope.ALL)))
                 .collect(Collectors.toMap(request -> RequestKind.of(request).path(), request -> request));
         assertThat(writesByPath).hasSize(RequestKind.values().length);

@@ -53,6 +53,7 @@ import io.fedcat.model.report.SourceHealth;
 import io.fedcat.model.request.AcquireClaim;
 import io.fedcat.model.request.ChangeAccess;
 import io.fedcat.model.request.Commit;
+import io.fedcat.model.request.ForgetDeparture;
 import io.fedcat.model.request.LiftQuarantine;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.Receipt;
@@ -246,6 +247,7 @@ class OpenApiIT {
         expect(200, Call.get("/v1/backup"));
         expect(200, Call.get("/v1/restores"));
         expect(200, Call.post(new LiftQuarantine(List.of(TABLE))));
+        expect(200, Call.post(new ForgetDeparture(TABLE, 1, "log")));
     }
 
     private void openACallStream() throws IOException {

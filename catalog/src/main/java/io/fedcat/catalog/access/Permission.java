@@ -84,7 +84,8 @@ public record Permission(Rights rights, Claims claims, Pins pins, Tables tables)
 
     /**
      * Whoever holds the pool claim says how healthy the table is, so a tenant's writer must not be able to push the pool
-     * aside. Pools take it from each other to balance and to rescue stuck tables, which a writer of every table may do.
+     * aside. Pools take it from each other to balance and to rescue stuck tables, so they have a privilege of their own.
+     * A writer of every table is no tenant, and needs none.
      */
     private void requireToTakeOverPool(AcquireClaim request) {
         if (request.kind() != ClaimKind.POOL || !request.force()) {
@@ -96,7 +97,7 @@ public record Permission(Rights rights, Claims claims, Pins pins, Tables tables)
                 && held.source().equals(request.source())
                 && !rights.owns(held.principal())
                 && !rights.has(Privilege.WRITE, Scope.ALL)) {
-            rights.require(Privilege.ADMIN, request.table());
+            rights.require(Privilege.POOL, request.table());
         }
     }
 

@@ -10,6 +10,7 @@ import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.request.AcquireClaim;
 import io.fedcat.model.request.ChangeAccess;
 import io.fedcat.model.request.Commit;
+import io.fedcat.model.request.ForgetDeparture;
 import io.fedcat.model.request.LiftQuarantine;
 import io.fedcat.model.request.Request;
 import io.fedcat.model.request.RequestKind;
@@ -33,6 +34,7 @@ public final class RequiredGrants {
             case RENEW_CLAIMS, RELEASE_CLAIM -> () -> rights.requireSomewhere(Privilege.WRITE);
             case TAKE_PIN, RENEW_PIN, RELEASE_PIN -> () -> rights.requireSomewhere(Privilege.READ);
             case CHANGE_ACCESS -> () -> checkAccess(rights, (ChangeAccess) request);
+            case FORGET_DEPARTURE -> () -> rights.require(Privilege.WRITE, ((ForgetDeparture) request).table());
             case LIFT_QUARANTINE ->
                 () -> ((LiftQuarantine) request).tables().forEach(table -> rights.require(Privilege.ADMIN, table));
         };

@@ -12,7 +12,9 @@ import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.pcollections.TreePMap;
 import org.pcollections.TreePSet;
 
@@ -108,6 +110,17 @@ public final class Pins {
 
     private long deadlineOf(Pin pin) {
         return deadlines.getOrDefault(pin.name(), NO_DEADLINE);
+    }
+
+    /** For each pinned version, when the last pin of it or of an earlier version expires. */
+    public NavigableMap<Long, Long> expiries() {
+        NavigableMap<Long, Long> expiries = new TreeMap<>();
+        long latest = 0;
+        for (Pin live : byVersion) {
+            latest = Math.max(latest, live.expiresAtMs());
+            expiries.put(live.version(), latest);
+        }
+        return expiries;
     }
 
     /** The lowest pinned version, or {@link Long#MAX_VALUE}. */

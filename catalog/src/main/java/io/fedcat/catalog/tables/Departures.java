@@ -1,10 +1,13 @@
 package io.fedcat.catalog.tables;
 
+import java.util.HashMap;
 import io.fedcat.catalog.budget.Shares;
 import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
 import io.fedcat.model.Limits;
 import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.report.TableList;
+import io.fedcat.model.request.ForgetDeparture;
 import io.fedcat.model.retention.Retention.Departed;
 import io.fedcat.model.retention.Retention.Shown;
 import io.fedcat.model.table.Source;
@@ -14,15 +17,18 @@ import io.fedcat.model.table.TableName;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePSet;
 
 /**
  * The sources that were detached, or dropped with their table. They outlast the history, because only once the horizon
- * has passed may a collector free them. Freeing twice does no harm, so nobody reports it: they are forgotten by age.
+ * has passed may a collector free them. They are forgotten a week after that, whether or not a collector has reported them as freed.
  */
 public final class Departures {
     public static final Departures NONE = new Departures(
@@ -36,21 +42,40 @@ public final class Departures {
                     .thenComparingLong(Entry::version)
                     .thenComparing(Entry::table)
                     .thenComparing(entry -> entry.source().source())),
+            NameCounts.NONE,
             Shares.NONE,
             Shares.NONE);
 
     /** It is less than a live source is charged, so that dropping and detaching never raise a use, and are never refused. */
     private static final long ENTRY_BYTES = 500;
 
+    /** The lowest of all identifiers. */
+    private static final String FIRST_NAME = "A";
+
     private final TreePSet<Entry> byName;
     private final TreePSet<Entry> byAge;
     private final TreePSet<Entry> byNamespaceAndAge;
+    private final NameCounts countsByName;
     private final Shares counts;
     private final Shares charges;
 
+    /** Tells whether a source that departed from a table at a version, and is spared until a time, may be freed now. */
+    public interface Freeable {
+        boolean test(TableName table, long version, long fromMs);
+    }
+
+    /** @param clockMs from when it may be freed, if the horizon has passed it. Its week begins then. */
     private record Entry(TableName table, long clockMs, Departed source) {
         long version() {
             return source.version();
+        }
+
+        boolean is(Freeable freeable) {
+            return freeable.test(table, version(), clockMs);
+        }
+
+        Entry from(long newClockMs) {
+            return new Entry(table, newClockMs, source);
         }
 
         long bytes() {
@@ -62,11 +87,13 @@ public final class Departures {
             TreePSet<Entry> byName,
             TreePSet<Entry> byAge,
             TreePSet<Entry> byNamespaceAndAge,
+            NameCounts countsByName,
             Shares counts,
             Shares charges) {
         this.byName = byName;
         this.byAge = byAge;
         this.byNamespaceAndAge = byNamespaceAndAge;
+        this.countsByName = countsByName;
         this.counts = counts;
         this.charges = charges;
     }
@@ -77,16 +104,79 @@ public final class Departures {
 
     /** What those of one name are charged. */
     long bytesOf(TableName name) {
-        return byName.subSet(bound(name, 0), bound(name, Long.MAX_VALUE)).stream()
-                .mapToLong(Entry::bytes)
-                .sum();
+        return entriesOf(name).stream().mapToLong(Entry::bytes).sum();
     }
 
-    /** Those of one name that no version from the horizon on has, oldest first. */
-    public List<Departed> behind(long horizon, TableName name) {
-        return byName.subSet(bound(name, 0), bound(name, horizon + 1)).stream()
+    public boolean has(TableName name) {
+        return countsByName.of(name) > 0;
+    }
+
+    /** Those of one name that may be freed, or have been, oldest first. */
+    public List<Departed> of(TableName name, Freeable freeable) {
+        return entriesOf(name).stream()
+                .filter(entry -> entry.is(freeable))
                 .map(Entry::source)
                 .toList();
+    }
+
+    /** The names, of one namespace or of all, that have a source which waits for a collector. */
+    public List<TableList.Dropped> waiting(@Nullable String namespace, Freeable freeable) {
+        Map<TableName, TableList.Dropped> found = new LinkedHashMap<>();
+        for (Entry entry :
+                namespace == null ? byName : byName.tailSet(bound(new TableName(namespace, FIRST_NAME), 0), true)) {
+            if (namespace != null && !entry.table().namespace().equals(namespace)) {
+                break;
+            }
+            if (!entry.source().freed() && entry.is(freeable)) {
+                found.put(entry.table(), new TableList.Dropped(entry.table(), entry.version()));
+            }
+        }
+        return List.copyOf(found.values());
+    }
+
+    /** The source stays listed, so that its table's name is still known to a collector that comes later. */
+    public Departures freed(ForgetDeparture request, Freeable freeable) {
+        List<Entry> named = entriesOf(request.table()).stream()
+                .filter(entry -> entry.version() == request.version()
+                        && entry.source().source().equals(request.source())
+                        && entry.is(freeable))
+                .toList();
+        return changing(
+                named,
+                entry ->
+                        new Entry(entry.table(), entry.clockMs(), entry.source().asFreed()));
+    }
+
+    /**
+     * Those that the horizon has not passed are spared for as long as a pin shows them.
+     *
+     * @param expiries for each pinned version, when the last pin of it or of an earlier one expires
+     */
+    public Departures sparedUntil(long horizon, NavigableMap<Long, Long> expiries) {
+        return changing(byAge.tailSet(firstAt(horizon + 1), true), entry -> {
+            Map.Entry<Long, Long> pinned = expiries.lowerEntry(entry.version());
+            return pinned == null ? entry : entry.from(Math.max(entry.clockMs(), pinned.getValue()));
+        });
+    }
+
+    /**
+     * A restore moves the clock on by decades, which would end every week at once. It also moves the horizon past every source, though
+     * the old catalog's cuts are to stay readable for the retention time. Those of one name wait for each other, since a collector
+     * must see a store that was salvaged in order to spare the others.
+     */
+    public Departures afterRestore(long backupClockMs, long clockMs, long retentionMs) {
+        Map<TableName, Long> waitsMs = new HashMap<>();
+        byAge.forEach(entry -> waitsMs.merge(entry.table(), Math.max(retentionMs, entry.clockMs() - backupClockMs), Math::max));
+        return changing(byAge, entry -> entry.from(clockMs + waitsMs.getOrDefault(entry.table(), retentionMs)));
+    }
+
+    /** Begins the week of those that the horizon has just passed. A pin may have held it back for longer than that. */
+    Departures passed(long formerHorizon, long horizon, long clockMs) {
+        return formerHorizon == horizon
+                ? this
+                : changing(
+                        byAge.subSet(firstAt(formerHorizon + 1), firstAt(horizon + 1)),
+                        entry -> entry.from(Math.max(entry.clockMs(), clockMs)));
     }
 
     /**
@@ -136,7 +226,7 @@ public final class Departures {
         out.items(
                 byAge,
                 (item, entry) -> write(
-                        entry.source().shown(),
+                        entry.source(),
                         TableName.write(item, entry.table())
                                 .number(entry.clockMs())
                                 .number(entry.version())
@@ -147,11 +237,13 @@ public final class Departures {
                                 .text(entry.source().location())));
     }
 
-    private static void write(@Nullable Shown shown, ByteWriter out) {
+    private static void write(Departed source, ByteWriter out) {
+        Shown shown = source.shown();
         out.flag(shown != null);
         if (shown != null) {
             out.number(shown.token()).number(shown.manifestRows());
         }
+        out.flag(source.freed());
     }
 
     static Departures read(FrameReader in) throws IOException {
@@ -166,7 +258,8 @@ public final class Departures {
                         item.text(),
                         SourceKind.valueOf(item.text()),
                         item.text(),
-                        !item.isFormat8() && item.flag() ? new Shown(item.number(), item.number()) : null)))) {
+                        !item.isFormat8() && item.flag() ? new Shown(item.number(), item.number()) : null,
+                        !item.isBeforeFormat(10) && item.flag())))) {
             read = read.plus(entry);
         }
         return read;
@@ -184,23 +277,46 @@ public final class Departures {
         return new Entry(name, 0, new Departed(version, 0, 0, "", SourceKind.LOG, ""));
     }
 
+    private static Entry firstAt(long version) {
+        return bound(new TableName(FIRST_NAME, FIRST_NAME), version);
+    }
+
+    private TreePSet<Entry> entriesOf(TableName name) {
+        return byName.subSet(bound(name, 0), bound(name, Long.MAX_VALUE));
+    }
+
+    private Departures changing(Iterable<Entry> entries, UnaryOperator<Entry> change) {
+        Departures changed = this;
+        for (Entry entry : entries) {
+            changed = changed.minus(entry).plus(change.apply(entry));
+        }
+        return changed;
+    }
+
     private Departures plus(Entry entry) {
         Departures more = new Departures(
                 byName.plus(entry),
                 byAge.plus(entry),
                 byNamespaceAndAge.plus(entry),
+                countsByName.plus(entry.table(), 1),
                 counts.plus(entry.table().namespace(), 1),
                 charges.plus(entry.table().namespace(), entry.bytes()));
-        return more.byAge.size() > Limits.DEPARTED_SOURCES ? more.minus(more.oldestOfLargestNamespace()) : more;
+        return more.byAge.size() > Limits.DEPARTED_SOURCES ? more.minus(more.firstToForget()) : more;
     }
 
-    /** A source that is forgotten is never freed, so one tenant's drops must not push out another's. */
-    private Entry oldestOfLargestNamespace() {
+    /**
+     * A source that is forgotten is never freed, so one tenant's drops must not push out another's, nor one table's its neighbours'. A
+     * name gives way first only if it has more than one drop can leave, or else the widest table would lose its sources at once.
+     */
+    private Entry firstToForget() {
         String largest = Collections.max(counts.byNamespace().entrySet(), Map.Entry.comparingByValue())
                 .getKey();
-        return byNamespaceAndAge
-                .tailSet(bound(new TableName(largest, "A"), 0), true)
-                .first();
+        TableName busiest = countsByName.highestIn(largest);
+        return countsByName.of(busiest) > Limits.SOURCES_PER_TABLE
+                ? entriesOf(busiest).first()
+                : byNamespaceAndAge
+                        .tailSet(bound(new TableName(largest, FIRST_NAME), 0), true)
+                        .first();
     }
 
     private Departures minus(Entry entry) {
@@ -208,6 +324,7 @@ public final class Departures {
                 byName.minus(entry),
                 byAge.minus(entry),
                 byNamespaceAndAge.minus(entry),
+                countsByName.plus(entry.table(), -1),
                 counts.plus(entry.table().namespace(), -1),
                 charges.plus(entry.table().namespace(), -entry.bytes()));
     }

@@ -204,13 +204,13 @@ public final class Tables {
         return new Tables(catalogId, live, names, dropped, departures, id, charges);
     }
 
-    public Tables forgetOld(long horizon, long clockMs) {
+    public Tables forgetOld(long formerHorizon, long horizon, long clockMs) {
         return new Tables(
                 catalogId,
                 live,
                 names,
                 dropped.forgetBelow(horizon),
-                departures.forgetOld(horizon, clockMs),
+                departures.passed(formerHorizon, horizon, clockMs).forgetOld(horizon, clockMs),
                 lastId,
                 charges);
     }

@@ -49,6 +49,10 @@ final class KeptData {
             }
         }
         for (Retention.Departed source : retention.departed()) {
+            if (source.freed()) {
+                // Its store may be gone.
+                continue;
+            }
             Store store = stores.openToVacate(retention.catalogId(), name, source, restoredAt);
             places.add(new Place(source.source(), store, LaneBounds.NONE, List.of(), Optional.of(source)));
         }

@@ -220,8 +220,16 @@ public final class TableCommand extends CatalogCommand {
             @Option(
                             names = "--discard",
                             description =
-                                    "Remove a log or an attached Iceberg table although it shows rows. They leave the table.")
+                                    "Remove a log or an attached Iceberg table although it shows rows. They leave the table."
+                                            + " For a source that has left already: stop trying to free its store.")
                     boolean discard) {
+        List<Retention.Departed> givenUp = discard ? DepartedSources.giveUp(catalog(), name, source) : List.of();
+        if (!givenUp.isEmpty()) {
+            print(
+                    new DepartedSources.GivenUp(name, givenUp),
+                    "No collector will try to free %s any more.".formatted(source));
+            return;
+        }
         Outcome.Saved<Receipt.Committed> saved =
                 edit(name, table -> new DetachSource(name, table.schema().id(), source, discard), "Detached " + source);
         new LogHandover(catalog(), name, user(), this::note)

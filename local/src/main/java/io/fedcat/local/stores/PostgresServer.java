@@ -106,6 +106,12 @@ public final class PostgresServer extends StoreServer {
         return "ready to accept ";
     }
 
+    /** PostgreSQL refuses to start if any process has the id in this file, and on a busy machine an id is reused within seconds. */
+    @Override
+    void tidyAfterKill() throws IOException {
+        Files.deleteIfExists(dir.resolve("data").resolve("postmaster.pid"));
+    }
+
     /** It then waits for its own processes, and gives back its shared memory. */
     @Override
     void stopTidily(Process running) {

@@ -44,6 +44,9 @@ public abstract class StoreServer implements AutoCloseable {
     /** What its log says once it serves. */
     abstract String readyLine();
 
+    /** Comes before each start that follows a kill. */
+    void tidyAfterKill() throws IOException {}
+
     /** Comes before the last kill, for a server that would leave something behind. */
     void stopTidily(Process running) {}
 
@@ -64,6 +67,8 @@ public abstract class StoreServer implements AutoCloseable {
             if (command == null) {
                 Files.createDirectories(dir.resolve("tmp"));
                 command = install();
+            } else if (process == null) {
+                tidyAfterKill();
             }
             Path log = Files.createTempFile(dir, "server-", ".log");
             Process started = new ProcessBuilder(command)

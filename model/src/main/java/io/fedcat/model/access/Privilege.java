@@ -14,10 +14,13 @@ public enum Privilege {
     /** Metrics, the nodes' state and everybody's pins, but no cuts. Its scope is always the whole catalog. */
     MONITOR,
     /** All the others, and granting them. On the whole catalog, also access keys, voters and the nodes. */
-    ADMIN;
+    ADMIN,
+
+    /** Taking a table's pool claim from another principal, and writing. */
+    POOL;
 
     public boolean includes(Privilege other) {
-        return this == other || this == ADMIN || (other == READ && this != MONITOR);
+        return this == other || this == ADMIN || (other == READ && this != MONITOR) || (other == WRITE && this == POOL);
     }
 
     @JsonValue

@@ -9,8 +9,13 @@ import org.jspecify.annotations.Nullable;
  * One page of tables, in the order of their names.
  *
  * @param more whether others follow the last one
+ * @param dropped on the last page, the names whose departed sources may be freed, and that no pool claim can cover
  */
-public record TableList(long version, List<Entry> tables, boolean more) {
+public record TableList(
+        long version,
+        List<Entry> tables,
+        boolean more,
+        @Omittable List<Dropped> dropped) {
     /** @param pool the holder of the table's pool claim, if it has one */
     public record Entry(
             TableName name,
@@ -21,7 +26,19 @@ public record TableList(long version, List<Entry> tables, boolean more) {
             int sources,
             @Omittable @Nullable String pool) {}
 
+    /**
+     * A table that was dropped, or that has no source left.
+     *
+     * @param version with which the last of those sources departed
+     */
+    public record Dropped(TableName name, long version) {}
+
     public TableList {
         tables = List.copyOf(tables);
+        dropped = List.copyOf(dropped);
+    }
+
+    public TableList(long version, List<Entry> tables, boolean more) {
+        this(version, tables, more, List.of());
     }
 }

@@ -14,7 +14,8 @@ public sealed interface Request<R extends Receipt>
                 RenewPin,
                 ReleasePin,
                 ChangeAccess,
-                LiftQuarantine {
+                LiftQuarantine,
+                ForgetDeparture {
     /** Whether it is a hand-off, or asks for a move claim. Those come by the thousand, and are in no hurry. */
     default boolean byMover() {
         return false;

@@ -13,7 +13,8 @@ public enum RequestKind {
     RENEW_PIN(RenewPin.class, "/v1/pins/renew"),
     RELEASE_PIN(ReleasePin.class, "/v1/pins/release"),
     CHANGE_ACCESS(ChangeAccess.class, "/v1/access"),
-    LIFT_QUARANTINE(LiftQuarantine.class, "/v1/restores/lift");
+    LIFT_QUARANTINE(LiftQuarantine.class, "/v1/restores/lift"),
+    FORGET_DEPARTURE(ForgetDeparture.class, "/v1/departures/forget");
 
     private static final List<RequestKind> ALL = List.of(values());
 

@@ -74,6 +74,7 @@ public record Retention(
      * @param version of the commit that did it
      * @param lastToken every claim on the table up to this one had ended by then, so no later source has their files
      * @param shown absent for a log, an attached table, and a source that left before the catalog recorded it
+     * @param freed whether a collector has found nothing left to free, or an operator has given the store up. It may be gone.
      */
     public record Departed(
             long version,
@@ -82,9 +83,25 @@ public record Retention(
             String source,
             SourceKind kind,
             String location,
-            @Omittable @Nullable Shown shown) {
+            @Omittable @Nullable Shown shown,
+            @Omittable boolean freed) {
+        public Departed(
+                long version,
+                long lastToken,
+                long tableId,
+                String source,
+                SourceKind kind,
+                String location,
+                @Nullable Shown shown) {
+            this(version, lastToken, tableId, source, kind, location, shown, false);
+        }
+
         public Departed(long version, long lastToken, long tableId, String source, SourceKind kind, String location) {
             this(version, lastToken, tableId, source, kind, location, null);
+        }
+
+        public Departed asFreed() {
+            return new Departed(version, lastToken, tableId, source, kind, location, shown, true);
         }
     }
 

@@ -22,7 +22,7 @@ public record LocalQueries(String cluster, ReadBarrier barrier, NodeMonitor moni
     public Payload run(Query query, Rights asker, String authorization) {
         Catalog catalog = barrier.fresh().catalog();
         return switch (query.kind()) {
-            case TABLES -> json(catalog.tables(query.name(), query.pageAfter(), query.limit(), asker));
+            case TABLES -> json(catalog.tablesWithDropped(query.name(), query.pageAfter(), query.limit(), asker));
             case HEALTH ->
                 json(monitor.health()
                         .of(catalog, catalog.tables(query.name(), query.pageAfter(), query.limit(), asker)));

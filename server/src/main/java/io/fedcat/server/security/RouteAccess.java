@@ -34,7 +34,7 @@ public enum RouteAccess {
     public static RouteAccess of(RequestKind kind) {
         return switch (kind) {
             case COMMIT -> COMMIT_SOMEWHERE;
-            case ACQUIRE_CLAIM, RENEW_CLAIMS, RELEASE_CLAIM -> WRITE_SOMEWHERE;
+            case ACQUIRE_CLAIM, RENEW_CLAIMS, RELEASE_CLAIM, FORGET_DEPARTURE -> WRITE_SOMEWHERE;
             case TAKE_PIN, RENEW_PIN, RELEASE_PIN -> READ_SOMEWHERE;
             case CHANGE_ACCESS, LIFT_QUARANTINE -> ADMIN_SOMEWHERE;
         };

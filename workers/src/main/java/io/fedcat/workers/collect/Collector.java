@@ -2,6 +2,9 @@ package io.fedcat.workers.collect;
 
 import static io.fedcat.client.Blocking.await;
 
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.request.ForgetDeparture;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
@@ -9,11 +12,13 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.FileStore;
+import io.fedcat.stores.Location;
 import io.fedcat.stores.LogStore;
 import io.fedcat.stores.Store;
 import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.cache.CacheCollector;
 import io.fedcat.stores.cache.TableCache;
+import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
@@ -21,6 +26,7 @@ import io.fedcat.workers.event.Step;
 import io.fedcat.workers.ingest.IngestNotes;
 import io.fedcat.workers.turn.ConfirmedRows;
 import io.fedcat.workers.turn.TableClient;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -48,7 +54,6 @@ public final class Collector extends Worker {
     /** By source, so that each reason is reported once and not in every round. */
     private final Map<String, List<String>> lastWithheld = new HashMap<>();
 
-    private volatile boolean finished;
     private @Nullable FileStore cacheHome;
     private @Nullable CacheCollector cache;
 
@@ -77,20 +82,16 @@ public final class Collector extends Worker {
         found.ifPresent(table -> collectLanesAndCache(table, retention, salvaged));
         vacated.retainAll(Set.copyOf(retention.departed()));
         for (Retention.Departed source : retention.departed()) {
-            if (!vacated.contains(source)
-                    && !isLogStillRead(source, retention)
-                    && !salvaged.keeps(source)
-                    && free(source.source(), retention, () -> vacate(source, retention))) {
-                vacated.add(source);
+            if (vacated.contains(source) || isLogStillRead(source, retention) || salvaged.keeps(source)) {
+                continue;
+            }
+            if (!source.freed()) {
+                free(source.source(), retention, () -> vacateAndReport(source, retention));
+            } else if (found.isEmpty()) {
+                vacateAgain(source, retention);
             }
         }
-        finished = found.isEmpty() && retention.stores().isEmpty() && vacated.containsAll(retention.departed());
         return false;
-    }
-
-    /** Whether the table has been dropped, and all that it left behind has been freed. */
-    public boolean hasFinished() {
-        return finished;
     }
 
     private void collectCache(Table table, Source home) {
@@ -177,19 +178,76 @@ public final class Collector extends Worker {
         return bytes;
     }
 
-    private long vacate(Retention.Departed source, Retention retention) {
+    private long vacateAndReport(Retention.Departed source, Retention retention) {
+        Vacated result;
+        try {
+            result = vacate(source, retention);
+        } catch (StoreException e) {
+            throw new StoreException(
+                    "could not free '%1$s', which %2$s no longer has (if its store is gone for good: fedcat table detach %2$s %1$s --discard)"
+                            .formatted(source.source(), context.table()),
+                    e);
+        }
+        if (result.keptBecause() != null) {
+            throw new StoreException("'%s' is kept, because %s. To free it all the same: fedcat backup discard %s --yes"
+                    .formatted(source.source(), result.keptBecause(), context.table()));
+        }
+        reportKept(source.source(), result.store());
+        if (result.store().kept().isEmpty() && wasFound(source, result.bytes())) {
+            forget(source);
+        }
+        vacated.add(source);
+        return result.bytes();
+    }
+
+    /** If the catalog does not hear of it, another collector only frees the source again. This one may have no right to write. */
+    private void forget(Retention.Departed source) {
+        try {
+            await(context.client().submit(new ForgetDeparture(context.table(), source.version(), source.source())));
+        } catch (CatalogException e) {
+            if (e.code() != ErrorCode.FORBIDDEN) {
+                throw e;
+            }
+        }
+    }
+
+    /** A worker that was frozen may have left a file or a hold since. But the store may have been retired, which is no failure. */
+    private void vacateAgain(Retention.Departed source, Retention retention) {
+        try {
+            vacate(source, retention);
+        } catch (StoreException retired) {
+            // Nothing is known to be left there.
+        }
+        vacated.add(source);
+    }
+
+    private record Vacated(
+            Store store, long bytes, @Nullable String keptBecause) {}
+
+    private Vacated vacate(Retention.Departed source, Retention retention) {
         long restoredAt = await(context.client().catalogTag()).restoredAt();
         Store store = context.stores().openToVacate(retention.catalogId(), context.table(), source, restoredAt);
-        ConfirmedRows.forgottenIn(store, source, retention).ifPresent(why -> {
-            throw new StoreException("'%s' is kept, because %s. To free it all the same: fedcat backup discard %s --yes"
-                    .formatted(source.source(), why, context.table()));
-        });
+        Optional<String> forgotten = ConfirmedRows.forgottenIn(store, source, retention);
+        if (forgotten.isPresent()) {
+            return new Vacated(store, 0, forgotten.get());
+        }
         if (store instanceof LogStore log) {
             keepOlderHolds(log, source.tableId());
         }
-        long bytes = store.vacate(source);
-        reportKept(source.source(), store);
-        return bytes;
+        return new Vacated(store, store.vacate(source), null);
+    }
+
+    /** On a disk that is not mounted here there is nothing to free either, and another collector must still be asked to. */
+    private static boolean wasFound(Retention.Departed source, long freedBytes) {
+        Location location = new Location(source.location());
+        try {
+            return !location.isLocal()
+                    || freedBytes > 0
+                    || (source.kind() == SourceKind.LOG
+                            && !Disk.list(location.path()).isEmpty());
+        } catch (IOException unreadable) {
+            return false;
+        }
     }
 
     /** Holds go by the table's name, which a restored catalog may have given to a new table. */
@@ -219,8 +277,7 @@ public final class Collector extends Worker {
                         .isEmpty();
     }
 
-    /** Returns whether the store did it. */
-    private boolean free(String source, Retention retention, LongSupplier work) {
+    private void free(String source, Retention retention, LongSupplier work) {
         context.report(Step.COLLECTING, source, 0, "");
         try {
             long bytes = work.getAsLong();
@@ -228,11 +285,9 @@ public final class Collector extends Worker {
                 String what = "freed %d bytes behind version %d".formatted(bytes, retention.horizon());
                 context.report(Step.COLLECTED, source, bytes, what);
             }
-            return true;
         } catch (StoreException e) {
             // The survey has shown that the rows are safe, so the other stores may still be freed.
             context.reportFailure(e);
-            return false;
         }
     }
 }

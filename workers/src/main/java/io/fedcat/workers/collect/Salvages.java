@@ -85,7 +85,7 @@ final class Salvages {
                 .isSalvaged();
     }
 
-    /** The row and file stores, also those that the horizon has not passed yet, and without attached tables. */
+    /** The row and file stores, also those that the horizon has not passed yet, and without attached tables and those that were freed, which may be gone. */
     private static Stream<Place> everUsed(Retention retention) {
         return Stream.concat(
                 retention.stores().stream()
@@ -93,7 +93,7 @@ final class Salvages {
                                 && store.snapshots().stream().noneMatch(Snapshot::wasAttached))
                         .map(store -> new Place(store.tableId(), store.source(), store.kind(), store.location())),
                 retention.departed().stream()
-                        .filter(source -> source.shown() != null)
+                        .filter(source -> source.shown() != null && !source.freed())
                         .map(source -> new Place(source.tableId(), source.source(), source.kind(), source.location())));
     }
 }

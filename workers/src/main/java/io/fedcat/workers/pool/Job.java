@@ -44,6 +44,7 @@ final class Job {
     private @Nullable RuntimeException failure;
     private volatile @Nullable String problem;
     private volatile @Nullable Long failingSinceNanos;
+    private volatile boolean hasRun;
     private volatile Duration blockedFor = Duration.ZERO;
 
     /** @param role what the worker does, for people */
@@ -83,6 +84,7 @@ final class Job {
         failingSinceNanos = failure == null || more || isCatalogDown(failure)
                 ? null
                 : Objects.requireNonNullElse(failingSinceNanos, began);
+        hasRun = hasRun || !more;
         if (failure == null || more) {
             retryAfter = FIRST_RETRY;
             return new Next(kind, more ? Duration.ZERO : worker.pause());
@@ -112,6 +114,11 @@ final class Job {
         Long since = failingSinceNanos;
         return blockedFor.compareTo(STUCK_AFTER) > 0
                 || (since != null && System.nanoTime() - since > STUCK_AFTER.toNanos());
+    }
+
+    /** Whether a round has ended that left nothing to do at once. */
+    boolean hasRun() {
+        return hasRun;
     }
 
     /** Whether its round has waited so long that it may never end. */

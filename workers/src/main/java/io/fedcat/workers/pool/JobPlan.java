@@ -89,8 +89,8 @@ record JobPlan(String role, JobKind kind, List<?> settings, Function<WorkerConte
     }
 
     /** All that a dropped table still needs. */
-    static List<JobPlan> ofDroppedTable() {
-        return List.of(collector(List.of()));
+    static JobPlan ofDroppedTable() {
+        return collector(List.of());
     }
 
     private static JobPlan collector(List<String> locations) {

@@ -5,7 +5,6 @@ import io.fedcat.model.Limits;
 import io.fedcat.model.report.PoolReport;
 import io.fedcat.model.report.SourceHealth;
 import io.fedcat.workers.WorkerContext;
-import io.fedcat.workers.collect.Collector;
 import io.fedcat.workers.inspect.Inspector;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -101,11 +100,6 @@ final class PooledTable {
         return declined
                 || jobs().anyMatch(
                                 job -> job.kind() != JobKind.RENDER && job.kind() != JobKind.INSPECT && job.isStuck());
-    }
-
-    /** Whether the table was dropped, and its collector has nothing left to free. */
-    boolean isCollected() {
-        return jobs().anyMatch(job -> job.worker() instanceof Collector collector && collector.hasFinished());
     }
 
     PoolReport.Entry report() {

@@ -73,7 +73,7 @@ public final class WorkerPool implements AutoCloseable {
 
     // Only the pool's own thread uses what follows.
     private final Map<TableName, PooledTable> held = new HashMap<>();
-    private final Map<TableName, PooledTable> dropped = new HashMap<>();
+    private final DroppedTables dropped = new DroppedTables(scheduler, this::contextOf);
     private final Map<TableName, Long> refusedAtNanos = new HashMap<>();
     private final Map<TableName, CompletableFuture<Table>> probes = new HashMap<>();
     private final Takeovers takeovers;
@@ -133,8 +133,7 @@ public final class WorkerPool implements AutoCloseable {
             Thread.currentThread().interrupt();
         } finally {
             awaitAll(
-                    Stream.concat(held.values().stream(), dropped.values().stream())
-                            .map(PooledTable::stop)
+                    Stream.concat(held.values().stream().map(PooledTable::stop), Stream.of(dropped.stop()))
                             .toList(),
                     GRACE);
         }
@@ -142,8 +141,10 @@ public final class WorkerPool implements AutoCloseable {
 
     /** Brings the pool in line with the catalog. Returns whether more tables wait to be claimed. */
     private boolean look() {
-        Map<TableName, TableList.Entry> listed = list();
+        Listed found = list();
+        Map<TableName, TableList.Entry> listed = found.tables();
         letGo(listed);
+        dropped.collect(found.dropped());
         replan(listed);
         held.values().forEach(PooledTable::replaceLostJobs);
         refusedAtNanos.values().removeIf(at -> System.nanoTime() - at > RETRY_CLAIM_AFTER.toNanos());
@@ -224,7 +225,10 @@ public final class WorkerPool implements AutoCloseable {
         return offered;
     }
 
-    private Map<TableName, TableList.Entry> list() {
+    private record Listed(Map<TableName, TableList.Entry> tables, Set<TableList.Dropped> dropped) {}
+
+    private Listed list() {
+        Set<TableList.Dropped> waiting = new HashSet<>();
         Map<TableName, TableList.Entry> listed = new HashMap<>();
         for (TablePattern pattern : options.tables()) {
             TableName after = null;
@@ -238,8 +242,11 @@ public final class WorkerPool implements AutoCloseable {
                     }
                 }
             } while (page.more());
+            page.dropped().stream()
+                    .filter(table -> pattern.matches(table.name()))
+                    .forEach(waiting::add);
         }
-        return listed;
+        return new Listed(listed, waiting);
     }
 
     private void letGo(Map<TableName, TableList.Entry> listed) {
@@ -248,8 +255,7 @@ public final class WorkerPool implements AutoCloseable {
             PooledTable pooled = Objects.requireNonNull(held.get(table));
             if (now == null) {
                 LOG.info("{} was dropped. Its stores are freed once no cut of it is pinned", table);
-                pooled.run(0, JobPlan.ofDroppedTable());
-                dropped.put(table, held.remove(table));
+                held.remove(table).stop();
             } else if (now.id() != pooled.id() || !name.equals(now.pool())) {
                 LOG.info("Gives up {}, whose pool claim has ended", table);
                 if (pooled.isStuck()) {
@@ -258,14 +264,6 @@ public final class WorkerPool implements AutoCloseable {
                 held.remove(table).stop();
             }
         }
-        dropped.entrySet().removeIf(table -> {
-            // The collector of a new table also frees what an earlier table of its name left behind.
-            boolean done = table.getValue().isCollected() || listed.containsKey(table.getKey());
-            if (done) {
-                table.getValue().stop();
-            }
-            return done;
-        });
     }
 
     /** Sources and move policies change only with the schema id. */
@@ -306,10 +304,7 @@ public final class WorkerPool implements AutoCloseable {
     private void adopt(TableName table, CompletableFuture<Optional<Acquired>> attempt) {
         try {
             attempt.join().ifPresent(acquired -> {
-                WorkerContext context = WorkerContext.of(client, Stores.onCallingThreads(settings), table, name)
-                        .withClaimTtl(options.claimTtl())
-                        .withListener(options.listener());
-                PooledTable pooled = new PooledTable(acquired.table.id(), acquired.claim, context, scheduler);
+                PooledTable pooled = new PooledTable(acquired.table.id(), acquired.claim, contextOf(table), scheduler);
                 held.put(table, pooled);
                 plan(pooled, acquired.table);
                 LOG.info("Takes on {}", table);
@@ -319,6 +314,13 @@ public final class WorkerPool implements AutoCloseable {
             LOG.warn("Could not claim {}: {}", table, e.getMessage());
             refusedAtNanos.put(table, System.nanoTime());
         }
+    }
+
+    /** It has stores of its own, which its user must close. */
+    private WorkerContext contextOf(TableName table) {
+        return WorkerContext.of(client, Stores.onCallingThreads(settings), table, name)
+                .withClaimTtl(options.claimTtl())
+                .withListener(options.listener());
     }
 
     private void plan(PooledTable pooled, Table table) {

@@ -27,10 +27,14 @@ final class Layout {
     private volatile boolean created;
 
     Layout(Tenancy tenancy) {
-        this.location = rootOf(tenancy.location());
-        this.home = location + "/fedcat/" + tenancy.directoryName();
+        this(tenancy.location(), tenancy.directoryName());
+    }
+
+    private Layout(Location root, String directoryName) {
+        this.location = rootOf(root);
+        this.home = location + "/fedcat/" + directoryName;
         // An object store has no directories.
-        this.isLocal = tenancy.location().isLocal();
+        this.isLocal = root.isLocal();
         this.created = !isLocal;
     }
 
@@ -127,6 +131,17 @@ final class Layout {
     /** Whether it is this source's directory of data files, at this location or at any other. */
     boolean isDataDirectoryAnywhere(String directory) {
         return directory.endsWith(home.substring(location.length()) + "/data/");
+    }
+
+    /** This source's layout at the location of a directory that {@link #isDataDirectoryAnywhere} passes. */
+    Layout around(String dataDirectory) {
+        String below = home.substring(location.length()) + "/data/";
+        return new Layout(
+                new Location(dataDirectory.substring(0, dataDirectory.length() - below.length())), nameOf(home));
+    }
+
+    static boolean isMoversManifest(String path) {
+        return MANIFEST.matcher(path).find();
     }
 
     /** A snapshot's path as the catalog holds it. */

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.io.FileInfo;
 import org.apache.iceberg.io.SupportsPrefixOperations;
@@ -18,6 +19,8 @@ import org.apache.iceberg.io.SupportsPrefixOperations;
  * it. If any metadata of those versions cannot be read, nothing is deleted. Nor is a file that a restore found.
  */
 final class Orphans {
+    private static final System.Logger LOG = System.getLogger(Orphans.class.getName());
+
     private final SupportsPrefixOperations io;
     private final Layout layout;
 
@@ -36,6 +39,7 @@ final class Orphans {
      * Returns their size.
      *
      * @param asOf a token or version of the catalog that asks
+     * @param retained is empty if the source has departed
      */
     long delete(long asOf, LongPredicate hasEnded, List<Retention.Store> retained) {
         RestoreFence fence = new RestoreFence(io, layout);
@@ -48,6 +52,40 @@ final class Orphans {
                 }
             }
         }
+        spare(retained);
+        // A mover's manifest lists files that a snapshot's lists too, unless the source departed before they were
+        // folded.
+        Stream<String> manifests = suspects.values().stream()
+                .map(FileInfo::location)
+                .filter(path -> path.endsWith(".avro") && (retained.isEmpty() || !Layout.isMoversManifest(path)));
+        // These go first, since nothing leads to them once those manifests are gone.
+        long elsewhere = FormerLocation.namedBy(manifests, io, layout).stream()
+                .mapToLong(former -> new Orphans(io, layout)
+                        .deleteAt(former, asOf, token -> token >= keptBelow && hasEnded.test(token), retained))
+                .sum();
+        return elsewhere + deleteSuspects(asOf, List.of(fence));
+    }
+
+    private long deleteAt(FormerLocation former, long asOf, LongPredicate mayGo, List<Retention.Store> retained) {
+        RestoreFence fence = new RestoreFence(io, layout);
+        try {
+            if (!former.isOfTheCatalogOf(fence)) {
+                return 0;
+            }
+            former.files(mayGo).forEach(file -> suspects.put(Layout.nameOf(file.location()), file));
+            spare(retained);
+            long cached = retained.isEmpty() ? new IcebergCache(io, former.layout(), 0).deleteBelow(asOf) : 0;
+            return cached + deleteSuspects(asOf, List.of(fence, new RestoreFence(io, former.layout())));
+        } catch (RuntimeException e) {
+            // The place may have been retired, which must not keep the present one from being collected.
+            LOG.log(
+                    System.Logger.Level.WARNING,
+                    "Could not free the files at " + former.layout().home() + ": " + e);
+            return 0;
+        }
+    }
+
+    private void spare(List<Retention.Store> retained) {
         for (Retention.Store store : retained) {
             // An attached snapshot lists no file of ours, and its owner may have expired it.
             store.snapshots().stream()
@@ -56,9 +94,12 @@ final class Orphans {
             store.manifests()
                     .forEach(path -> spare(Listing.loose(io, layout.resolveManifest(path), Layout.rowsOf(path))));
         }
+    }
+
+    private long deleteSuspects(long asOf, List<RestoreFence> fences) {
         for (FileInfo orphan : suspects.values()) {
             // A pass may take long, and a restore may take the store over at any time.
-            fence.admit(asOf);
+            fences.forEach(fence -> fence.admit(asOf));
             io.deleteFile(orphan.location());
         }
         return suspects.values().stream().mapToLong(FileInfo::size).sum();

@@ -109,6 +109,56 @@ class IcebergStoreTest {
     }
 
     @Test
+    void theFilesAtAFormerLocationAreFreedOnceNoVersionHasThem(@TempDir Path elsewhere) throws IOException {
+        Snapshot before = store.fold(2, events.all(), bounds(null, write(rows(0, 3)), write(rows(3, 5))));
+        relocateTo(elsewhere);
+        Snapshot folded = store.fold(3, events.all(), bounds(before, write(rows(5, 6))));
+        store.collect(events.retaining(3, List.of(), bounds(folded)));
+        assertThat(scan(store, bounds(folded), events.all())).hasSize(6);
+
+        Snapshot compacted = store.compact(4, events.all(), folded, 1 << 20).orElseThrow();
+        store.collect(events.retaining(4, List.of(), bounds(folded), bounds(compacted)));
+        assertThat(scan(store, bounds(folded), events.all())).hasSize(6);
+        store.collect(events.retaining(4, List.of(), bounds(compacted)));
+
+        assertThat(files()).noneMatch(file -> file.toString().endsWith(".parquet"));
+        assertThat(scan(store, bounds(compacted), events.all())).hasSize(6);
+    }
+
+    @Test
+    void aDroppedTablesFilesAtAFormerLocationAreFreed(@TempDir Path elsewhere) throws IOException {
+        write(rows(0, 3));
+        relocateTo(elsewhere);
+
+        store.vacate(events.departed(1));
+
+        assertThat(files()).noneMatch(file -> file.toString().endsWith(".parquet"));
+    }
+
+    @Test
+    void aTrialCopyThatWasRelocatedFreesNothingOfTheOriginal(@TempDir Path elsewhere) throws IOException {
+        write(rows(0, 3));
+        List<Path> original = files();
+        relocateTo(elsewhere);
+        store.fenceBelow(100);
+        store.discardKept(100);
+
+        assertThat(store.vacate(events.atSchema(100).departed(100))).isPositive();
+
+        assertThat(files()).isEqualTo(original);
+    }
+
+    private void relocateTo(Path elsewhere) throws IOException {
+        for (Path file : files()) {
+            Path copy = elsewhere.resolve(directory.relativize(file));
+            Files.createDirectories(copy.getParent());
+            Files.copy(file, copy);
+        }
+        events = Fixture.of(SourceKind.FILES, elsewhere.toString());
+        store = new IcebergStore(Tenancy.of(events.table(), events.source()), new LocalFileIO());
+    }
+
+    @Test
     void aFoldUnderAFastClockStopsNoLaterOne() throws IOException {
         Snapshot first = store.fold(2, events.all(), bounds(null, write(rows(0, 3))));
         Snapshot second = store.fold(2, events.all(), bounds(first, write(rows(3, 5))));

@@ -162,11 +162,15 @@ class PostgresLongIT extends SqlStoreContract {
     }
 
     @Test
-    void aCallOutlastsACrashOfTheServerWhichLosesNothing() {
+    void aCallOutlastsACrashOfTheServerWhichLosesNothing() throws IOException {
         RowStore store = open();
         store.stage(new Revision(1, 0, 0, 0, rows(0, 3, "kept"), List.of()), events.all());
 
         server.kill();
+        // As if a stranger had been given the dead server's process id.
+        Path lock = dir.resolve("postgres/data/postmaster.pid");
+        long stranger = ProcessHandle.current().parent().orElseThrow().pid();
+        Files.writeString(lock, Files.readString(lock).replaceFirst("\\d+", Long.toString(stranger)));
         CompletableFuture<List<Row>> read = CompletableFuture.supplyAsync(
                 () -> store.read(new LaneRange(0, 0, 3, 1), events.all()).toList());
         server.start();

@@ -9,7 +9,11 @@ import io.fedcat.stores.jdbc.sql.Database.Update;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.OptionalLong;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,12 +28,16 @@ import org.jspecify.annotations.Nullable;
  * led to the open files both before and after it, and otherwise runs again in the new ones.
  */
 final class LaneDatabase implements AutoCloseable {
+    private static final Duration LOOK_FOR_DELETION_EVERY = Duration.ofSeconds(5);
+    private static final ScheduledThreadPoolExecutor WATCHER = watcher();
+
     private final Path directory;
     private final Generations generations;
     private final Update setUp;
 
     private @Nullable SqliteFile open;
     private @Nullable PrivateCopy copy;
+    private @Nullable Future<?> watch;
     private long openGeneration;
     private long durableGeneration;
 
@@ -135,6 +143,10 @@ final class LaneDatabase implements AutoCloseable {
 
     @Override
     public synchronized void close() {
+        if (watch != null) {
+            watch.cancel(false);
+            watch = null;
+        }
         try (SqliteFile closing = open;
                 PrivateCopy closingCopy = copy) {
             open = null;
@@ -250,8 +262,29 @@ final class LaneDatabase implements AutoCloseable {
             durableGeneration = 0;
             open = SqliteFile.open(generations.database(generation));
             openGeneration = generation;
+            long everyMs = LOOK_FOR_DELETION_EVERY.toMillis();
+            watch = WATCHER.scheduleWithFixedDelay(this::closeIfDeleted, everyMs, everyMs, TimeUnit.MILLISECONDS);
         }
         return open;
+    }
+
+    /** The space of a file comes back only once nobody has it open, and nobody will use the lane of a dropped table again. */
+    private synchronized void closeIfDeleted() {
+        if (open != null && open.wasReplaced()) {
+            close();
+        }
+    }
+
+    private static ScheduledThreadPoolExecutor watcher() {
+        ScheduledThreadPoolExecutor watcher = new ScheduledThreadPoolExecutor(1, task -> {
+            Thread thread = new Thread(task, "fedcat-sqlite-watcher");
+            thread.setDaemon(true);
+            return thread;
+        });
+        watcher.setRemoveOnCancelPolicy(true);
+        watcher.setKeepAliveTime(1, TimeUnit.MINUTES);
+        watcher.allowCoreThreadTimeOut(true);
+        return watcher;
     }
 
     private Generations.Newest newest() {

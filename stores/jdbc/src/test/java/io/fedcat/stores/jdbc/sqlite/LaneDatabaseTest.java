@@ -2,9 +2,11 @@ package io.fedcat.stores.jdbc.sqlite;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.error.MissingDataException;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -15,6 +17,7 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -27,7 +30,10 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -57,6 +63,32 @@ class LaneDatabaseTest {
             assertThat(words(reader)).isEqualTo("committed,replacement,stalled");
             assertThat(directory).isDirectoryNotContaining("glob:**/1.*");
         }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void anIdleReaderLetsGoOfALaneThatWasDropped() throws IOException {
+        Path real = directory.toRealPath();
+        try (LaneDatabase collector = open();
+                LaneDatabase reader = open()) {
+            collector.write(connection -> add(connection, "committed"));
+            assertThat(words(reader)).isEqualTo("committed");
+            assertThat(hasAFileOpenIn(real)).isTrue();
+
+            collector.drop(connection -> true);
+
+            await().atMost(Duration.ofMinutes(1)).until(() -> !hasAFileOpenIn(real));
+        }
+    }
+
+    private static boolean hasAFileOpenIn(Path real) {
+        return Stream.of(new File("/proc/self/fd").listFiles()).anyMatch(descriptor -> {
+            try {
+                return Files.readSymbolicLink(descriptor.toPath()).startsWith(real);
+            } catch (IOException closedMeanwhile) {
+                return false;
+            }
+        });
     }
 
     @Test

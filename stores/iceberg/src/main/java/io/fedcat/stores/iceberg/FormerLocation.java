@@ -1,0 +1,74 @@
+package io.fedcat.stores.iceberg;
+
+import io.fedcat.model.claim.FileToken;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+import org.apache.avro.file.DataFileStream;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.generic.GenericRecord;
+import org.apache.iceberg.io.FileInfo;
+import org.apache.iceberg.io.SupportsPrefixOperations;
+
+/**
+ * A location from which a file store was relocated, where its older data files still are. Only its manifests remember that. No survey
+ * vouches for such a place, so a file there is freed only if one of the store's own manifests names it.
+ *
+ * @param names of the data files there that those manifests name
+ */
+record FormerLocation(SupportsPrefixOperations io, Layout layout, Set<String> names) {
+    static List<FormerLocation> namedBy(Stream<String> manifests, SupportsPrefixOperations io, Layout present) {
+        Map<String, Set<String>> byDirectory = new HashMap<>();
+        manifests.flatMap(manifest -> pathsIn(manifest, io).stream()).forEach(path -> {
+            String directory = path.substring(0, path.lastIndexOf('/') + 1);
+            if (!present.isOwn(path) && present.isDataDirectoryAnywhere(directory)) {
+                byDirectory.computeIfAbsent(directory, any -> new HashSet<>()).add(Layout.nameOf(path));
+            }
+        });
+        return byDirectory.entrySet().stream()
+                .map(found -> new FormerLocation(io, present.around(found.getKey()), found.getValue()))
+                .toList();
+    }
+
+    /**
+     * Whether the same restores have taken over both locations. Otherwise this one is another catalog's: a trial copy may have been
+     * relocated to a copy of the store, whose manifests name the files of the original.
+     */
+    boolean isOfTheCatalogOf(RestoreFence present) {
+        return new RestoreFence(io, layout).highest() == present.highest();
+    }
+
+    /** Those of the named files that are still there, that no restore or salvage keeps, and whose tokens pass. */
+    List<FileInfo> files(LongPredicate mayGo) {
+        long keptBelow = new RestoreFence(io, layout).keptBelow();
+        return StreamSupport.stream(io.listPrefix(layout.home() + "/data/").spliterator(), false)
+                .filter(file -> names.contains(Layout.nameOf(file.location())))
+                .filter(file -> FileToken.of(file.location()).stream()
+                        .anyMatch(token -> token >= keptBelow && mayGo.test(token)))
+                .toList();
+    }
+
+    /** With the entries of deleted files, which Iceberg's reader leaves out. */
+    private static Set<String> pathsIn(String manifest, SupportsPrefixOperations io) {
+        Set<String> paths = new HashSet<>();
+        try (InputStream in = io.newInputFile(manifest).newStream();
+                DataFileStream<GenericRecord> entries = new DataFileStream<>(in, new GenericDatumReader<>())) {
+            if (entries.getSchema().getField("data_file") != null) {
+                entries.forEach(entry -> paths.add(((GenericRecord) entry.get("data_file"))
+                        .get("file_path")
+                        .toString()));
+            }
+        } catch (IOException | RuntimeException unreadable) {
+            // Its writer may have died halfway, or another collector may have deleted it. What it does not name is
+            // kept.
+        }
+        return paths;
+    }
+}
