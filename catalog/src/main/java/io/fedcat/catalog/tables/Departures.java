@@ -1,6 +1,5 @@
 package io.fedcat.catalog.tables;
 
-import java.util.HashMap;
 import io.fedcat.catalog.budget.Shares;
 import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
@@ -17,6 +16,7 @@ import io.fedcat.model.table.TableName;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -166,7 +166,8 @@ public final class Departures {
      */
     public Departures afterRestore(long backupClockMs, long clockMs, long retentionMs) {
         Map<TableName, Long> waitsMs = new HashMap<>();
-        byAge.forEach(entry -> waitsMs.merge(entry.table(), Math.max(retentionMs, entry.clockMs() - backupClockMs), Math::max));
+        byAge.forEach(entry ->
+                waitsMs.merge(entry.table(), Math.max(retentionMs, entry.clockMs() - backupClockMs), Math::max));
         return changing(byAge, entry -> entry.from(clockMs + waitsMs.getOrDefault(entry.table(), retentionMs)));
     }
 
