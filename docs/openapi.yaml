@@ -1359,6 +1359,10 @@ components:
           description: By log, how many of its positions hand-offs found without a record, or lie below its lanes' first positions. The largest number says that an earlier release or a salvage did not count them.
           type: object
           additionalProperties: {$ref: "#/components/schemas/Number"}
+        former_sources:
+          description: By the name of each log that was detached, the position in each lane below which rows entered by it. A former row store has no lanes here. Left out if there are none.
+          type: object
+          additionalProperties: {type: array, items: {$ref: "#/components/schemas/Number"}}
     ProgressList:
       type: object
       required: [table_id, restored_at, notes]

@@ -254,7 +254,8 @@ public final class Catalog implements CatalogView {
                 found.table().id(),
                 found.tally().deleted(),
                 found.tally().notIngested(),
-                found.tally().skipped());
+                found.tally().skipped(),
+                found.formerSources());
     }
 
     public PinList pins() {

@@ -193,6 +193,23 @@ class LogSourceTest {
     }
 
     @Test
+    void aPublishWithAnIdentityErasesNoRevisionEither() {
+        f.save(publication("log", 0, 5, "one", 7));
+
+        f.refuse(WRONG_LOG, publication("log", 0, 9, "one", 0), "found 0");
+        assertThat(f.lanes("log").revisionOf(0)).isEqualTo(7);
+    }
+
+    @Test
+    void thePositionsThatALogSkipsWhenItIsAttachedAgainAreNotCountedAsLost() {
+        takeTenAndDetach();
+
+        f.save(attach(SourceSpec.log("topic", TOPIC, 2).startingAt(LaneVector.of(3, 25))));
+
+        assertThat(f.catalog.rowCounts(EVENTS).skipped()).containsEntry("topic", 18L);
+    }
+
+    @Test
     void aPublishWithoutAnIdentityErasesNoRevision() {
         f.save(publication("log", 0, 5, "one", 7));
 

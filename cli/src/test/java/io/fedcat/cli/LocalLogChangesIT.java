@@ -11,9 +11,12 @@ import io.fedcat.model.claim.LaneSet;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.request.AcquireClaim;
 import io.fedcat.model.request.Commit;
+import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
+import io.fedcat.stores.LogStore;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.disk.Disk;
 import java.io.IOException;
@@ -61,6 +64,26 @@ class LocalLogChangesIT extends OnALog {
 
         run("collector @ --once").text();
         assertThat(ids()).isEqualTo(range(0, 10));
+    }
+
+    @Test
+    void theKeepMarkOfATableThatTheCatalogHasForgottenCanBeDiscarded() {
+        TableName forgotten = TableName.parse(table + "_gone");
+        try (FedcatClient client = connect();
+                Stores stores = new Stores()) {
+            Table now = client.cut(TableName.parse(table)).join().table();
+            Retention.Departed source = new Retention.Departed(1, 0, 1, "log", SourceKind.LOG, log.toString());
+            LogStore shared = (LogStore) stores.open(now.catalogId(), forgotten, source);
+            shared.join(1, 1);
+            shared.keepAfterRestore(1, LaneBounds.NONE);
+            awaitHorizon();
+            assertThat(run("collector @ --once --json").text()).contains("backup discard " + forgotten);
+
+            run("backup discard " + forgotten + " --yes").text();
+
+            run("collector @ --once").text();
+            assertThat(shared.firstPositions(1).get(0)).isEqualTo(10);
+        }
     }
 
     @Test

@@ -12,17 +12,20 @@ import io.fedcat.engines.verify.Finding;
 import io.fedcat.engines.verify.Verifier;
 import io.fedcat.local.ClusterBuilder;
 import io.fedcat.local.LocalCluster;
+import io.fedcat.model.change.AddLanes;
 import io.fedcat.model.change.AttachSource;
 import io.fedcat.model.change.DetachSource;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.workers.correct.Correction;
 import io.fedcat.workers.fixture.Shipments;
 import io.fedcat.workers.fold.Folder;
 import io.fedcat.workers.ingest.Ingester;
+import io.fedcat.workers.move.Mover;
 import io.fedcat.workers.publish.Publisher;
 import io.fedcat.workers.salvage.Salvager;
 import io.fedcat.workers.salvage.TableSalvager;
@@ -59,6 +62,10 @@ class OldBackupIT {
     private static Shipments renamedWithoutKey;
     private static Shipments withTwoFileStores;
     private static Shipments restoredTwice;
+    private static Shipments widened;
+    private static Shipments lostAColumn;
+    private static Shipments changedItsLog;
+    private static Shipments salvagedTwice;
 
     @BeforeAll
     static void restoreAnOldBackup() throws IOException {
@@ -72,6 +79,10 @@ class OldBackupIT {
                 Shipments keyless = new Shipments(cluster, dir.resolve("keyless"), false);
                 Shipments twoStores = new Shipments(cluster, dir.resolve("two-stores"));
                 Shipments twice = new Shipments(cluster, dir.resolve("twice"));
+                Shipments toWiden = new Shipments(cluster, dir.resolve("widened"));
+                Shipments toNarrow = new Shipments(cluster, dir.resolve("narrowed"));
+                Shipments twoLogs = new Shipments(cluster, dir.resolve("two-logs"));
+                Shipments again = new Shipments(cluster, dir.resolve("salvaged-twice"));
                 Shipments slow = new Shipments(cluster, dir.resolve("shared"));
                 Shipments fast = new Shipments(cluster, dir.resolve("shared"))) {
             idle.ingest(LOG, 10);
@@ -100,6 +111,11 @@ class OldBackupIT {
             publish(twoStores);
             twice.handOff(20);
             twice.fold();
+            toWiden.ingest(LOG, 40);
+            toNarrow.produce(20);
+            publish(toNarrow);
+            replaceTheLog(twoLogs);
+            again.ingest(LOG, 20);
             Files.write(backup, toFiles.client().cluster().backup().join());
 
             letGo.move(LOG, FILES);
@@ -110,6 +126,22 @@ class OldBackupIT {
             handOffUnderAnotherName(keyless, () -> keyless.alter(new SchemaEdit.Drop("weight")));
             archiveACorrectedRow(twoStores);
             handOffWithANewColumn(twice);
+            toWiden.commit(new AddLanes(toWiden.name(), toWiden.table().schema().id(), ROWS, 2, LaneVector.zeros(2)));
+            new Mover(toWiden.context("mover"), Shipments.route(LOG, ROWS).lanesPerHandOff(1)).drain();
+            assertThat(toWiden.table().source(ROWS).lanes().end().get(3)).isPositive();
+            collect(toWiden);
+            toNarrow.alter(new SchemaEdit.Drop("weight"));
+            toNarrow.move(LOG, ROWS);
+            toNarrow.produce(1);
+            collect(toNarrow);
+            // The record has the lane, position and key of the former log's row.
+            new Ingester(twoLogs.context("ingest"), "next").write(List.of(Map.of("id", 0L, "status", "another")));
+            twoLogs.ingest(ROWS, 1);
+            twoLogs.move(ROWS, FILES);
+            twoLogs.fold();
+            collect(twoLogs);
+            again.move(LOG, ROWS);
+            collect(again);
 
             toFiles.alter(new SchemaEdit.Add("port", ColumnType.parse("string"), false));
             Map<String, Object> withLostColumn =
@@ -141,6 +173,10 @@ class OldBackupIT {
             renamedWithoutKey = new Shipments(restored, keyless);
             withTwoFileStores = new Shipments(restored, twoStores);
             restoredTwice = new Shipments(restored, twice);
+            widened = new Shipments(restored, toWiden);
+            lostAColumn = new Shipments(restored, toNarrow);
+            changedItsLog = new Shipments(restored, twoLogs);
+            salvagedTwice = new Shipments(restored, again);
         }
     }
 
@@ -148,7 +184,7 @@ class OldBackupIT {
     static void stop() {
         Stream.of(movedToFiles, movedToRows, neverMoved, lifted, quarantined, belowTheFloor, renamed)
                 .forEach(Shipments::close);
-        Stream.of(renamedWithoutKey, withTwoFileStores, restoredTwice).forEach(Shipments::close);
+        Stream.of(renamedWithoutKey, withTwoFileStores, restoredTwice, widened, lostAColumn, changedItsLog, salvagedTwice).forEach(Shipments::close);
         restored.close();
     }
 
@@ -235,6 +271,48 @@ class OldBackupIT {
     }
 
     @Test
+    void rowsComeBackFromLanesThatTheRowStoreWasGivenAfterTheBackup() {
+        accept(widened);
+
+        assertThat(salvage(widened).recovered()).isEqualTo(40);
+        assertGoesOn(widened);
+    }
+
+    @Test
+    void aColumnThatWasDroppedAfterTheBackupGetsItsValuesFromTheLog() {
+        accept(lostAColumn);
+
+        salvage(lostAColumn);
+
+        publish(lostAColumn);
+        lostAColumn.assertExact();
+    }
+
+    @Test
+    void aFormerLogsRowIsNotTakenForARecordOfThePresentOne() {
+        accept(changedItsLog);
+
+        assertThat(salvage(changedItsLog).recovered()).isOne();
+    }
+
+    @Test
+    void rowsComeBackAgainWhenTheSameBackupIsRestoredAfterASalvage() {
+        accept(salvagedTwice);
+        salvage(salvagedTwice);
+        // This erases the rows from the lanes.
+        salvagedTwice.ingest(ROWS, 20);
+        salvagedTwice.expectLost(20, 40);
+        try (LocalCluster cluster = oneNode("same-backup").restoring(dir.resolve("backup")).start();
+                Shipments shipments = new Shipments(cluster, salvagedTwice)) {
+            accept(shipments);
+
+            salvage(shipments);
+
+            shipments.assertExact();
+        }
+    }
+
+    @Test
     void aTableThatIsLiftedFirstTrimsNothingThatAnotherInQuarantineShows() {
         assertThat(Quarantine.of(lifted.client())
                         .orElseThrow()
@@ -273,6 +351,18 @@ class OldBackupIT {
         beforeTheLastMove.run();
         shipments.move("stream", FILES);
         shipments.fold();
+    }
+
+    private static void replaceTheLog(Shipments shipments) {
+        shipments.produce(1);
+        publish(shipments);
+        shipments.move(LOG, FILES);
+        shipments.fold();
+        shipments.commit(
+                new DetachSource(shipments.name(), shipments.table().schema().id(), LOG));
+        SourceSpec next = SourceSpec.log("next", dir.resolve("next").toString(), 1);
+        shipments.commit(
+                new AttachSource(shipments.name(), shipments.table().schema().id(), next));
     }
 
     private static void archiveACorrectedRow(Shipments shipments) {

@@ -18,6 +18,7 @@ import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.Schema;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -95,9 +97,7 @@ final class Definitions {
                     .count();
             Limits.atMost(
                     "logs in the life of a table", state.intake().detached().size() + logs, Limits.LOGS_EVER);
-            if (!hasHadLog(state, source.name())) {
-                state = state.with(state.tally().plusSkipped(source.name(), startsOf(source, 0)));
-            }
+            state = state.with(state.tally().plusSkipped(source.name(), neverPublishedOf(state, source)));
             state = LogOverlap.admit(state, source, attach);
         }
         define(draft, state);
@@ -253,6 +253,20 @@ final class Definitions {
         LogOverlap.requireNone(state, source);
         return state.with(state.intake().withNewLanes(source, firstLane))
                 .with(state.tally().plusSkipped(source.name(), startsOf(source, firstLane)));
+    }
+
+    /** The positions below a new log's start that no earlier log of its name has published, or has counted as skipped. */
+    private static LongStream neverPublishedOf(TableState state, Source log) {
+        LaneVector start = log.lanes().start();
+        LaneVector reached = state.intake().detached().stream()
+                .filter(namesake -> namesake.source().equals(log.name()))
+                .reduce((earlier, later) -> later)
+                .map(last -> last.former() == null
+                        ? last.takenBelow()
+                        : last.former().log().lanes().end())
+                .orElse(LaneVector.EMPTY);
+        return IntStream.range(0, start.size())
+                .mapToLong(lane -> Math.max(0, start.get(lane) - (lane < reached.size() ? reached.get(lane) : 0)));
     }
 
     private static LongStream startsOf(Source source, int firstLane) {

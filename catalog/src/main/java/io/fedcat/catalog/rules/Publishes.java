@@ -86,6 +86,12 @@ final class Publishes {
                                 + " replaced or truncated; found no identity. Let 'fedcat publisher' publish the records",
                         log.name(), range.lane());
             }
+            if (epoch == 0 && bounds.revisionOf(range.lane()) != 0) {
+                throw ErrorCode.WRONG_LOG.exception(
+                        "expected a revision for lane %d of '%s', by which readers notice a log that was truncated; found 0."
+                                + " Let 'fedcat publisher' publish the records",
+                        range.lane(), log.name());
+            }
             if (epoch != bounds.revisionOf(range.lane())) {
                 epochs = epochs == null ? bounds.revision().edit(bounds.count()) : epochs;
                 epochs.set(range.lane(), epoch);

@@ -8,12 +8,15 @@ import io.fedcat.model.delta.TableDelta;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.table.Field;
 import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -77,6 +80,24 @@ public record TableState(
     public TableState with(Progress changed) {
         return new TableState(
                 table, lastColumnId, rowLanes, detachedRowStores, marks, intake, changed, tally, attachedAt);
+    }
+
+    /** See {@link io.fedcat.model.report.RowCounts#formerSources}. */
+    public Map<String, LaneVector> formerSources() {
+        Map<String, LaneVector> former = new HashMap<>();
+        for (LogIntake.DetachedLog log : intake.detached()) {
+            former.merge(log.source(), log.takenBelow(), TableState::highest);
+        }
+        detachedRowStores.forEach(name -> former.put(name, LaneVector.EMPTY));
+        return former;
+    }
+
+    private static LaneVector highest(LaneVector one, LaneVector other) {
+        LaneVector.Editor highest = one.edit(Math.max(one.size(), other.size()));
+        for (int lane = 0; lane < other.size(); lane++) {
+            highest.set(lane, Math.max(highest.get(lane), other.get(lane)));
+        }
+        return highest.build();
     }
 
     public TableState with(Tally changed) {

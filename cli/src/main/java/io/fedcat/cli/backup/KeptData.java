@@ -6,6 +6,8 @@ import io.fedcat.cli.support.ExitCode;
 import io.fedcat.client.FedcatClient;
 import io.fedcat.engines.restore.Cuts;
 import io.fedcat.engines.restore.StoreCheck;
+import io.fedcat.model.Limits;
+import io.fedcat.model.report.TableList;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.Field;
 import io.fedcat.model.table.LaneBounds;
@@ -18,10 +20,13 @@ import io.fedcat.stores.LogStore;
 import io.fedcat.stores.RowStore;
 import io.fedcat.stores.Store;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.turn.ConfirmedRows;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** What restores and salvages have kept in the stores of a table, and in those of its departed sources. */
@@ -56,6 +61,39 @@ final class KeptData {
             Store store = stores.openToVacate(retention.catalogId(), name, source, restoredAt);
             places.add(new Place(source.source(), store, LaneBounds.NONE, List.of(), Optional.of(source)));
         }
+        if (places.isEmpty() && retention.stores().isEmpty()) {
+            addLogsOfOtherTables(catalog, name);
+        }
+    }
+
+    /** The catalog forgets where a dropped table's logs were, but its keep mark still stops the tables that share one. */
+    private void addLogsOfOtherTables(FedcatClient catalog, TableName name) {
+        Set<String> seen = new HashSet<>();
+        TableName after = null;
+        for (boolean more = true; more; ) {
+            TableList page = await(catalog.tables(null, after, Limits.PAGE_SIZE));
+            for (TableList.Entry other : page.tables()) {
+                Cuts.tableUnlessDropped(catalog, other.name()).stream()
+                        .flatMap(found -> found.sources().stream())
+                        .filter(source -> source.kind() == SourceKind.LOG && seen.add(source.location()))
+                        .forEach(log -> addIfItKeeps(name, log));
+                after = other.name();
+            }
+            more = page.more();
+        }
+    }
+
+    private void addIfItKeeps(TableName name, Source log) {
+        Retention.Departed source =
+                new Retention.Departed(retention.version() + 1, 0, 0, log.name(), SourceKind.LOG, log.location());
+        try {
+            Store store = stores.open(retention.catalogId(), name, source);
+            if (!store.kept().isEmpty()) {
+                places.add(new Place(log.location(), store, LaneBounds.NONE, List.of(), Optional.of(source)));
+            }
+        } catch (StoreException e) {
+            // Most of these logs were never this table's, and it need not be allowed to open them.
+        }
     }
 
     List<String> list() {
@@ -88,8 +126,10 @@ final class KeptData {
                 files.discardKept(Math.max(retention.version(), retention.lastToken()));
             } else if (place.store() instanceof LogStore log) {
                 log.discardKept(retention.version());
-                // The table may have attached the log again, so its hold is left to the collector.
-                continue;
+                if (table.isPresent() || !retention.stores().isEmpty()) {
+                    // The table may have attached the log again, so its hold is left to the collector.
+                    continue;
+                }
             }
             place.departed().ifPresent(place.store()::vacate);
         }

@@ -1,5 +1,7 @@
 package io.fedcat.model.report;
 
+import io.fedcat.model.codec.Omittable;
+import io.fedcat.model.table.LaneVector;
 import java.util.Map;
 
 /**
@@ -11,13 +13,27 @@ import java.util.Map;
  *     into it, and those below its lanes' first positions. One that has none has no entry.
  * @param skipped by log, how many of its positions never held a row of the table: those in which hand-offs found no record, and
  *     those below its lanes' first positions. One that has none has no entry.
+ * @param formerSources by the name of each log and row store that the table has had, the positions below which rows entered by it.
+ *     A row store has no lanes here, since nothing else ever gets its name.
  */
-public record RowCounts(long tableId, long deleted, Map<String, Long> notIngested, Map<String, Long> skipped) {
+public record RowCounts(
+        long tableId,
+        long deleted,
+        Map<String, Long> notIngested,
+        Map<String, Long> skipped,
+        @Omittable Map<String, LaneVector> formerSources) {
     /** In place of a log's count, if an earlier release moved its records, or a salvage brought them back. */
     public static final long UNCOUNTED = Long.MAX_VALUE;
 
     public RowCounts {
         notIngested = Map.copyOf(notIngested);
         skipped = Map.copyOf(skipped);
+        formerSources = Map.copyOf(formerSources);
+    }
+
+    /** Whether a row of this origin entered the table by a source that has been detached since. */
+    public boolean isOfFormerSource(String source, int lane, long position) {
+        LaneVector below = formerSources.get(source);
+        return below != null && (below.size() == 0 || (lane >= 0 && lane < below.size() && position < below.get(lane)));
     }
 }

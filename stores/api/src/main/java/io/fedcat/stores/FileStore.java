@@ -10,6 +10,7 @@ import io.fedcat.stores.row.RowReader;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -148,6 +149,12 @@ public interface FileStore extends Store {
      * @param token of the write claim on the file store, and above that of every claim under which a file may still be written
      */
     Snapshot salvage(long token, Projection columns, FileBounds bounds, RowReader added);
+
+    /** Notes which backup a restored catalog began from, for the salvage of a later restore. Doing it again does no harm. */
+    void noteRestore(long restoredAt, long backupVersion);
+
+    /** The version of the backup of each restore that was {@linkplain #noteRestore noted}, by that restore's first version. */
+    SortedMap<Long, Long> restores();
 
     /**
      * Makes the store a restored catalog's. From then on, writers and collectors of the catalog that was backed up get a

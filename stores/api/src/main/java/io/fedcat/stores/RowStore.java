@@ -127,10 +127,10 @@ public interface RowStore extends LaneStore {
     RowReader readSurvivors(LaneRange shown, boolean keepLastWrite, Projection columns);
 
     /**
-     * The positions that a lane was given after the backup, at the newest revision that is known to have been saved. It is empty
-     * unless the lane is still as a restore found it.
+     * The positions that each lane was given after the backup, at the newest revision that is known to have been saved. It includes
+     * the lanes that were added since, but only those that are still as a restore found them.
      */
-    Optional<LaneRange> writtenAfterBackup(LaneRange shown);
+    List<LaneRange> writtenAfterBackup(LaneBounds shown);
 
     /**
      * The last staging that reached a lane which has lost its committed revision, if only the catalog can tell whether that

@@ -9,13 +9,14 @@ import io.fedcat.stores.Stores;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
-import io.fedcat.stores.row.RowReader;
+import io.fedcat.workers.origin.FittingRows;
+import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Recognises a record of one of a restored table's logs in a row that moved under a name which the table does not know. An origin has
@@ -29,7 +30,7 @@ final class LogRecords {
     private final Stores stores;
     private final Losses losses;
     private final Table table;
-    private final Map<String, Projection> compared = new HashMap<>();
+    private final Map<String, Projection> columnsOf = new HashMap<>();
     private final Map<String, LaneVector> ends = new HashMap<>();
     private final Map<Lane, Block> lastRead = new HashMap<>();
 
@@ -44,9 +45,7 @@ final class LogRecords {
         this.table = losses.table();
         losses.firsts().forEach((name, first) -> {
             Source log = table.source(name);
-            List<Column> all = oldColumns.apply(log).columns();
-            List<Column> key = all.stream().filter(Column::key).toList();
-            compared.put(name, Projection.of(table, log, key.isEmpty() ? all : key));
+            columnsOf.put(name, oldColumns.apply(log));
             ends.put(name, stores.log(table, log).ends(first.size()));
         });
     }
@@ -58,8 +57,33 @@ final class LogRecords {
                 .findFirst();
     }
 
+    /**
+     * Gives a row that moved after the backup the values of its record, wherever it has none and the log still has the record. A column
+     * that was dropped in between has left nothing else, and a drop by mistake is a common reason for a restore.
+     *
+     * @param values one for each of the table's columns
+     * @return whether it changed any
+     */
+    boolean fillNulls(Origin origin, @Nullable Object[] values) {
+        Projection columns = columnsOf.get(origin.source());
+        if (columns == null || !Arrays.asList(values).contains(null)) {
+            return false;
+        }
+        Row record = recordAt(origin.source(), origin, columns).orElse(null);
+        boolean filled = false;
+        for (int i = 0; record != null && i < columns.size(); i++) {
+            int index = table.schema().columns().indexOf(columns.columns().get(i));
+            if (values[index] == null && record.get(i) != null) {
+                values[index] = record.get(i);
+                filled = true;
+            }
+        }
+        return filled;
+    }
+
     private boolean has(String log, Row row, Projection read) {
-        Projection columns = Objects.requireNonNull(compared.get(log));
+        Projection columns = Objects.requireNonNull(columnsOf.get(log));
+        boolean hasKey = columns.columns().stream().anyMatch(Column::key);
         Row record = recordAt(log, row.origin(), columns).orElse(null);
         if (record == null) {
             return false;
@@ -68,7 +92,7 @@ final class LogRecords {
         boolean lacksValue = false;
         for (int i = 0; i < columns.size(); i++) {
             int index = read.columns().indexOf(columns.columns().get(i));
-            if (index < 0) {
+            if (index < 0 || (hasKey && !columns.columns().get(i).key())) {
                 continue;
             }
             if (row.get(index) == null) {
@@ -101,11 +125,11 @@ final class LogRecords {
                 || position < block.range().from()
                 || position >= block.range().to()) {
             block = new Block(LaneRange.of(lane, position, Math.min(end, position + BLOCK_POSITIONS)), new HashMap<>());
-            try (RowReader records = stores.log(table, source).read(block.range(), columns)) {
-                for (Row record = records.next(); record != null; record = records.next()) {
-                    block.byPosition().put(record.position(), record);
-                }
-            }
+            Map<Long, Row> byPosition = block.byPosition();
+            FittingRows.readWhile(block.range(), range -> stores.log(table, source).read(range, columns), record -> {
+                byPosition.put(record.position(), record);
+                return true;
+            });
             lastRead.put(new Lane(log, lane), block);
         }
         return Optional.ofNullable(block.byPosition().get(position));

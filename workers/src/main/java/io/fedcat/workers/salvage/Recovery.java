@@ -2,8 +2,8 @@ package io.fedcat.workers.salvage;
 
 import static io.fedcat.client.Blocking.await;
 
-import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.report.RestoreList;
+import io.fedcat.model.report.RowCounts;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.Snapshot;
@@ -44,6 +44,7 @@ final class Recovery {
     private final Table table;
     private final Losses losses;
     private final List<RestoreList.Restore> restores;
+    private final RowCounts counts;
     private final long backupVersion;
 
     /** Of the rows that the table will show anyway, and of those that have been brought back. */
@@ -63,6 +64,7 @@ final class Recovery {
         this.table = losses.table();
         this.losses = losses;
         this.restores = await(context.client().cluster().restores(null)).restores();
+        this.counts = await(context.client().rowCounts(table.name()));
         this.logRecords = new LogRecords(stores, losses, this::oldColumns);
         this.backupVersion = restores.get(restores.size() - 1).backupVersion();
         losses.files().forEach((name, remains) -> {
@@ -84,41 +86,59 @@ final class Recovery {
 
     /** The rows to add to one of the file stores, with a value for each column. The last to ask also gets those of the lanes. */
     RowReader rowsFor(Source files) {
-        FileStore store = stores.files(table, files);
-        // Another restore may have been of an older backup, and then has rows that were deleted before this one. The
-        // cut's own
-        // writer counts too, in case this backup is of a restored catalog that had written nothing.
-        LongPredicate isOfTheBackupsCatalog =
-                store.tokensOfCatalogAt(backupVersion).or(store.tokensOfCatalogAt(Untouched.lastWrite(table)));
+        List<LongPredicate> catalogs = catalogsThatWentOn(stores.files(table, files));
         List<Supplier<RowReader>> parts = new ArrayList<>();
-        store.fullestSnapshot(isOfTheBackupsCatalog, oldColumns(files)).ifPresent(fullest -> {
-            long token = Snapshot.tokenIn(fullest.metadata());
-            Projection columns = columnsKnownTo(token, files);
-            SpareSnapshot spare =
-                    store.fullestSnapshot(other -> other == token, columns).orElse(fullest);
-            requireFit(spare);
-            Set<String> shown = Objects.requireNonNull(losses.files().get(files.name())).files().stream()
-                    .map(DataFile::path)
-                    .collect(Collectors.toSet());
-            spare.remains().files().stream()
-                    .filter(file -> !shown.contains(file.path()))
-                    .forEach(file -> parts.add(() -> lacking(store.read(file, columns), columns)));
-        });
+        catalogs.forEach(catalog -> parts.addAll(partsOfFullest(files, catalog)));
         // A row's copy in any file store is its latest, and may have been corrected.
         if (++fileStoresAsked == losses.files().size()) {
-            parts.addAll(partsOfLanes(isOfTheBackupsCatalog));
+            parts.addAll(partsOfLanes(token -> catalogs.stream().anyMatch(catalog -> catalog.test(token))));
         }
         return RowReader.concat(parts, Supplier::get);
     }
 
-    private List<Supplier<RowReader>> partsOfLanes(LongPredicate isOfTheBackupsCatalog) {
+    /**
+     * Tells the tokens of the catalog that was backed up, and of each that an earlier restore made of the same backup or a later one.
+     * A restore of an older backup has rows that were deleted before this one.
+     */
+    private List<LongPredicate> catalogsThatWentOn(FileStore store) {
+        // The cut's own writer counts too, in case this backup is of a restored catalog that had written nothing.
+        List<LongPredicate> catalogs = new ArrayList<>(List.of(
+                store.tokensOfCatalogAt(backupVersion).or(store.tokensOfCatalogAt(Untouched.lastWrite(table)))));
+        store.restores().headMap(table.restoredAt()).forEach((restoredAt, itsBackup) -> {
+            if (itsBackup >= backupVersion && catalogs.stream().anyMatch(catalog -> catalog.test(itsBackup))) {
+                catalogs.add(store.tokensOfCatalogAt(restoredAt));
+            }
+        });
+        return catalogs;
+    }
+
+    private List<Supplier<RowReader>> partsOfFullest(Source files, LongPredicate isOfTheCatalog) {
+        FileStore store = stores.files(table, files);
+        SpareSnapshot fullest =
+                store.fullestSnapshot(isOfTheCatalog, oldColumns(files)).orElse(null);
+        if (fullest == null) {
+            return List.of();
+        }
+        long token = Snapshot.tokenIn(fullest.metadata());
+        Projection columns = columnsKnownTo(token, files);
+        SpareSnapshot spare =
+                store.fullestSnapshot(other -> other == token, columns).orElse(fullest);
+        requireFit(spare);
+        Set<String> shown = Objects.requireNonNull(losses.files().get(files.name())).files().stream()
+                .map(DataFile::path)
+                .collect(Collectors.toSet());
+        return spare.remains().files().stream()
+                .filter(file -> !shown.contains(file.path()))
+                .<Supplier<RowReader>>map(file -> () -> lacking(store.read(file, columns), columns))
+                .toList();
+    }
+
+    private List<Supplier<RowReader>> partsOfLanes(LongPredicate wentOnFromTheBackup) {
         List<Supplier<RowReader>> parts = new ArrayList<>();
         for (Source source : rowStores()) {
             RowStore rows = stores.rows(table, source);
-            IntStream.range(0, source.lanes().count())
-                    .mapToObj(lane -> rows.writtenAfterBackup(LaneRange.shownBy(source, lane)))
-                    .flatMap(Optional::stream)
-                    .filter(range -> isOfTheBackupsCatalog.test(range.revision()))
+            rows.writtenAfterBackup(source.lanes()).stream()
+                    .filter(range -> wentOnFromTheBackup.test(range.revision()))
                     .forEach(range -> {
                         Projection old = columnsKnownTo(range.revision(), source);
                         parts.add(() -> lacking(rows.read(range, old), old));
@@ -199,6 +219,9 @@ final class Recovery {
                 for (int i = 0; i < indexes.length; i++) {
                     values[i] = indexes[i] < 0 ? null : row.get(indexes[i]);
                 }
+                if (read.kind() != SourceKind.LOG && logRecords.fillNulls(row.origin(), values)) {
+                    remarks.add("values that rows had lost since the backup were taken from their records in the log");
+                }
                 return Row.of(row.origin(), row.position(), values);
             }
 
@@ -215,8 +238,9 @@ final class Recovery {
                 .filter(some -> some.kind() != SourceKind.FILES)
                 .orElse(null);
         if (source == null) {
-            Optional<String> log =
-                    table.find(origin.source()).isPresent() ? Optional.empty() : logRecords.logThatHas(row, read);
+            boolean isKnown = table.find(origin.source()).isPresent()
+                    || counts.isOfFormerSource(origin.source(), origin.lane(), origin.position());
+            Optional<String> log = isKnown ? Optional.empty() : logRecords.logThatHas(row, read);
             if (log.isPresent()) {
                 remarks.add(
                         "'%s' seems to have been another name of '%s', so the records that the log still has were taken from there"

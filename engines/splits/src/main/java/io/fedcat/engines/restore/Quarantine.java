@@ -4,6 +4,7 @@ import io.fedcat.client.FedcatClient;
 import io.fedcat.model.report.RestoreList;
 import io.fedcat.model.request.LiftQuarantine;
 import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.StoreSettings;
@@ -25,10 +26,14 @@ public final class Quarantine {
     /** The restored catalog's first version. It is above each of the old one's tokens, and below each of its own. */
     private final long restoredAt;
 
+    private final long backupVersion;
+
     private Quarantine(FedcatClient catalog, StoreSettings settings, RestoreList first) {
         this.settings = settings;
         this.catalog = catalog;
-        restoredAt = first.restores().get(first.restores().size() - 1).version();
+        RestoreList.Restore last = first.restores().get(first.restores().size() - 1);
+        restoredAt = last.version();
+        backupVersion = last.backupVersion();
         RestoreList page = first;
         tables.addAll(page.quarantined());
         while (page.more()) {
@@ -122,6 +127,9 @@ public final class Quarantine {
         for (Source source : sources) {
             try {
                 stores.takeOver(table, source, restoredAt);
+                if (source.kind() == SourceKind.FILES && !source.showsAttachedTable()) {
+                    stores.files(table, source).noteRestore(restoredAt, backupVersion);
+                }
             } catch (StoreException e) {
                 failures.add(notTakenOver(source, e));
             }

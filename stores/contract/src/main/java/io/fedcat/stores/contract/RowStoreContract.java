@@ -193,6 +193,33 @@ public abstract class RowStoreContract extends StoreContract {
     }
 
     @Test
+    void aSalvageDoesNotTakeTheRowsOfAnOlderBackupsRestoreForItsOwn() {
+        stage(1, 0, 0, rows(0, 2, "first"));
+        stage(2, 2, 1, rows(2, 4, "in the newer backup"));
+        store.takeOver(100, bounds(0, 2, 1));
+        stage(101, 2, 1, rows(2, 4, "of the first restore"));
+        store.collect(events.atSchema(102).retaining(LaneVector.of(0), LaneVector.of(101)));
+        store.takeOver(200, bounds(0, 4, 2));
+
+        assertThat(store.readSurvivors(range(0, 4, 2), true, events.all()).toList())
+                .isEqualTo(rows(0, 2, "first"));
+        assertThat(store.salvage(201, range(0, 4, 2), true, events.all())).isEqualTo(2);
+        assertThat(read(0, 4, 201)).isEqualTo(rows(0, 2, "first"));
+    }
+
+    @Test
+    void theTakeoverForAnOlderBackupDoesNotSpoilTheSalvageOfANewerOne() {
+        stage(1, 0, 0, rows(0, 2, "first"));
+        stage(2, 2, 1, rows(2, 3, "later"));
+        store.collect(retaining(0, 2));
+        store.takeOver(100, bounds(0, 0, 0));
+        store.takeOver(200, bounds(0, 2, 1));
+
+        assertThat(store.salvage(201, range(0, 2, 1), true, events.all())).isZero();
+        assertThat(read(0, 2, 201)).isEqualTo(rows(0, 2, "first"));
+    }
+
+    @Test
     void aTakeoverCoversTheLanesThatOnlyTheStoreOrOnlyTheBackupHas() {
         store.stage(new Revision(1, 1, 0, 0, rows(0, 2, "lost"), List.of()), events.all());
         store.stage(new Revision(2, 1, 2, 1, rows(2, 3, "lost"), List.of()), events.all());

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -259,6 +260,19 @@ final class IcebergStore implements FileStore {
     @Override
     public LongPredicate tokensOfCatalogAt(long number) {
         return attempt("list", () -> fence.tokensOfCatalogAt(number));
+    }
+
+    @Override
+    public void noteRestore(long restoredAt, long backupVersion) {
+        attempt("write to", () -> {
+            fence.noteRestore(restoredAt, backupVersion);
+            return restoredAt;
+        });
+    }
+
+    @Override
+    public SortedMap<Long, Long> restores() {
+        return attempt("list", fence::restores);
     }
 
     @Override

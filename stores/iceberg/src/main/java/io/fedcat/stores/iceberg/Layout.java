@@ -113,6 +113,17 @@ final class Layout {
         return keepMarks() + newName(token, ".keep");
     }
 
+    String backupNotes() {
+        return home + "/restored-from/";
+    }
+
+    String newBackupNote(long token, long backupVersion) {
+        if (isLocal) {
+            create(List.of(backupNotes()));
+        }
+        return backupNotes() + newName(token, "-" + backupVersion);
+    }
+
     String confirmations() {
         return home + "/confirmed/";
     }

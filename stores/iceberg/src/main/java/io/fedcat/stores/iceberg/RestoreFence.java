@@ -5,6 +5,8 @@ import io.fedcat.stores.error.FencedException;
 import io.fedcat.stores.error.StoreException;
 import java.io.IOException;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
@@ -28,6 +30,20 @@ record RestoreFence(SupportsPrefixOperations io, Layout layout) {
     /** A salvage writes only the mark. */
     void keepBelow(long token) {
         write(layout.newKeepMark(token));
+    }
+
+    void noteRestore(long restoredAt, long backupVersion) {
+        if (!restores().containsKey(restoredAt)) {
+            write(layout.newBackupNote(restoredAt, backupVersion));
+        }
+    }
+
+    SortedMap<Long, Long> restores() {
+        SortedMap<Long, Long> backups = new TreeMap<>();
+        paths(layout.backupNotes())
+                .filter(path -> Layout.nameOf(path).matches("t\\d+-\\p{XDigit}+-\\d{1,18}"))
+                .forEach(path -> backups.put(tokenOf(path), Long.valueOf(path.substring(path.lastIndexOf('-') + 1))));
+        return backups;
     }
 
     /** Passes the numbers between the two fences around this one. */

@@ -213,12 +213,14 @@ final class JdbcRowStore implements RowStore {
     }
 
     @Override
-    public Optional<LaneRange> writtenAfterBackup(LaneRange shown) {
-        return database.exists(shown.lane())
-                ? database.read(
-                        shown.lane(),
-                        connection -> lane(shown.lane(), connection).writtenAfterBackup(shown))
-                : Optional.empty();
+    public List<LaneRange> writtenAfterBackup(LaneBounds shown) {
+        List<LaneRange> written = new ArrayList<>();
+        for (int lane : database.lanes()) {
+            LaneRange range = rangeOf(lane, shown);
+            database.read(lane, connection -> lane(lane, connection).writtenAfterBackup(range))
+                    .ifPresent(written::add);
+        }
+        return written;
     }
 
     @Override

@@ -229,6 +229,9 @@ final class LaneState {
 
     /** Shuts out all older catalogs, and erases nothing. */
     void takeOver(long restoredAt, LaneRange shown) throws SQLException {
+        if (isPending()) {
+            forgetEmptyRevisionsBelow(shown.revision());
+        }
         restored = restoredAt;
         if (token > restoredAt) {
             return;
@@ -242,6 +245,20 @@ final class LaneState {
             sql.execute("INSERT INTO revisions VALUES (?, ?, 0)", shown.revision(), shown.to());
             base = knownCommitted();
             keptRevision = shown.revision();
+        }
+    }
+
+    /**
+     * The takeover for an older backup may have brought back a revision that shows no rows. A later one that was collected would then
+     * seem lost, and a salvage would go back to the empty one.
+     */
+    private void forgetEmptyRevisionsBelow(long revision) throws SQLException {
+        if (keptRevision < revision
+                && revision < knownCommitted()
+                && newestUpTo(revision).revision() != revision
+                && Rewinds.firstReusedSince(sql, revision) == Long.MAX_VALUE) {
+            String next = "SELECT min(revision) FROM revisions WHERE revision > ?";
+            keepFrom(keptPosition, sql.query(row -> row.getLong(1), next, revision).get(0));
         }
     }
 

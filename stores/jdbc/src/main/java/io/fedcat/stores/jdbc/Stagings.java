@@ -133,9 +133,12 @@ final class Stagings {
         if (!keepLastWrite && lastWriteInDoubt(shown).isPresent()) {
             return state.newestUpTo(state.knownCommitted());
         }
-        return state.wasCollectedBeforeRestore(shown.revision())
-                ? state.oldestKept()
-                : state.newestUpTo(shown.revision());
+        if (!state.wasCollectedBeforeRestore(shown.revision())) {
+            return state.newestUpTo(shown.revision());
+        }
+        // What the collector has left may be the work of another restore, of an older backup.
+        Held oldest = state.oldestKept();
+        return new Held(oldest.revision(), Math.min(oldest.end(), Rewinds.firstReusedSince(sql, shown.revision())));
     }
 
     /** See {@link io.fedcat.stores.RowStore#lastWriteInDoubt}. */
@@ -196,6 +199,7 @@ final class Stagings {
         state.fields().forget(versions.withoutValues(state.fields().numbersOfAllBut(restored), revision, end));
         state.fields().forget(versions.withoutValues(state.fields().numbersOfDropped(), surviving, end));
         state.writeFrom(end);
+        Rewinds.record(sql, state.restored(), end);
         state.settle(revision);
     }
 

@@ -36,6 +36,11 @@ public final class PostgresDialect implements Dialect {
     }
 
     @Override
+    public String findTable() {
+        return "SELECT 1 WHERE to_regclass(?) IS NOT NULL";
+    }
+
+    @Override
     public String clockMs() {
         return "(extract(epoch FROM clock_timestamp()) * 1000)::bigint";
     }

@@ -26,6 +26,9 @@ public interface Dialect {
         return false;
     }
 
+    /** A query that gives a row if the lane has the SQL table that its one parameter names. */
+    String findTable();
+
     /** What to store for a value that the database cannot keep as it is. */
     Object encode(Object value);
 

@@ -18,6 +18,11 @@ public final class SqliteDialect implements Dialect {
     }
 
     @Override
+    public String findTable() {
+        return "SELECT 1 FROM sqlite_master WHERE type = 'table' AND name = ?";
+    }
+
+    @Override
     public String clockMs() {
         return "0";
     }
