@@ -1360,9 +1360,15 @@ components:
           type: object
           additionalProperties: {$ref: "#/components/schemas/Number"}
         former_sources:
-          description: By the name of each log that was detached, the position in each lane below which rows entered by it. A former row store has no lanes here. Left out if there are none.
-          type: object
-          additionalProperties: {type: array, items: {$ref: "#/components/schemas/Number"}}
+          description: The logs and row stores that were detached, and that rows of the table may have entered by. Left out if there are none.
+          type: array
+          items:
+            type: object
+            required: [name]
+            properties:
+              name: {type: string}
+              identity: {type: string, description: "Of a log, if it is known."}
+              taken_below: {type: array, items: {$ref: "#/components/schemas/Number"}, description: "For each lane of a log, the position below which rows entered by it."}
     ProgressList:
       type: object
       required: [table_id, restored_at, notes]

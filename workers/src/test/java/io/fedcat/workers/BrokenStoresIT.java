@@ -8,10 +8,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.fedcat.local.LocalCluster;
+import io.fedcat.model.change.AttachSource;
 import io.fedcat.model.change.Destination;
 import io.fedcat.model.change.DetachSource;
 import io.fedcat.model.change.HandOff;
 import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.claim.LaneSet;
 import io.fedcat.model.codec.Json;
@@ -350,6 +352,29 @@ class BrokenStoresIT {
         assertThatThrownBy(() -> new TableSalvager(shipments.context("operator"), null).findLosses())
                 .isInstanceOf(MissingDataException.class)
                 .hasMessageContaining("in its middle");
+
+        // The way out that it names must leave a collector that works.
+        handOffToNowhere(LaneRange.of(0, 0, 1));
+        awaitHorizon();
+        shipments.collect();
+        log.discardKept(shipments.client().clock().join().version());
+        handOffToNowhere(LaneRange.of(0, 1, 2));
+        awaitHorizon();
+        shipments.collect();
+        log.discardKept(shipments.client().clock().join().version());
+        assertThat(shipments.collect()).contains(LOG);
+    }
+
+    private void handOffToNowhere(LaneRange range) {
+        try (Turn turn = Turn.await(shipments.context("operator"), LOG, ClaimKind.MOVE, LaneSet.of(0))) {
+            shipments.commit(new HandOff(
+                    shipments.name(),
+                    LOG,
+                    turn.token(),
+                    turn.table().schema().id(),
+                    List.of(range),
+                    new Destination.Nowhere()));
+        }
     }
 
     @Test
@@ -447,6 +472,60 @@ class BrokenStoresIT {
         assertThat(table.sources())
                 .allMatch(
                         source -> shipments.stores().open(table, source).kept().isEmpty());
+    }
+
+    @Test
+    void aFormerLogsRowsDoNotPassForTheCopiesOfRecords() {
+        shipments.produce(20);
+        publish();
+        shipments.move(LOG, FILES);
+        replaceTheLogWith(SourceSpec.log("next", dir.resolve("next").toString(), 1));
+        shipments.ingest("next", 20);
+        handOffWithoutTheSecondRow("next");
+        awaitHorizon();
+
+        shipments.collect();
+
+        assertThat(keptIn("next")).isNotEmpty();
+    }
+
+    @Test
+    void recordsThatMovedUnderAnEarlierNameOfTheLogAreNotTakenForUncopied() {
+        shipments.handOff(20);
+        Source log = shipments.table().source(LOG);
+        replaceTheLogWith(SourceSpec.log("renamed", log.location(), log.lanes().count())
+                .startingAt(log.lanes().end()));
+        awaitHorizon();
+
+        assertThat(shipments.collect()).contains("renamed");
+        assertThat(keptIn("renamed")).isEmpty();
+    }
+
+    @Test
+    void aRowThatWasDeletedInADetachedRowStoreIsNotTakenForUncopied() {
+        shipments.ingest(LOG, 20);
+        shipments.move(LOG, ROWS);
+        shipments.correct(Correction.deletion(Map.of("id", 3L)));
+        shipments.move(ROWS, FILES);
+        shipments.commit(
+                new DetachSource(shipments.name(), shipments.table().schema().id(), ROWS));
+        awaitHorizon();
+
+        shipments.collect();
+
+        assertThat(keptIn(LOG)).isEmpty();
+    }
+
+    private void replaceTheLogWith(SourceSpec next) {
+        shipments.commit(
+                new DetachSource(shipments.name(), shipments.table().schema().id(), LOG));
+        shipments.commit(
+                new AttachSource(shipments.name(), shipments.table().schema().id(), next));
+    }
+
+    private List<String> keptIn(String source) {
+        Table table = shipments.table();
+        return shipments.stores().open(table, table.source(source)).kept();
     }
 
     /** As a faulty mover does, for all that the first lane shows. */

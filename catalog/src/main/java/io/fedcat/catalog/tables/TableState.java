@@ -5,6 +5,7 @@ import io.fedcat.catalog.snapshot.Values;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.delta.TableDelta;
+import io.fedcat.model.report.RowCounts.FormerSource;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.table.Field;
 import io.fedcat.model.table.LaneBounds;
@@ -14,12 +15,11 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.pcollections.TreePMap;
 import org.pcollections.TreePSet;
 
@@ -83,21 +83,12 @@ public record TableState(
     }
 
     /** See {@link io.fedcat.model.report.RowCounts#formerSources}. */
-    public Map<String, LaneVector> formerSources() {
-        Map<String, LaneVector> former = new HashMap<>();
-        for (LogIntake.DetachedLog log : intake.detached()) {
-            former.merge(log.source(), log.takenBelow(), TableState::highest);
-        }
-        detachedRowStores.forEach(name -> former.put(name, LaneVector.EMPTY));
-        return former;
-    }
-
-    private static LaneVector highest(LaneVector one, LaneVector other) {
-        LaneVector.Editor highest = one.edit(Math.max(one.size(), other.size()));
-        for (int lane = 0; lane < other.size(); lane++) {
-            highest.set(lane, Math.max(highest.get(lane), other.get(lane)));
-        }
-        return highest.build();
+    public List<FormerSource> formerSources() {
+        return Stream.concat(
+                        intake.detached().stream()
+                                .map(log -> new FormerSource(log.source(), log.identity(), log.takenBelow())),
+                        detachedRowStores.stream().map(name -> new FormerSource(name, null, LaneVector.EMPTY)))
+                .toList();
     }
 
     public TableState with(Tally changed) {

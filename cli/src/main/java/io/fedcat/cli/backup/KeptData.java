@@ -7,8 +7,11 @@ import io.fedcat.client.FedcatClient;
 import io.fedcat.engines.restore.Cuts;
 import io.fedcat.engines.restore.StoreCheck;
 import io.fedcat.model.Limits;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.report.TableList;
 import io.fedcat.model.retention.Retention;
+import io.fedcat.model.table.CatalogTag;
 import io.fedcat.model.table.Field;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.Source;
@@ -42,10 +45,14 @@ final class KeptData {
 
     /** The catalog refuses it while the table is in quarantine. */
     KeptData(FedcatClient catalog, Stores stores, TableName name) {
-        this.retention = await(catalog.retention(name));
+        // Read first, so that it is below the id of any table that gets the name meanwhile.
+        long version = await(catalog.clock()).version();
+        CatalogTag tag = await(catalog.catalogTag());
+        Optional<Retention> known = retentionOf(catalog, name);
+        this.retention = known.orElse(new Retention(version, version, 0, List.of(), List.of(), List.of(), tag.id()));
         this.table = Cuts.tableUnlessDropped(catalog, name);
         this.stores = stores;
-        long restoredAt = await(catalog.catalogTag()).restoredAt();
+        long restoredAt = tag.restoredAt();
         for (Source source : table.map(Table::sources).orElse(List.of())) {
             if (!source.showsAttachedTable()) {
                 LaneBounds lanes = source.kind() == SourceKind.ROWS ? source.lanes() : LaneBounds.NONE;
@@ -61,8 +68,22 @@ final class KeptData {
             Store store = stores.openToVacate(retention.catalogId(), name, source, restoredAt);
             places.add(new Place(source.source(), store, LaneBounds.NONE, List.of(), Optional.of(source)));
         }
-        if (places.isEmpty() && retention.stores().isEmpty()) {
+        if (known.isEmpty()) {
             addLogsOfOtherTables(catalog, name);
+            if (places.isEmpty()) {
+                throw ErrorCode.UNKNOWN_TABLE.exception("expected the name of a table; found %s", name);
+            }
+        }
+    }
+
+    private static Optional<Retention> retentionOf(FedcatClient catalog, TableName name) {
+        try {
+            return Optional.of(await(catalog.retention(name)));
+        } catch (CatalogException e) {
+            if (e.code() != ErrorCode.UNKNOWN_TABLE) {
+                throw e;
+            }
+            return Optional.empty();
         }
     }
 

@@ -2,7 +2,9 @@ package io.fedcat.model.report;
 
 import io.fedcat.model.codec.Omittable;
 import io.fedcat.model.table.LaneVector;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a table's commits say of the positions that need have no row, so that a scan can tell them from rows that were lost.
@@ -13,27 +15,34 @@ import java.util.Map;
  *     into it, and those below its lanes' first positions. One that has none has no entry.
  * @param skipped by log, how many of its positions never held a row of the table: those in which hand-offs found no record, and
  *     those below its lanes' first positions. One that has none has no entry.
- * @param formerSources by the name of each log and row store that the table has had, the positions below which rows entered by it.
- *     A row store has no lanes here, since nothing else ever gets its name.
+ * @param formerSources the logs and row stores that were detached, and that rows of the table may have entered by
  */
 public record RowCounts(
         long tableId,
         long deleted,
         Map<String, Long> notIngested,
         Map<String, Long> skipped,
-        @Omittable Map<String, LaneVector> formerSources) {
+        @Omittable List<FormerSource> formerSources) {
     /** In place of a log's count, if an earlier release moved its records, or a salvage brought them back. */
     public static final long UNCOUNTED = Long.MAX_VALUE;
 
     public RowCounts {
         notIngested = Map.copyOf(notIngested);
         skipped = Map.copyOf(skipped);
-        formerSources = Map.copyOf(formerSources);
+        formerSources = List.copyOf(formerSources);
     }
 
-    /** Whether a row of this origin entered the table by a source that has been detached since. */
-    public boolean isOfFormerSource(String source, int lane, long position) {
-        LaneVector below = formerSources.get(source);
-        return below != null && (below.size() == 0 || (lane >= 0 && lane < below.size() && position < below.get(lane)));
+    /**
+     * @param identity of a log, if it is known
+     * @param takenBelow for each lane of a log, the position below which rows entered by it. A row store has none, since nothing else
+     *     ever gets its name.
+     */
+    public record FormerSource(String name, @Omittable @Nullable String identity, @Omittable LaneVector takenBelow) {
+        /** Whether a row of this origin entered the table by it. */
+        public boolean gave(String source, int lane, long position) {
+            return name.equals(source)
+                    && (takenBelow.size() == 0
+                            || (lane >= 0 && lane < takenBelow.size() && position < takenBelow.get(lane)));
+        }
     }
 }

@@ -1,6 +1,7 @@
 package io.fedcat.workers.collect;
 
 import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.report.RowCounts.FormerSource;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
@@ -8,7 +9,9 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.LogStore;
 import io.fedcat.stores.RowStore;
+import io.fedcat.stores.Store;
 import io.fedcat.stores.Tenancy;
+import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
@@ -22,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -32,6 +36,9 @@ import java.util.stream.IntStream;
  * moved, without waiting for the horizon, since the copies are then the newest rows and the quickest to find.
  */
 final class CopyCheck {
+    /** In place of a position. */
+    private static final long NONE = Long.MAX_VALUE;
+
     private final WorkerContext context;
     private final TableClient catalog;
 
@@ -96,7 +103,7 @@ final class CopyCheck {
                 .filter(range -> range.length() > 0)
                 .toList();
         Origins missing = recordsIn(table, source, moved);
-        search(table, source, missing);
+        search(table, source, missing, retention);
         if (!missing.isEmpty()) {
             keepRecords(table, source, missing, retention);
         }
@@ -112,36 +119,61 @@ final class CopyCheck {
             ranges.forEach(range -> records.addRun(source.name(), range));
         } else if (!ranges.isEmpty()) {
             Function<LaneRange, RowReader> open = log.prefetch(ranges, Projection.of(table, source, List.of()));
-            ranges.forEach(range -> FittingRows.readWhile(range, open, record -> {
-                records.add(record.origin());
-                return true;
-            }));
+            ranges.forEach(range -> addRecords(source, range, open, records));
         }
         return records;
+    }
+
+    private static void addRecords(Source log, LaneRange range, Function<LaneRange, RowReader> open, Origins records) {
+        AtomicLong next = new AtomicLong(range.from());
+        try {
+            FittingRows.readWhile(range, open, record -> {
+                records.add(record.origin());
+                next.set(record.position() + 1);
+                return true;
+            });
+        } catch (MissingDataException hasAHole) {
+            // Any of the other positions may have a record.
+            if (next.get() < range.to()) {
+                records.addRun(log.name(), range.onFrom(next.get()));
+            }
+        }
     }
 
     private void keepRecords(Table table, Source source, Origins missing, Retention retention) {
         LogStore log = context.stores().log(table, source);
         Projection columns = Projection.all(table, source);
-        long[] from = new long[source.lanes().count()];
-        Arrays.fill(from, Long.MAX_VALUE);
         // Another collector may have found the rows meanwhile, and then freed those that were deleted.
-        LaneVector noted = log.checkedForCopies(from.length);
-        for (int lane = 0; lane < from.length; lane++) {
-            for (LaneRange run : missing.runsOf(source.name(), lane)) {
-                // A record that fits no schema can only have been handed off to nowhere, as an operator is told to.
-                FittingRows.readWhile(
-                        run.onFrom(Math.min(noted.get(lane), run.to())), range -> log.read(range, columns), record -> {
-                            from[run.lane()] = record.position();
-                            return false;
-                        });
-                if (from[lane] < Long.MAX_VALUE) {
-                    break;
-                }
-            }
-        }
-        if (Arrays.stream(from).anyMatch(position -> position < Long.MAX_VALUE)) {
+        LaneVector noted = log.checkedForCopies(source.lanes().count());
+        long[] from = IntStream.range(0, noted.size())
+                .mapToLong(lane -> missing.runsOf(source.name(), lane).stream()
+                        .filter(run -> run.to() > noted.get(lane))
+                        .mapToLong(run -> firstToKeep(log, run.onFrom(noted.get(lane)), columns))
+                        .filter(position -> position < NONE)
+                        .findFirst()
+                        .orElse(NONE))
+                .toArray();
+        if (Arrays.stream(from).anyMatch(position -> position < NONE)) {
             log.keepUncopied(retention.version(), LaneVector.of(from));
+        }
+    }
+
+    /** A record that fits no schema can only have been handed off to nowhere, as an operator is told to. */
+    private static long firstToKeep(LogStore log, LaneRange run, Projection columns) {
+        AtomicLong first = new AtomicLong(NONE);
+        try {
+            FittingRows.readWhile(run, range -> log.read(range, columns), record -> {
+                first.set(record.position());
+                return false;
+            });
+            return first.get();
+        } catch (MissingDataException e) {
+            if (log.firstPositions(run.lane() + 1).get(run.lane()) > run.from()) {
+                // It was trimmed meanwhile, so the next round begins later.
+                throw e;
+            }
+            // Sound records may lie behind the hole.
+            return run.from();
         }
     }
 
@@ -161,7 +193,7 @@ final class CopyCheck {
                 .toList();
         Origins missing = new Origins();
         moved.forEach(range -> forEachRow(store, range, row -> missing.add(row.origin())));
-        search(table, source, missing);
+        search(table, source, missing, retention);
         for (LaneRange range : moved) {
             LongSummaryStatistics positions = new LongSummaryStatistics();
             if (!missing.isEmpty()) {
@@ -185,13 +217,35 @@ final class CopyCheck {
         }
     }
 
-    private void search(Table table, Source source, Origins missing) {
-        if (!missing.isEmpty()) {
-            new CopySearch(context.stores(), source, missing)
-                    .run(() -> catalog.tableUnlessDropped()
-                            .filter(same -> same.id() == table.id())
-                            .orElse(table));
+    private void search(Table table, Source source, Origins missing, Retention retention) {
+        if (missing.isEmpty()) {
+            return;
         }
+        CopySearch search = new CopySearch(context.stores(), source, formerNamesOf(source), missing);
+        search.run(() -> catalog.tableUnlessDropped()
+                .filter(same -> same.id() == table.id())
+                .orElse(table));
+        if (source.kind() == SourceKind.LOG && !missing.isEmpty()) {
+            for (Retention.Departed former : Salvages.formerRowStores(table, retention)) {
+                try {
+                    Store store = context.stores().open(retention.catalogId(), table.name(), former);
+                    search.searchFormer((RowStore) store, retention.version());
+                } catch (StoreException perhapsGoneForGood) {
+                    // What only that store could have shown is kept.
+                }
+            }
+        }
+    }
+
+    private List<FormerSource> formerNamesOf(Source source) {
+        if (source.kind() != SourceKind.LOG) {
+            return List.of();
+        }
+        String identity = source.lanes().identity();
+        return catalog.rowCounts().stream()
+                .flatMap(counts -> counts.formerSources().stream())
+                .filter(former -> identity != null && identity.equals(former.identity()))
+                .toList();
     }
 
     private static LaneRange movedOf(Source source, int lane, long from) {

@@ -1,6 +1,7 @@
 package io.fedcat.workers.collect;
 
 import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.report.RowCounts.FormerSource;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
@@ -35,6 +36,7 @@ final class CopySearch {
 
     private final Stores stores;
     private final Source from;
+    private final List<FormerSource> formerNames;
     private final Origins wanted;
     private final Set<String> filesRead = new HashSet<>();
 
@@ -43,8 +45,12 @@ final class CopySearch {
     /** What is still to be read of a lane of a row store. */
     private record Unread(RowStore store, LaneRange range) {}
 
-    /** @param wanted loses each origin that is found */
-    CopySearch(Stores stores, Source from, Origins wanted) {
+    /**
+     * @param formerNames under which the table has had the same log
+     * @param wanted loses each origin that is found
+     */
+    CopySearch(Stores stores, Source from, List<FormerSource> formerNames, Origins wanted) {
+        this.formerNames = formerNames;
         this.stores = stores;
         this.from = from;
         this.wanted = wanted;
@@ -59,6 +65,19 @@ final class CopySearch {
         }
     }
 
+    /** For a row store that has been detached, where a row may have been deleted. Nothing says any more where its lanes end. */
+    void searchFormer(RowStore store, long version) {
+        for (int lane : store.confirmedRevisions(version).keySet()) {
+            for (long first = store.firstPosition(lane); first < Long.MAX_VALUE - PAGE && !wanted.isEmpty(); first += PAGE) {
+                List<Row> rows = store.origins(new LaneRange(lane, first, first + PAGE, Long.MAX_VALUE), true);
+                if (rows.isEmpty()) {
+                    break;
+                }
+                rows.forEach(row -> found(row.origin()));
+            }
+        }
+    }
+
     private void search(Table table, boolean rowStoresToo) {
         Deque<File> files = newestFiles(table);
         Deque<Unread> lanes = rowStoresToo ? lanesOf(table) : new ArrayDeque<>();
@@ -70,7 +89,7 @@ final class CopySearch {
                     || (!files.isEmpty() && fileRows + files.getFirst().data().rows() <= lanePositions)) {
                 fileRows += read(table, files.removeFirst());
             } else {
-                lanePositions += readLastPage(table, lanes);
+                lanePositions += readLastPage(lanes);
             }
         }
     }
@@ -79,7 +98,7 @@ final class CopySearch {
         Projection none = Projection.of(table, file.source(), List.of());
         try (RowReader rows = stores.files(table, file.source()).read(file.data(), none)) {
             for (Row row = rows.next(); row != null; row = rows.next()) {
-                found(table, row.origin());
+                found(row.origin());
             }
         }
         filesRead.add(file.data().path());
@@ -87,22 +106,24 @@ final class CopySearch {
     }
 
     /** A row that has been deleted since had arrived, so it counts. */
-    private long readLastPage(Table table, Deque<Unread> lanes) {
+    private long readLastPage(Deque<Unread> lanes) {
         Unread lane = lanes.removeFirst();
         LaneRange page = lane.range().onFrom(lane.range().to() - PAGE);
-        lane.store().origins(page, true).forEach(row -> found(table, row.origin()));
+        lane.store().origins(page, true).forEach(row -> found(row.origin()));
         if (page.from() > lane.range().from()) {
             lanes.addLast(new Unread(lane.store(), lane.range().upTo(page.from())));
         }
         return page.length();
     }
 
-    private void found(Table table, Origin origin) {
-        if (!wanted.remove(origin)
-                && from.kind() == SourceKind.LOG
-                && table.find(origin.source()).isEmpty()) {
-            // The log may have had this name before it was attached again.
-            wanted.remove(new Origin(from.name(), origin.lane(), origin.position()));
+    private void found(Origin origin) {
+        if (wanted.remove(origin)) {
+            return;
+        }
+        for (FormerSource former : formerNames) {
+            if (former.gave(origin.source(), origin.lane(), origin.position())) {
+                wanted.remove(new Origin(from.name(), origin.lane(), origin.position()));
+            }
         }
     }
 

@@ -7,6 +7,7 @@ import io.fedcat.model.table.Table;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.WorkerContext;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -16,7 +17,12 @@ import java.util.stream.Stream;
  * moved from are kept until a discard. That lasts when the salvaged store is detached, or its table is dropped.
  */
 final class Salvages {
-    private record Place(long tableId, String source, SourceKind kind, String location) {}
+    private record Place(long tableId, String source, SourceKind kind, String location) {
+        /** It is enough to open the store by. */
+        Retention.Departed asDeparted() {
+            return new Retention.Departed(0, 0, tableId, source, kind, location);
+        }
+    }
 
     /**
      * @param salvaged the stores that say so
@@ -78,11 +84,20 @@ final class Salvages {
     }
 
     private boolean isSalvaged(Place place, Retention retention) {
-        Retention.Departed source =
-                new Retention.Departed(0, 0, place.tableId(), place.source(), place.kind(), place.location());
         return context.stores()
-                .open(retention.catalogId(), context.table(), source)
+                .open(retention.catalogId(), context.table(), place.asDeparted())
                 .isSalvaged();
+    }
+
+    /** The row stores that were detached from a table, and that its retention still names. */
+    static List<Retention.Departed> formerRowStores(Table table, Retention retention) {
+        return everUsed(retention)
+                .filter(place -> place.tableId() == table.id()
+                        && place.kind() == SourceKind.ROWS
+                        && table.find(place.source()).isEmpty())
+                .distinct()
+                .map(Place::asDeparted)
+                .toList();
     }
 
     /** The row and file stores, also those that the horizon has not passed yet, and without attached tables and those that were freed, which may be gone. */

@@ -7,6 +7,7 @@ import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.report.ProgressList;
+import io.fedcat.model.report.RowCounts;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.Receipt;
@@ -59,6 +60,18 @@ public final class TableClient {
 
     public ProgressList progress() {
         return await(context.client().progress(context.table()));
+    }
+
+    /** It is empty if the table has been dropped. */
+    public Optional<RowCounts> rowCounts() {
+        try {
+            return Optional.of(await(context.client().rowCounts(context.table())));
+        } catch (CatalogException e) {
+            if (e.code() != ErrorCode.UNKNOWN_TABLE) {
+                throw e;
+            }
+            return Optional.empty();
+        }
     }
 
     /** Only the first call makes the catalog read all of the table's retained history. */

@@ -99,7 +99,7 @@ final class TopicChecks {
             }
             // The new marks are taken first, so that they cannot be of a log that was put back after the old were
             // tested.
-            long[] revisions = marksAtEnds(description, shown, latest, first);
+            long[] revisions = marksAtEnds(description, shown, latest, first, idleToo);
             requireSameBatches(
                     description,
                     shown.stream()
@@ -191,11 +191,13 @@ final class TopicChecks {
 
     /** The revision to record with each lane's present end. A lane that was attached at its end has none yet, and gets one too. */
     private long[] marksAtEnds(
-            TopicDescription description, List<LaneRange> shown, List<ListOffsetsResultInfo> latest, LaneVector first) {
+            TopicDescription description, List<LaneRange> shown, List<ListOffsetsResultInfo> latest, LaneVector first, boolean idleToo) {
         Map<Integer, Long> unmarked = new HashMap<>();
         for (LaneRange range : shown) {
             long end = latest.get(range.lane()).offset();
-            if ((end > range.to() || range.revision() == 0) && end > first.get(range.lane())) {
+            // The mark of an earlier release has no checksum, and a quiet lane would never get a better one.
+            boolean isWeak = range.revision() == 0 || (idleToo && !BatchMark.of(range.revision()).hasChecksum());
+            if ((end > range.to() || isWeak) && end > first.get(range.lane())) {
                 unmarked.put(range.lane(), end);
             }
         }

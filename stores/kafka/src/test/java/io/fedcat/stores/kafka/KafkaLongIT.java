@@ -306,6 +306,16 @@ class KafkaLongIT extends LogStoreContract {
     }
 
     @Test
+    void aQuietLanesMarkOfAnEarlierReleaseGetsAChecksum() {
+        log.append(0, ids(0, 10));
+        LaneBounds now = publish();
+        long epochAlone = BatchMark.of(now.revisionOf(0)).epoch() + 1;
+        LaneBounds earlier = new LaneBounds(now.start(), now.end(), now.revision().with(0, epochAlone), now.identity());
+
+        assertThat(log.check(earlier).revision().get(0)).isEqualTo(now.revisionOf(0));
+    }
+
+    @Test
     void aMarkStillPassesOnceItsBatchIsTrimmed() {
         log.append(0, ids(0, 10));
         LaneBounds published = publish();
