@@ -184,7 +184,15 @@ class OldBackupIT {
     static void stop() {
         Stream.of(movedToFiles, movedToRows, neverMoved, lifted, quarantined, belowTheFloor, renamed)
                 .forEach(Shipments::close);
-        Stream.of(renamedWithoutKey, withTwoFileStores, restoredTwice, widened, lostAColumn, changedItsLog, salvagedTwice).forEach(Shipments::close);
+        Stream.of(
+                        renamedWithoutKey,
+                        withTwoFileStores,
+                        restoredTwice,
+                        widened,
+                        lostAColumn,
+                        changedItsLog,
+                        salvagedTwice)
+                .forEach(Shipments::close);
         restored.close();
     }
 
@@ -302,7 +310,8 @@ class OldBackupIT {
         // This erases the rows from the lanes.
         salvagedTwice.ingest(ROWS, 20);
         salvagedTwice.expectLost(20, 40);
-        try (LocalCluster cluster = oneNode("same-backup").restoring(dir.resolve("backup")).start();
+        try (LocalCluster cluster =
+                        oneNode("same-backup").restoring(dir.resolve("backup")).start();
                 Shipments shipments = new Shipments(cluster, salvagedTwice)) {
             accept(shipments);
 

@@ -37,7 +37,10 @@ public record RowCounts(
      * @param takenBelow for each lane of a log, the position below which rows entered by it. A row store has none, since nothing else
      *     ever gets its name.
      */
-    public record FormerSource(String name, @Omittable @Nullable String identity, @Omittable LaneVector takenBelow) {
+    public record FormerSource(
+            String name,
+            @Omittable @Nullable String identity,
+            @Omittable LaneVector takenBelow) {
         /** Whether a row of this origin entered the table by it. */
         public boolean gave(String source, int lane, long position) {
             return name.equals(source)

@@ -68,7 +68,9 @@ final class CopySearch {
     /** For a row store that has been detached, where a row may have been deleted. Nothing says any more where its lanes end. */
     void searchFormer(RowStore store, long version) {
         for (int lane : store.confirmedRevisions(version).keySet()) {
-            for (long first = store.firstPosition(lane); first < Long.MAX_VALUE - PAGE && !wanted.isEmpty(); first += PAGE) {
+            for (long first = store.firstPosition(lane);
+                    first < Long.MAX_VALUE - PAGE && !wanted.isEmpty();
+                    first += PAGE) {
                 List<Row> rows = store.origins(new LaneRange(lane, first, first + PAGE, Long.MAX_VALUE), true);
                 if (rows.isEmpty()) {
                     break;

@@ -126,10 +126,11 @@ final class LogRecords {
                 || position >= block.range().to()) {
             block = new Block(LaneRange.of(lane, position, Math.min(end, position + BLOCK_POSITIONS)), new HashMap<>());
             Map<Long, Row> byPosition = block.byPosition();
-            FittingRows.readWhile(block.range(), range -> stores.log(table, source).read(range, columns), record -> {
-                byPosition.put(record.position(), record);
-                return true;
-            });
+            FittingRows.readWhile(
+                    block.range(), range -> stores.log(table, source).read(range, columns), record -> {
+                        byPosition.put(record.position(), record);
+                        return true;
+                    });
             lastRead.put(new Lane(log, lane), block);
         }
         return Optional.ofNullable(block.byPosition().get(position));

@@ -239,7 +239,8 @@ final class Recovery {
                 .orElse(null);
         if (source == null) {
             boolean isKnown = table.find(origin.source()).isPresent()
-                    || counts.formerSources().stream().anyMatch(former -> former.gave(origin.source(), origin.lane(), origin.position()));
+                    || counts.formerSources().stream()
+                            .anyMatch(former -> former.gave(origin.source(), origin.lane(), origin.position()));
             Optional<String> log = isKnown ? Optional.empty() : logRecords.logThatHas(row, read);
             if (log.isPresent()) {
                 remarks.add(

@@ -78,7 +78,10 @@ public final class Verifier {
         Map<String, Long> skipped = new HashMap<>();
         table.sources().forEach(source -> skipped.put(source.name(), RowCounts.UNCOUNTED));
         return verify(
-                stores, table, lanesBegin, new RowCounts(table.id(), all, hasLog ? positions : Map.of(), skipped, List.of()));
+                stores,
+                table,
+                lanesBegin,
+                new RowCounts(table.id(), all, hasLog ? positions : Map.of(), skipped, List.of()));
     }
 
     /** For a table whose lanes began at 0, as they do unless told otherwise. */

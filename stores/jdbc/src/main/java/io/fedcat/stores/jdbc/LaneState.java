@@ -258,7 +258,9 @@ final class LaneState {
                 && newestUpTo(revision).revision() != revision
                 && Rewinds.firstReusedSince(sql, revision) == Long.MAX_VALUE) {
             String next = "SELECT min(revision) FROM revisions WHERE revision > ?";
-            keepFrom(keptPosition, sql.query(row -> row.getLong(1), next, revision).get(0));
+            keepFrom(
+                    keptPosition,
+                    sql.query(row -> row.getLong(1), next, revision).get(0));
         }
     }
 

@@ -21,7 +21,9 @@ final class Rewinds {
         if (sql.query(row -> true, sql.dialect().findTable(), TABLE).isEmpty()) {
             return Long.MAX_VALUE;
         }
-        return sql.query(row -> row.getLong(1), "SELECT end_position FROM " + TABLE + " WHERE restored > ?", revision).stream()
+        return sql
+                .query(row -> row.getLong(1), "SELECT end_position FROM " + TABLE + " WHERE restored > ?", revision)
+                .stream()
                 .reduce(Long.MAX_VALUE, Math::min);
     }
 }

@@ -191,12 +191,17 @@ final class TopicChecks {
 
     /** The revision to record with each lane's present end. A lane that was attached at its end has none yet, and gets one too. */
     private long[] marksAtEnds(
-            TopicDescription description, List<LaneRange> shown, List<ListOffsetsResultInfo> latest, LaneVector first, boolean idleToo) {
+            TopicDescription description,
+            List<LaneRange> shown,
+            List<ListOffsetsResultInfo> latest,
+            LaneVector first,
+            boolean idleToo) {
         Map<Integer, Long> unmarked = new HashMap<>();
         for (LaneRange range : shown) {
             long end = latest.get(range.lane()).offset();
             // The mark of an earlier release has no checksum, and a quiet lane would never get a better one.
-            boolean isWeak = range.revision() == 0 || (idleToo && !BatchMark.of(range.revision()).hasChecksum());
+            boolean isWeak = range.revision() == 0
+                    || (idleToo && !BatchMark.of(range.revision()).hasChecksum());
             if ((end > range.to() || isWeak) && end > first.get(range.lane())) {
                 unmarked.put(range.lane(), end);
             }

@@ -310,7 +310,8 @@ class KafkaLongIT extends LogStoreContract {
         log.append(0, ids(0, 10));
         LaneBounds now = publish();
         long epochAlone = BatchMark.of(now.revisionOf(0)).epoch() + 1;
-        LaneBounds earlier = new LaneBounds(now.start(), now.end(), now.revision().with(0, epochAlone), now.identity());
+        LaneBounds earlier =
+                new LaneBounds(now.start(), now.end(), now.revision().with(0, epochAlone), now.identity());
 
         assertThat(log.check(earlier).revision().get(0)).isEqualTo(now.revisionOf(0));
     }
