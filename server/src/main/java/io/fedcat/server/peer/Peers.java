@@ -113,7 +113,8 @@ public final class Peers implements Network {
             String name, String host, int port, MessageType verb, byte[] request, long timeoutMs) {
         Member relay = relays.get(name);
         if (relay != null && Relay.VERBS.contains(verb)) {
-            return linkTo(relay, MessageType.RELAY).call(Relay.wrap(name, verb, request, timeoutMs), timeoutMs);
+            return linkTo(relay, MessageType.RELAY)
+                    .call(Relay.wrap(name, host, port, verb, request, timeoutMs), timeoutMs);
         }
         return links.computeIfAbsent(new Key(name, host, port, verb), this::link)
                 .call(request, timeoutMs);

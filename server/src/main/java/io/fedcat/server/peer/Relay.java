@@ -29,9 +29,12 @@ public final class Relay {
         this.voters = voters;
     }
 
-    static byte[] wrap(String callee, MessageType verb, byte[] request, long timeoutMs) {
+    /** The address is part of it, since a relay that lags may know the name as that of a removed voter. */
+    static byte[] wrap(String name, String host, int port, MessageType verb, byte[] request, long timeoutMs) {
         return new ByteWriter(request.length + 64)
-                .text(callee)
+                .text(name)
+                .text(host)
+                .number(port)
                 .number(VERBS.indexOf(verb))
                 .number(timeoutMs)
                 .raw(request)
@@ -42,11 +45,14 @@ public final class Relay {
     public CompletableFuture<byte[]> answer(Member caller, byte[] wrapped) {
         ByteReader in = new ByteReader(wrapped);
         String name = in.text();
+        String host = in.text();
+        long port = in.number();
         MessageType verb = in.oneOf(VERBS);
         long timeoutMs = in.number();
         List<Member> known = voters.get();
         return known.stream()
                 .filter(callee -> callee.name().equals(name) && known.contains(caller))
+                .filter(callee -> callee.host().equals(host) && callee.peerPort() == port)
                 .findAny()
                 .map(callee -> peers.linkTo(callee, verb).call(in.rest(), timeoutMs))
                 .orElseGet(() -> CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.exception(

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param hash the leader's running hash at the revealed entry
  * @param committed that entry or a later one, which the asker may apply but not serve
- * @param leader the name of the leader that said so; null if the voters' logs showed it without one
- * @param answered the names of the voters whose answers sufficed
+ * @param leader the leader that said so; null if the voters' logs showed it without one
+ * @param answered the voters whose answers sufficed
  */
 public record Confirmation(
         Position revealed,

@@ -84,7 +84,7 @@ public final class ReadIndexProtocol {
                 last == null || last.leader() == null
                         ? voters
                         : voters.stream()
-                                .filter(voter -> last.answered().contains(voter.name()))
+                                .filter(voter -> last.answered().contains(voter.toString()))
                                 .toList(),
                 reads);
     }
@@ -106,7 +106,7 @@ public final class ReadIndexProtocol {
         for (Member node : nodes) {
             if (!node.equals(self) && owed.getOrDefault(node, 0) < MAX_OWED) {
                 questions.add(ask(node, question)
-                        .thenAccept(answer -> tally.add(node.name(), ReadIndexReply.decode(answer))
+                        .thenAccept(answer -> tally.add(node.toString(), ReadIndexReply.decode(answer))
                                 .ifPresent(result::complete)));
             }
         }
@@ -141,9 +141,9 @@ public final class ReadIndexProtocol {
         ReadIndexReply own = standing(cleared, view);
         boolean settled = own.logEnd().equals(newestRevealed);
         ReadQuorum tally =
-                new ReadQuorum(settled ? own.logEnd() : Position.NONE, newestRevealedHash, names(view.voters()));
+                new ReadQuorum(settled ? own.logEnd() : Position.NONE, newestRevealedHash, spelt(view.voters()));
         if (open) {
-            tally.add(self.name(), own).ifPresent(result::complete);
+            tally.add(self.toString(), own).ifPresent(result::complete);
         }
         return tally;
     }
@@ -167,10 +167,11 @@ public final class ReadIndexProtocol {
                 revealed.index(),
                 revealed.hash(),
                 leadership.committedIndex(),
-                names(leadership.voters()));
+                spelt(leadership.voters()));
     }
 
-    private static List<String> names(List<Member> members) {
-        return members.stream().map(Member::name).toList();
+    /** With their addresses, since a removed voter may still run after another has taken its name. */
+    private static List<String> spelt(List<Member> members) {
+        return members.stream().map(Member::toString).toList();
     }
 }

@@ -12,7 +12,7 @@ import java.util.List;
  * @param revealed if it is the established leader of that term, the last entry that anyone can have seen; otherwise 0
  * @param hash its running hash at the revealed entry
  * @param committed if it leads, a committed entry of its term, which it may not have revealed yet
- * @param voters the names of the voters, if it leads
+ * @param voters the voters with their addresses, if it leads
  */
 record ReadIndexReply(long term, Position logEnd, long revealed, long hash, long committed, List<String> voters) {
     static ReadIndexReply decode(byte[] bytes) {

@@ -20,7 +20,7 @@ public final class ReplicaRound {
 
     /** @param asked how many voters are asked, the leader included. Each must be asked after the round has begun. */
     public ReplicaRound(Member leader, int asked) {
-        this.leader = leader.name();
+        this.leader = leader.toString();
         this.unanswered = asked;
     }
 
@@ -36,7 +36,7 @@ public final class ReplicaRound {
 
     public void answered(Member voter, byte[] reply) {
         // A quorum for a later leader says nothing of the entry that this leader sent.
-        quorum.add(voter.name(), ReadIndexReply.decode(reply))
+        quorum.add(voter.toString(), ReadIndexReply.decode(reply))
                 .filter(confirmation -> leader.equals(confirmation.leader()))
                 .ifPresent(confirmation -> confirmed.complete(null));
         countOff();

@@ -40,7 +40,7 @@ public final class VoterRounds implements Rounds {
 
     private Checkpoint confirmed(Confirmation confirmation) {
         last = confirmation;
-        leftOut = !confirmation.voters().contains(self.name());
+        leftOut = !confirmation.voters().contains(self.toString());
         if (leftOut) {
             // No leader sends it entries any more, so it would never catch up.
             throw ErrorCode.UNAVAILABLE.exception("%s is not a voter", self.name());

@@ -271,7 +271,7 @@ public final class Recovery {
     private void openIfNotCountedOn(RecoveryRound survey) {
         readIndex.confirm(survey.voters()).thenAccept(confirmed -> {
             if (gate.isOpen()
-                    || confirmed.voters().contains(config.member().name())
+                    || confirmed.voters().contains(config.member().toString())
                     || !survey.heardMajorityOf(confirmed.voters())) {
                 return;
             }

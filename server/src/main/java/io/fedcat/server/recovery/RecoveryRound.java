@@ -94,12 +94,12 @@ record RecoveryRound(Member self, List<Member> peers, DiskReport own, Map<Member
     }
 
     /** Whether most of these nodes answered, and were cleared. Then one of them holds each committed entry. */
-    boolean heardMajorityOf(List<String> names) {
+    boolean heardMajorityOf(List<String> members) {
         long cleared = answers.entrySet().stream()
                 .filter(answer -> answer.getValue().cleared()
-                        && names.contains(answer.getKey().name()))
+                        && members.contains(answer.getKey().toString()))
                 .count();
-        return cleared > names.size() / 2;
+        return cleared > members.size() / 2;
     }
 
     private boolean countsInQuorum(RecoveryRound previous, Member voter) {

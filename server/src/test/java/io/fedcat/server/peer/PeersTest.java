@@ -109,6 +109,24 @@ class PeersTest {
         }
     }
 
+    @Test
+    void aRelayDoesNotPassACallToARemovedVoterOfTheSameName() throws IOException, InterruptedException {
+        Peers lagging = start(Member.parse("relay@127.0.0.1:3:4"), "ours");
+        Relay relay = new Relay(lagging, () -> List.of(CANDIDATE, voter));
+
+        assertThat(relayTo(relay, "127.0.0.2")).isCompletedExceptionally();
+
+        CompletableFuture<byte[]> heard = relayTo(relay, voter.host());
+        unanswered.take().complete(YES);
+        assertThat(heard.join()).isEqualTo(YES);
+    }
+
+    private CompletableFuture<byte[]> relayTo(Relay relay, String host) {
+        return relay.answer(
+                CANDIDATE,
+                Relay.wrap(voter.name(), host, voter.peerPort(), MessageType.RAFT, new byte[0], PATIENCE_MS));
+    }
+
     private CompletableFuture<byte[]> ask(Peers candidate) {
         return candidate.call(voter, MessageType.RAFT, new byte[0], PATIENCE_MS);
     }

@@ -126,7 +126,7 @@ final class Incarnation implements Network {
         confirmedReplicaReads.clear();
         for (Read read : reads) {
             Confirmation confirmation = read.confirmation;
-            if (confirmation == null || !confirmation.voters().contains(self.name())) {
+            if (confirmation == null || !confirmation.voters().contains(self.toString())) {
                 continue;
             }
             ledger.declaredCommitted(confirmation.committed());
