@@ -14,4 +14,4 @@ Bug D10. Found by independent tests of the nodes and of the catalog.
 **Test.** `SlowLinksTest`, and the two tests of `NodeConnectionsTest` whose names end in `WhileItsBytesAreComing`.
 
 **Cost.** A peer that dies in the middle of a slow frame is noticed up to a second later. A client keeps a dead connection for a minute if it has sent 4 MB on it, and asks other nodes meanwhile.
-The release before ignores the new frame, so the protocol's name stays.
+The peer protocol is now `fedcat-peer-3`, so nodes of this release and of the one before do not talk.

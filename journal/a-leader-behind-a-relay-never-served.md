@@ -10,4 +10,4 @@ Bug D8. Found by an independent review of the nodes.
 
 **Test.** `SlowLinksTest.hashesAreComparedThroughARelay`.
 
-**Cost.** A relay of the release before closes the connection on that question. So while a link is cut during an upgrade, only an upgraded voter is of use as a relay for an upgraded one.
+**Cost.** A relay passes on ten more small calls a second for each cut link. The peer protocol is now `fedcat-peer-3`, so nodes of this release and of the one before do not talk.

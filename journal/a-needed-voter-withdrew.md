@@ -12,4 +12,4 @@ The time allowed for an election goes by the same sets. This only drops messages
 
 **Test.** `StallDetectorTest.aVoterThatOneSideOfAChangeNeedsNeverWithdraws` and `aVoterThatHasMissedAChangeGoesByTheBestLogToo`.
 
-**Cost.** The answer is longer by the list of voters. The release before ignores the addition, and this one does without it, so the protocol's name stays.
+**Cost.** The answer is longer by the list of voters. The peer protocol is now `fedcat-peer-3`, so nodes of this release and of the one before do not talk.

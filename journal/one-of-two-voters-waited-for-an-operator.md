@@ -19,7 +19,7 @@ Being cleared would not do as the proof. An old disk is cleared at once after a 
 
 **Test.** `TwoVotersTest`, and `RandomWalksTest.nothingSavedIsLostWhileOneOfTwoDisksIsBad`, which goes beyond assumption A1.
 
-**Cost.** A report of a disk has one more byte. The release before ignores it, and gives no proof.
+**Cost.** A report of a disk has one more byte. The peer protocol is now `fedcat-peer-3`, so nodes of this release and of the one before do not talk.
 
 ## What still waits for an operator, and why
 

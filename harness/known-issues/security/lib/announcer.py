@@ -21,7 +21,7 @@ def announce(w, own, members, role):
     peer = tls.wrap_socket(socket.create_connection(('127.0.0.1', w.base + 5), 30), server_hostname='127.0.0.1')
     replies = peer.makefile('rb')
     send = lambda id, payload: peer.sendall(struct.pack('>iq?', len(payload), id, False) + payload)
-    send(0, text('fedcat-peer-2') + text(w.cluster) + text(own) + text('n0') + number(ANNOUNCE))
+    send(0, text('fedcat-peer-3') + text(w.cluster) + text(own) + text('n0') + number(ANNOUNCE))
 
     def loop():
         try:

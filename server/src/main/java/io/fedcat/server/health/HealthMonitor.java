@@ -42,14 +42,11 @@ public final class HealthMonitor {
     /** That many syncs of this length fit in the default election timeout. */
     private static final long USUAL_SYNC_MS = 50;
 
-    /**
-     * @param reached the voters that had answered its sender lately
-     * @param log absent from the answers of the release before, which end without it
-     */
+    /** @param reached the voters that had answered its sender lately */
     private record Answer(
             VoterHealth sender,
             List<VoterHealth> reached,
-            @Nullable LogSummary log,
+            LogSummary log,
             long atCheck) {
         boolean reaches(Member voter) {
             return reached.stream().anyMatch(each -> each.name().equals(voter.name()));
@@ -105,7 +102,6 @@ public final class HealthMonitor {
                 reachable,
                 log.sidesWith(answers.values().stream()
                         .map(Answer::log)
-                        .filter(Objects::nonNull)
                         .toList()));
         reachable.stream()
                 .filter(voter -> others.stream().anyMatch(other -> other.name().equals(voter.name())))
@@ -121,7 +117,7 @@ public final class HealthMonitor {
                     new Answer(
                             VoterHealth.read(in),
                             in.list(VoterHealth::read),
-                            in.remaining() > 0 ? LogSummary.read(in) : null,
+                            LogSummary.read(in),
                             checks));
         });
     }
@@ -150,7 +146,7 @@ public final class HealthMonitor {
         answers.values().forEach(answer -> answer.reached.forEach(voter -> byName.put(voter.name(), voter)));
         answers.forEach((voter, answer) -> byName.put(
                 voter.name(),
-                answer.log != null && answer.log.end().term() < ownLog.end().term()
+                answer.log.end().term() < ownLog.end().term()
                         ? answer.sender.notCleared()
                         : answer.sender));
         byName.remove(self.name());

@@ -26,7 +26,7 @@ record Frame(long id, boolean failed, byte[] payload) {
     /** Room for a batch of entries that ends in one of the largest size. */
     private static final int MAX_BYTES = 4 * Limits.REQUEST_BYTES;
 
-    /** Tells a caller that its request is still on its way. No call has this id, so every release can ignore it. */
+    /** Tells a caller that its request is still on its way. No call has this id. */
     static final Frame SIGN_OF_LIFE = new Frame(0, false, new byte[0]);
 
     /** A frame that takes longer than this to arrive is reported as {@link Arriving}, and then again as often. */

@@ -8,7 +8,7 @@ import java.util.List;
 
 /** The first frame on a connection. It keeps strangers out, and nodes that were dialled by mistake. */
 record Hello(String cluster, Member from, String to, MessageType verb) {
-    private static final String PROTOCOL = "fedcat-peer-2";
+    private static final String PROTOCOL = "fedcat-peer-3";
     private static final List<MessageType> VERBS = List.of(MessageType.values());
 
     static Hello decode(byte[] bytes) {

@@ -50,6 +50,7 @@ public final class RaftInbox {
     private final DiskState disk;
     private final ReplicatedCatalog machine;
     private final Member self;
+    private final String ownId;
     private final AtomicInteger installsUnderWay = new AtomicInteger();
 
     /** An append from the latest leader, less its entries. */
@@ -69,6 +70,7 @@ public final class RaftInbox {
         this.disk = disk;
         this.machine = machine;
         this.self = self;
+        this.ownId = PeerIds.of(self).toString();
     }
 
     public CompletableFuture<byte[]> receive(Member unusedSender, byte[] bytes) {
@@ -78,6 +80,12 @@ public final class RaftInbox {
         }
         RaftCodec.Envelope envelope = RaftCodec.decode(bytes);
         Message request = envelope.message();
+        String addressee = addresseeOf(request);
+        if (!addressee.equals(ownId)) {
+            // A removed voter may still run after another has taken its name, and a route goes by the name alone.
+            return CompletableFuture.failedFuture(
+                    ErrorCode.UNAVAILABLE.exception("expected a message for %s; found one for %.200s", ownId, addressee));
+        }
         CompletableFuture<byte[]> reply = new CompletableFuture<>();
         if (request instanceof InstallSnapshotRequest) {
             installsUnderWay.incrementAndGet();
@@ -98,6 +106,20 @@ public final class RaftInbox {
             }
         });
         return reply;
+    }
+
+    /** A request for a snapshot's file names none, and its reply counts for nothing. */
+    private String addresseeOf(Message request) {
+        if (request instanceof AppendEntriesRequest append) {
+            return append.getPeerId();
+        }
+        if (request instanceof RequestVoteRequest vote) {
+            return vote.getPeerId();
+        }
+        if (request instanceof InstallSnapshotRequest install) {
+            return install.getPeerId();
+        }
+        return request instanceof TimeoutNowRequest timeoutNow ? timeoutNow.getPeerId() : ownId;
     }
 
     boolean isLedBy(Member voter, long term) {

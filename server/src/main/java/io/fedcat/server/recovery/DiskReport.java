@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
  * @param stored where its durable log ends, which is what {@code voter set} comes from
  * @param inUse the same, or the last entry that it has sent as a leader
  * @param generations those on its disk, including the generation that the query announced
- * @param keptUp whether a leader has added to its log since this process was cleared. The release before does not say.
+ * @param keptUp whether a leader has added to its log since this process was cleared
  */
 record DiskReport(
         long startId,
@@ -62,7 +62,7 @@ record DiskReport(
                 VoterSet.read(in),
                 in.flag(),
                 Generations.read(in),
-                in.remaining() > 0 && in.flag());
+                in.flag());
     }
 
     /** The voters on both sides of a change. Empty on an empty disk. */
