@@ -13,10 +13,8 @@ import io.fedcat.server.storage.DiskState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,11 +41,7 @@ public final class HealthMonitor {
     private static final long USUAL_SYNC_MS = 50;
 
     /** @param reached the voters that had answered its sender lately */
-    private record Answer(
-            VoterHealth sender,
-            List<VoterHealth> reached,
-            LogSummary log,
-            long atCheck) {
+    private record Answer(VoterHealth sender, List<VoterHealth> reached, LogSummary log, long atCheck) {
         boolean reaches(Member voter) {
             return reached.stream().anyMatch(each -> each.name().equals(voter.name()));
         }
@@ -100,9 +94,7 @@ public final class HealthMonitor {
         List<VoterHealth> reachable = reachable(log);
         judgeDisk(
                 reachable,
-                log.sidesWith(answers.values().stream()
-                        .map(Answer::log)
-                        .toList()));
+                log.sidesWith(answers.values().stream().map(Answer::log).toList()));
         reachable.stream()
                 .filter(voter -> others.stream().anyMatch(other -> other.name().equals(voter.name())))
                 .forEach(capacities::heard);
@@ -113,12 +105,7 @@ public final class HealthMonitor {
         peers.call(voter, MessageType.HEALTH, QUESTION, TIMEOUT_MS).thenAccept(bytes -> {
             ByteReader in = new ByteReader(bytes);
             answers.put(
-                    voter,
-                    new Answer(
-                            VoterHealth.read(in),
-                            in.list(VoterHealth::read),
-                            LogSummary.read(in),
-                            checks));
+                    voter, new Answer(VoterHealth.read(in), in.list(VoterHealth::read), LogSummary.read(in), checks));
         });
     }
 
@@ -146,9 +133,7 @@ public final class HealthMonitor {
         answers.values().forEach(answer -> answer.reached.forEach(voter -> byName.put(voter.name(), voter)));
         answers.forEach((voter, answer) -> byName.put(
                 voter.name(),
-                answer.log.end().term() < ownLog.end().term()
-                        ? answer.sender.notCleared()
-                        : answer.sender));
+                answer.log.end().term() < ownLog.end().term() ? answer.sender.notCleared() : answer.sender));
         byName.remove(self.name());
         return List.copyOf(byName.values());
     }

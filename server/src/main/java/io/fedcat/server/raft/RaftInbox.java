@@ -83,8 +83,8 @@ public final class RaftInbox {
         String addressee = addresseeOf(request);
         if (!addressee.equals(ownId)) {
             // A removed voter may still run after another has taken its name, and a route goes by the name alone.
-            return CompletableFuture.failedFuture(
-                    ErrorCode.UNAVAILABLE.exception("expected a message for %s; found one for %.200s", ownId, addressee));
+            return CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.exception(
+                    "expected a message for %s; found one for %.200s", ownId, addressee));
         }
         CompletableFuture<byte[]> reply = new CompletableFuture<>();
         if (request instanceof InstallSnapshotRequest) {
