@@ -16,3 +16,7 @@ looks every 5 s whether the SQLite files that it has open were deleted.
 
 **Cost.** A snapshot's manifest is read once more before it is deleted; not measured. The metadata at a former location stays, and so do its data files
 after a later restore, or if it cannot be reached at that moment.
+
+**Still open.** A replaced file of the cache stays under a collector that is restarted every two minutes or sooner, under an older named pin, and
+in a catalog that has no further commit. No fix was built. Deleting by age alone could fail a long job that reads the file under a named pin, and
+a collector that may only read cannot see others' pins.
