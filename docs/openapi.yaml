@@ -1318,7 +1318,7 @@ components:
           oneOf:
             - $ref: "#/components/schemas/LaneBounds"
             - $ref: "#/components/schemas/FileBounds"
-        identity: {$ref: "#/components/schemas/Text", description: "The `marker` at the new location, or a log's identity there. A log that has been published from keeps its own (`wrong_log`)."}
+        identity: {$ref: "#/components/schemas/Text", description: "The `marker` at the new location, or a log's identity there. A log that has been published from keeps its own (`wrong_log`). A source that is given its first marker may keep its location."}
     SetMovePolicy:
       description: Changes where and when a source's rows move, under a new schema id.
       type: object

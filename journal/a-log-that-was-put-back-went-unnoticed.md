@@ -19,4 +19,4 @@ A restore of Kafka between a collector's check and its trim would still lose rec
 **Test.** `KafkaLongIT.aBrokerThatIsPutBackFromACopyIsNoticedOnceTheLogHasGrownAgain`, and `aMarkStillPassesOnceItsBatchIsTrimmed` against false alarms.
 
 **Cost.** A check takes two more fetches from each broker, and a reader one more for every 4 MiB. That was not measured. Revisions of Kafka lanes now use 63 bits, so
-JSON readers need 64-bit integers. Earlier revisions read as having no checksum, until the lane's next publish.
+JSON readers need 64-bit integers. Earlier revisions read as having no checksum, until [a publisher starts](a-quiet-lane-kept-an-earlier-releases-mark.md).

@@ -16,5 +16,5 @@ since it changes only with the location. [The survey](the-log-was-trimmed-while-
 `aLaneThatWasNeverWrittenIsNotCreatedOnAnotherDisk`. In `LocalLogChangesIT`, the two tests of a first write.
 
 **Cost.** A hand-off takes one more cut and several small requests to the store, and each write to a row store reads every lane's state; not measured. One
-lane that has lost writes stops the writes to all. Whoever creates a table must be able to write to its stores. A source from the API, from `--no-check` or from
-an earlier release has no marker, so its first write is not protected. Cuts have a new field, `marker`.
+lane that has lost writes stops the writes to all. Whoever creates a table must be able to write to its stores. A source from the API or from `--no-check`
+has no marker, so its first write is not protected. [An upgrade leaves one](an-upgraded-table-moved-rows-into-an-unmounted-disk.md). Cuts have a new field, `marker`.

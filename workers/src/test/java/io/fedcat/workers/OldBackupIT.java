@@ -66,6 +66,7 @@ class OldBackupIT {
     private static Shipments lostAColumn;
     private static Shipments changedItsLog;
     private static Shipments salvagedTwice;
+    private static Shipments unmarked;
 
     @BeforeAll
     static void restoreAnOldBackup() throws IOException {
@@ -83,6 +84,7 @@ class OldBackupIT {
                 Shipments toNarrow = new Shipments(cluster, dir.resolve("narrowed"));
                 Shipments twoLogs = new Shipments(cluster, dir.resolve("two-logs"));
                 Shipments again = new Shipments(cluster, dir.resolve("salvaged-twice"));
+                Shipments noMarker = new Shipments(cluster, dir.resolve("unmarked"));
                 Shipments slow = new Shipments(cluster, dir.resolve("shared"));
                 Shipments fast = new Shipments(cluster, dir.resolve("shared"))) {
             idle.ingest(LOG, 10);
@@ -116,6 +118,7 @@ class OldBackupIT {
             publish(toNarrow);
             replaceTheLog(twoLogs);
             again.ingest(LOG, 20);
+            noMarker.ingest(LOG, 10);
             Files.write(backup, toFiles.client().cluster().backup().join());
 
             letGo.move(LOG, FILES);
@@ -176,6 +179,7 @@ class OldBackupIT {
             widened = new Shipments(restored, toWiden);
             lostAColumn = new Shipments(restored, toNarrow);
             changedItsLog = new Shipments(restored, twoLogs);
+            unmarked = new Shipments(restored, noMarker);
             salvagedTwice = new Shipments(restored, again);
         }
     }
@@ -184,15 +188,7 @@ class OldBackupIT {
     static void stop() {
         Stream.of(movedToFiles, movedToRows, neverMoved, lifted, quarantined, belowTheFloor, renamed)
                 .forEach(Shipments::close);
-        Stream.of(
-                        renamedWithoutKey,
-                        withTwoFileStores,
-                        restoredTwice,
-                        widened,
-                        lostAColumn,
-                        changedItsLog,
-                        salvagedTwice)
-                .forEach(Shipments::close);
+        Stream.of(renamedWithoutKey, withTwoFileStores, restoredTwice, widened, lostAColumn, changedItsLog, salvagedTwice, unmarked).forEach(Shipments::close);
         restored.close();
     }
 
@@ -319,6 +315,21 @@ class OldBackupIT {
 
             shipments.assertExact();
         }
+    }
+
+    @Test
+    void aStoreThatHadNoMarkerTakesNoFirstRowsInAnEmptyMountPoint() throws IOException {
+        Quarantine quarantine = Quarantine.of(unmarked.client()).orElseThrow();
+        assertThat(quarantine.checkAndLift(unmarked.name()).passed()).isTrue();
+        assertThat(quarantine.markUnwrittenStores(unmarked.name())).isEmpty();
+        Path files = dir.resolve("unmarked").resolve(FILES);
+        Path away = Files.move(files, dir.resolve("unmounted"));
+
+        assertThatThrownBy(new Mover(unmarked.context("mover"), Shipments.route(LOG, FILES))::drain)
+                .hasMessageContaining("mounted");
+
+        Files.move(away, files);
+        assertGoesOn(unmarked);
     }
 
     @Test

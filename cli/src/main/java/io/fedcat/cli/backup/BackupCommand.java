@@ -94,6 +94,7 @@ public final class BackupCommand extends CatalogCommand {
             StoreCheck check = quarantine.checkAndLift(table);
             if (check.passed()) {
                 changed();
+                quarantine.markUnwrittenStores(table).forEach(this::note);
             }
             checks.add(check);
         }

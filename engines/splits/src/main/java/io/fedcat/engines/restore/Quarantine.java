@@ -1,7 +1,10 @@
 package io.fedcat.engines.restore;
 
 import io.fedcat.client.FedcatClient;
+import io.fedcat.model.change.RelocateSource;
+import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.report.RestoreList;
+import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.LiftQuarantine;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
@@ -119,6 +122,35 @@ public final class Quarantine {
         }
         lift(name);
         return unreached;
+    }
+
+    /**
+     * Leaves a marker in each row or file store that has never been written and has none, as those of an earlier release do not. Nothing
+     * else would keep its first rows out of an empty mount point. The table must have passed its check.
+     *
+     * @return which stores failed, for people
+     */
+    public List<String> markUnwrittenStores(TableName name) {
+        List<String> failures = new ArrayList<>();
+        for (Source source : Cuts.tableUnlessDropped(catalog, name).map(Table::sources).orElse(List.of())) {
+            if (source.kind() != SourceKind.LOG && source.marker() == null && source.isUnwritten()) {
+                try {
+                    Stores.mark(source.kind(), source.location()).ifPresent(marker -> record(name, source, marker));
+                } catch (StoreException | CatalogException e) {
+                    failures.add("'%s' of %s was given no marker: %s".formatted(source.name(), name, e.getMessage()));
+                }
+            }
+        }
+        return failures;
+    }
+
+    private void record(TableName name, Source source, String marker) {
+        Cuts.tableUnlessDropped(catalog, name)
+                .filter(now -> now.find(source.name()).equals(Optional.of(source)))
+                .map(now -> new RelocateSource(
+                        name, now.schema().id(), source.name(), source.location(), source.bounds(), marker))
+                .ifPresent(change ->
+                        catalog.submit(Commit.of("backup check", change)).join().orThrow());
     }
 
     /** Says which stores failed. */
