@@ -10,8 +10,9 @@ Bug A35. Found by an independent review of the documents, and then shown by a sc
 same collector frees it. The search begins with the newest files and positions, and ends when all are found. If one is missing, a log gets a keep mark and a row store keeps a copy, until a discard.
 A note beside the log says how far the search has come.
 
-An independent test of this fix found three faults in it, which are mended and have tests in the same class. The rows of any former log passed for copies; now only those of a log with the
-same identity do. A hole that an operator had handed off stopped the collector; now it is kept until a discard. And a row that had been deleted in a detached row store counted as missing.
+An independent test of this fix found five faults in it, which are mended and have tests in the same class. The rows of any former log passed for copies; now only those of a log with the
+same identity do. A hole that an operator had handed off stopped the collector; now it is kept until a discard. A row that had been deleted counted as missing if its row store had been detached, or its log attached again.
+And the hold of a dropped table of the same name counted as proof of a search.
 
 **What is left.** A source that is detached before any collector has looked at it is freed without a search. Queries lack the rows until they are ingested again, and wrong values or doubled rows are not looked for. [No check of the catalog can prevent that](a-mover-that-lies-about-its-files.md).
 

@@ -516,6 +516,51 @@ class BrokenStoresIT {
         assertThat(keptIn(LOG)).isEmpty();
     }
 
+    @Test
+    void aLogThatIsAttachedAgainIsNotSearchedAgainForRowsThatWereDeleted() {
+        try (Shipments slow = new Shipments(cluster, dir)) {
+            // Its hold keeps the records.
+            publish(slow);
+            shipments.ingest(LOG, 20);
+            shipments.move(LOG, ROWS);
+            shipments.correct(Correction.deletion(Map.of("id", 3L)));
+            Source log = shipments.table().source(LOG);
+            awaitHorizon();
+            shipments.collect();
+            shipments.commit(
+                    new DetachSource(shipments.name(), shipments.table().schema().id(), LOG));
+            awaitHorizon();
+            shipments.collect();
+            SourceSpec again = SourceSpec.log(LOG, log.location(), log.lanes().count())
+                    .startingAt(log.lanes().end());
+            shipments.commit(
+                    new AttachSource(shipments.name(), shipments.table().schema().id(), again));
+
+            shipments.collect();
+
+            assertThat(keptIn(LOG)).isEmpty();
+        }
+    }
+
+    @Test
+    void theHoldOfADroppedNamesakeDoesNotShowThatRecordsWereCopied() {
+        try (Shipments slow = new Shipments(cluster, dir)) {
+            publish(slow);
+            shipments.produce(20);
+            publish();
+            shipments.move(LOG, FILES);
+            awaitHorizon();
+            shipments.collect();
+            shipments.createAgain();
+            publish();
+            handOffWithoutTheSecondRow(LOG);
+
+            shipments.collect();
+
+            assertThat(keptIn(LOG)).isNotEmpty();
+        }
+    }
+
     private void replaceTheLogWith(SourceSpec next) {
         shipments.commit(
                 new DetachSource(shipments.name(), shipments.table().schema().id(), LOG));

@@ -50,8 +50,15 @@ public interface LogStore extends LaneStore {
      */
     void keepHoldsFromBefore(long restoredAt);
 
-    /** For each lane, the position below which a collector has already looked for the copies of the table's moved records. */
-    LaneVector checkedForCopies(int lanes);
+    /**
+     * For each lane, the position below which a collector has already looked for the copies of the table's moved records.
+     *
+     * @param attachedIn a version at which the table had this log, the earlier the better
+     */
+    LaneVector checkedForCopies(long attachedIn, int lanes);
+
+    /** For a table that has been dropped. One that has only detached the log may attach it again. */
+    void forgetCheckedForCopies();
 
     /** Spares later collectors that search. They could not repeat it, since a row that was deleted is soon gone without a trace. */
     void noteCheckedForCopies(LaneVector below);

@@ -233,6 +233,9 @@ public final class Collector extends Worker {
         }
         if (store instanceof LogStore log) {
             keepOlderHolds(log, source.tableId());
+            if (retention.stores().stream().noneMatch(used -> used.tableId() == source.tableId())) {
+                log.forgetCheckedForCopies();
+            }
         }
         return new Vacated(store, store.vacate(source), null);
     }

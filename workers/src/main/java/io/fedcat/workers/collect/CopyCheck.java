@@ -3,6 +3,7 @@ package io.fedcat.workers.collect;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.report.RowCounts.FormerSource;
 import io.fedcat.model.retention.Retention;
+import io.fedcat.model.table.Field;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
@@ -95,7 +96,7 @@ final class CopyCheck {
     private void checkLog(Table table, Source source, LaneVector known, Retention retention) {
         LogStore log = context.stores().log(table, source);
         int lanes = source.lanes().count();
-        LaneVector noted = log.checkedForCopies(lanes);
+        LaneVector noted = notedIn(log, source);
         LaneVector floor = log.floor(lanes);
         List<LaneRange> moved = IntStream.range(0, lanes)
                 .mapToObj(lane ->
@@ -144,7 +145,7 @@ final class CopyCheck {
         LogStore log = context.stores().log(table, source);
         Projection columns = Projection.all(table, source);
         // Another collector may have found the rows meanwhile, and then freed those that were deleted.
-        LaneVector noted = log.checkedForCopies(source.lanes().count());
+        LaneVector noted = notedIn(log, source);
         long[] from = IntStream.range(0, noted.size())
                 .mapToLong(lane -> missing.runsOf(source.name(), lane).stream()
                         .filter(run -> run.to() > noted.get(lane))
@@ -175,6 +176,11 @@ final class CopyCheck {
             // Sound records may lie behind the hole.
             return run.from();
         }
+    }
+
+    private static LaneVector notedIn(LogStore log, Source source) {
+        long attachedIn = source.mapping().stream().mapToLong(Field::since).min().orElse(Long.MAX_VALUE);
+        return log.checkedForCopies(attachedIn, source.lanes().count());
     }
 
     private static void noteChecked(LogStore log, LaneVector start) {

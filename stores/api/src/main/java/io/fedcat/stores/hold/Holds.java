@@ -44,7 +44,7 @@ public final class Holds {
     /** Begins the name of a keep mark that a collector posts, for records that have moved and that the table does not have. */
     private static final String UNCOPIED_MARK = KEEP_MARK + "uncopied-";
 
-    /** Says how far a table's collector has looked for the copies of the records that have moved. It holds nothing. */
+    /** Says how far a table's collector has looked for the copies of the records that have moved. It holds nothing, and has the table's id for a version. */
     private static final String COPIED = "copied-";
 
     private final Board board;
@@ -258,10 +258,7 @@ public final class Holds {
     /** Ends a table's holds up to {@code version}, once the horizon has passed every use of the log until then. */
     public void release(TableName table, long version) {
         try {
-            board.remove(read(
-                            name -> isHoldOrFloor(name) || name.startsWith(COPIED),
-                            note -> note.isCoveredBy(catalogId, table, version))
-                    .keySet());
+            board.remove(read(note -> note.isCoveredBy(catalogId, table, version)).keySet());
         } finally {
             // Also if the board is lost, or its successor would wait for this hold for ever.
             roster.remove(catalogId, table, version);
@@ -300,15 +297,22 @@ public final class Holds {
         }
     }
 
-    /** See {@link io.fedcat.stores.LogStore#checkedForCopies}. A table's id is the version that created it. */
-    public LaneVector checkedForCopies(TableName table, long tableId, int lanes) {
-        // What a hold has let go was either checked, or let go by an earlier release.
-        return highest(
-                read(
-                                name -> isHoldOrFloor(name) || name.startsWith(COPIED),
-                                note -> note.isOf(catalogId, table) && note.version() >= tableId)
-                        .values(),
-                lanes);
+    /** See {@link io.fedcat.stores.LogStore#checkedForCopies}. */
+    public LaneVector checkedForCopies(TableName table, long tableId, long attachedIn, int lanes) {
+        List<Note> proofs = new ArrayList<>(checksOf(table, tableId).values());
+        // What a hold has let go was either checked, or let go by an earlier release. An older one may be a namesake's.
+        proofs.addAll(read(note -> note.isOf(catalogId, table) && note.version() >= attachedIn)
+                .values());
+        return highest(proofs, lanes);
+    }
+
+    /** See {@link io.fedcat.stores.LogStore#forgetCheckedForCopies}. */
+    public void forgetCheckedForCopies(TableName table, long tableId) {
+        board.remove(checksOf(table, tableId).keySet());
+    }
+
+    private Map<String, Note> checksOf(TableName table, long tableId) {
+        return read(name -> name.startsWith(COPIED), note -> note.isOf(catalogId, table) && note.version() == tableId);
     }
 
     /** See {@link io.fedcat.stores.LogStore#noteCheckedForCopies}. */

@@ -266,8 +266,17 @@ final class KafkaLog implements LogStore {
     }
 
     @Override
-    public LaneVector checkedForCopies(int count) {
-        return holds(checks.requireSameTopic()).checkedForCopies(tenancy.table(), tenancy.tableId(), count);
+    public LaneVector checkedForCopies(long attachedIn, int count) {
+        return holds(checks.requireSameTopic()).checkedForCopies(tenancy.table(), tenancy.tableId(), attachedIn, count);
+    }
+
+    @Override
+    public void forgetCheckedForCopies() {
+        try {
+            holds(topic.describe()).forgetCheckedForCopies(tenancy.table(), tenancy.tableId());
+        } catch (MissingDataException deleted) {
+            // The note has gone with its topic.
+        }
     }
 
     @Override

@@ -274,8 +274,13 @@ final class LocalLog implements LogStore {
     }
 
     @Override
-    public LaneVector checkedForCopies(int count) {
-        return holds.checkedForCopies(tenancy.table(), tenancy.tableId(), count);
+    public LaneVector checkedForCopies(long attachedIn, int count) {
+        return holds.checkedForCopies(tenancy.table(), tenancy.tableId(), attachedIn, count);
+    }
+
+    @Override
+    public void forgetCheckedForCopies() {
+        holds.forgetCheckedForCopies(tenancy.table(), tenancy.tableId());
     }
 
     @Override
