@@ -309,7 +309,7 @@ class KafkaLongIT extends LogStoreContract {
     void aQuietLanesMarkOfAnEarlierReleaseGetsAChecksum() {
         log.append(0, ids(0, 10));
         LaneBounds now = publish();
-        long epochAlone = BatchMark.of(now.revisionOf(0)).epoch() + 1;
+        long epochAlone = BatchMark.of(now.revisionOf(0)).epoch() + 1L;
         LaneBounds earlier =
                 new LaneBounds(now.start(), now.end(), now.revision().with(0, epochAlone), now.identity());
 
