@@ -527,14 +527,14 @@ class BrokenStoresIT {
             Source log = shipments.table().source(LOG);
             awaitHorizon();
             shipments.collect();
-            shipments.commit(
-                    new DetachSource(shipments.name(), shipments.table().schema().id(), LOG));
+            shipments.commit(new DetachSource(
+                    shipments.name(), shipments.table().schema().id(), LOG));
             awaitHorizon();
             shipments.collect();
             SourceSpec again = SourceSpec.log(LOG, log.location(), log.lanes().count())
                     .startingAt(log.lanes().end());
-            shipments.commit(
-                    new AttachSource(shipments.name(), shipments.table().schema().id(), again));
+            shipments.commit(new AttachSource(
+                    shipments.name(), shipments.table().schema().id(), again));
 
             shipments.collect();
 

@@ -188,7 +188,16 @@ class OldBackupIT {
     static void stop() {
         Stream.of(movedToFiles, movedToRows, neverMoved, lifted, quarantined, belowTheFloor, renamed)
                 .forEach(Shipments::close);
-        Stream.of(renamedWithoutKey, withTwoFileStores, restoredTwice, widened, lostAColumn, changedItsLog, salvagedTwice, unmarked).forEach(Shipments::close);
+        Stream.of(
+                        renamedWithoutKey,
+                        withTwoFileStores,
+                        restoredTwice,
+                        widened,
+                        lostAColumn,
+                        changedItsLog,
+                        salvagedTwice,
+                        unmarked)
+                .forEach(Shipments::close);
         restored.close();
     }
 

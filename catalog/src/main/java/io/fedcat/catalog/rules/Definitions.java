@@ -161,7 +161,8 @@ final class Definitions {
         // A source that has no marker may be given one where it is.
         boolean getsMarker = before.marker() == null && after.marker() != null;
         for (Source other : table.sources()) {
-            if (other.kind() == after.kind() && other.location().equals(after.location())
+            if (other.kind() == after.kind()
+                    && other.location().equals(after.location())
                     && !(getsMarker && other.name().equals(after.name()))) {
                 throw ErrorCode.SOURCE_EXISTS.exception(
                         "expected a location that no source has; found that %s has '%s' at '%s'",

@@ -179,7 +179,8 @@ final class CopyCheck {
     }
 
     private static LaneVector notedIn(LogStore log, Source source) {
-        long attachedIn = source.mapping().stream().mapToLong(Field::since).min().orElse(Long.MAX_VALUE);
+        long attachedIn =
+                source.mapping().stream().mapToLong(Field::since).min().orElse(Long.MAX_VALUE);
         return log.checkedForCopies(attachedIn, source.lanes().count());
     }
 

@@ -132,7 +132,8 @@ public final class Quarantine {
      */
     public List<String> markUnwrittenStores(TableName name) {
         List<String> failures = new ArrayList<>();
-        for (Source source : Cuts.tableUnlessDropped(catalog, name).map(Table::sources).orElse(List.of())) {
+        for (Source source :
+                Cuts.tableUnlessDropped(catalog, name).map(Table::sources).orElse(List.of())) {
             if (source.kind() != SourceKind.LOG && source.marker() == null && source.isUnwritten()) {
                 try {
                     Stores.mark(source.kind(), source.location()).ifPresent(marker -> record(name, source, marker));

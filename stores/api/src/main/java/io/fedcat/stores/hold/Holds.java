@@ -258,7 +258,8 @@ public final class Holds {
     /** Ends a table's holds up to {@code version}, once the horizon has passed every use of the log until then. */
     public void release(TableName table, long version) {
         try {
-            board.remove(read(note -> note.isCoveredBy(catalogId, table, version)).keySet());
+            board.remove(
+                    read(note -> note.isCoveredBy(catalogId, table, version)).keySet());
         } finally {
             // Also if the board is lost, or its successor would wait for this hold for ever.
             roster.remove(catalogId, table, version);
