@@ -10,5 +10,6 @@ Bug E12. Found by an independent test of the rows.
 A copy that fails deletes its draft. One that finds no room first deletes the drafts that dead processes have left.
 
 **Test.** `FullSqliteIT.aLaneThatCannotBeCopiedIsNotSealed`, `FullSqliteIT.aDraftThatADeadProcessLeftDoesNotKeepALaneSealed`.
+A script that checks that the paused writer still has its lock showed the bug before the fix, and not after it.
 
 **Cost.** Without room for a copy, a frozen writer holds up its lane until it goes on or is ended. If something else takes the room during the copy, the lane stays sealed until there is room again, and the error says so.

@@ -13,6 +13,6 @@ If PostgreSQL finds a row or its key too large, the staging is repeated a row at
 `StoppedLanes` tries each such record again after 5 s.
 
 **Test.** `MoverIT.aDamagedRecordStopsItsLaneAloneAndOnlyUntilItIsMended`, `AvroRecordsTest.aStrayRecordThatBeginsAsAvroDoesIsNamed`,
-`KafkaLongIT.theRecordsBeforeABatchThatFailsItsCrcAreGivenOut`, `PostgresLongIT.namesTheRowWhoseKeyIsTooLong`.
+`KafkaLongIT.theRecordsBeforeABatchThatFailsItsCrcAreGivenOut`, `PostgresLongIT.namesTheRowWhoseKeyIsTooLong`, `PoolOnRealStoresLongIT.aKeyThatPostgresCannotIndexStopsItsLaneAlone`.
 
 **Cost.** A stopped lane costs a claim and a read every 5 s. A key that is too long also costs its block's copy each time. Not measured. A damaged row of a row store still fails its block, until it is salvaged.

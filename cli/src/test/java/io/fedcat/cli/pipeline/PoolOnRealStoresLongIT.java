@@ -1,5 +1,23 @@
 package io.fedcat.cli.pipeline;
 
+import java.util.stream.Collectors;
+import java.util.function.Supplier;
+import java.util.UUID;
+import java.util.List;
+import io.fedcat.workers.publish.Publisher;
+import io.fedcat.workers.move.Route;
+import io.fedcat.workers.move.Mover;
+import io.fedcat.workers.WorkerContext;
+import io.fedcat.stores.LogStore;
+import io.fedcat.model.codec.Json;
+import io.fedcat.model.request.Commit;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.change.ColumnSpec;
+import io.fedcat.model.change.CreateTable;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -81,6 +99,48 @@ class PoolOnRealStoresLongIT {
                                 == fleet.events());
             }
         }
+    }
+
+    @Test
+    void aKeyThatPostgresCannotIndexStopsItsLaneAlone(@TempDir Path dir) {
+        PostgresServer postgres = new PostgresServer(dir.resolve("postgres"));
+        TableName name = TableName.parse("test.keys");
+        try (StoreServers servers = StoreServers.of(postgres);
+                LocalCluster cluster = LocalCluster.in(dir.resolve("cluster")).nodes(1).start();
+                FedcatClient client = FedcatClient.connect(cluster.clientOptions().withTimeout(PATIENCE))) {
+            servers.start();
+            CreateTable creation = new CreateTable(
+                    name,
+                    List.of(new ColumnSpec("id", ColumnType.parse("string"), true)),
+                    List.of(
+                            SourceSpec.log("log", dir.resolve("log").toString(), 2),
+                            SourceSpec.rows("rows", postgres.location() + "/postgres", 1)));
+            client.submit(Commit.of("test", creation)).join().orThrow();
+            Supplier<Table> table = () -> client.cut(name).join().table();
+            String tooLong = Stream.generate(() -> UUID.randomUUID().toString()).limit(150).collect(Collectors.joining());
+
+            try (Stores stores = new Stores(StoreSettings.read(servers.writeSettings(dir)))) {
+                LogStore log = stores.log(table.get(), table.get().source("log"));
+                log.append(0, withKeys("a", "b", "c"));
+                log.append(1, withKeys("d", "e", tooLong, "f"));
+                WorkerContext context = WorkerContext.of(client, stores, name, "test");
+                Mover mover = new Mover(context, Route.of("log", "rows").every(Duration.ZERO).lanesPerHandOff(2));
+                try (Publisher publisher = new Publisher(context, "log", Publisher.DEFAULT_EVERY)) {
+                    await().atMost(PATIENCE).until(() -> {
+                        publisher.drain();
+                        mover.drain();
+                        return table.get().source("log").lanes().start().equals(LaneVector.of(3, 2));
+                    });
+                }
+
+                assertThat(mover.obstacle()).get().asString().contains("position 2 of lane 1", "too large");
+                assertThat(table.get().source("rows").lanes().end()).isEqualTo(LaneVector.of(5));
+            }
+        }
+    }
+
+    private static List<byte[]> withKeys(String... keys) {
+        return Stream.of(keys).map(key -> Json.write(Map.of("id", key))).toList();
     }
 
     private static void awaitAll(FedcatClient client, Predicate<TableHealth> condition) {
