@@ -1,23 +1,5 @@
 package io.fedcat.cli.pipeline;
 
-import java.util.stream.Collectors;
-import java.util.function.Supplier;
-import java.util.UUID;
-import java.util.List;
-import io.fedcat.workers.publish.Publisher;
-import io.fedcat.workers.move.Route;
-import io.fedcat.workers.move.Mover;
-import io.fedcat.workers.WorkerContext;
-import io.fedcat.stores.LogStore;
-import io.fedcat.model.codec.Json;
-import io.fedcat.model.request.Commit;
-import io.fedcat.model.schema.ColumnType;
-import io.fedcat.model.change.SourceSpec;
-import io.fedcat.model.change.ColumnSpec;
-import io.fedcat.model.change.CreateTable;
-import io.fedcat.model.table.LaneVector;
-import io.fedcat.model.table.Table;
-import io.fedcat.model.table.TableName;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -28,18 +10,36 @@ import io.fedcat.local.stores.KafkaBroker;
 import io.fedcat.local.stores.PostgresServer;
 import io.fedcat.local.stores.S3Server;
 import io.fedcat.local.stores.StoreServers;
+import io.fedcat.model.change.ColumnSpec;
+import io.fedcat.model.change.CreateTable;
+import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.codec.Json;
 import io.fedcat.model.report.TableHealth;
+import io.fedcat.model.request.Commit;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
 import io.fedcat.model.table.TimeSpan;
+import io.fedcat.stores.LogStore;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
+import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.move.Mover;
+import io.fedcat.workers.move.Route;
+import io.fedcat.workers.publish.Publisher;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -106,8 +106,10 @@ class PoolOnRealStoresLongIT {
         PostgresServer postgres = new PostgresServer(dir.resolve("postgres"));
         TableName name = TableName.parse("test.keys");
         try (StoreServers servers = StoreServers.of(postgres);
-                LocalCluster cluster = LocalCluster.in(dir.resolve("cluster")).nodes(1).start();
-                FedcatClient client = FedcatClient.connect(cluster.clientOptions().withTimeout(PATIENCE))) {
+                LocalCluster cluster =
+                        LocalCluster.in(dir.resolve("cluster")).nodes(1).start();
+                FedcatClient client =
+                        FedcatClient.connect(cluster.clientOptions().withTimeout(PATIENCE))) {
             servers.start();
             CreateTable creation = new CreateTable(
                     name,
@@ -117,14 +119,17 @@ class PoolOnRealStoresLongIT {
                             SourceSpec.rows("rows", postgres.location() + "/postgres", 1)));
             client.submit(Commit.of("test", creation)).join().orThrow();
             Supplier<Table> table = () -> client.cut(name).join().table();
-            String tooLong = Stream.generate(() -> UUID.randomUUID().toString()).limit(150).collect(Collectors.joining());
+            String tooLong = Stream.generate(() -> UUID.randomUUID().toString())
+                    .limit(150)
+                    .collect(Collectors.joining());
 
             try (Stores stores = new Stores(StoreSettings.read(servers.writeSettings(dir)))) {
                 LogStore log = stores.log(table.get(), table.get().source("log"));
                 log.append(0, withKeys("a", "b", "c"));
                 log.append(1, withKeys("d", "e", tooLong, "f"));
                 WorkerContext context = WorkerContext.of(client, stores, name, "test");
-                Mover mover = new Mover(context, Route.of("log", "rows").every(Duration.ZERO).lanesPerHandOff(2));
+                Mover mover = new Mover(
+                        context, Route.of("log", "rows").every(Duration.ZERO).lanesPerHandOff(2));
                 try (Publisher publisher = new Publisher(context, "log", Publisher.DEFAULT_EVERY)) {
                     await().atMost(PATIENCE).until(() -> {
                         publisher.drain();
