@@ -1,5 +1,6 @@
 package io.fedcat.cli.table;
 
+import io.fedcat.stores.error.StoreException;
 import static java.util.Objects.requireNonNullElse;
 
 import io.fedcat.cli.support.CatalogCommand;
@@ -297,7 +298,7 @@ public final class TableCommand extends CatalogCommand {
                 "Added " + Text.count(count, "lane") + " to " + source);
     }
 
-    private static void requireWritable(Table table, Source source, int lanes) {
+    private void requireWritable(Table table, Source source, int lanes) {
         if (source.kind() != SourceKind.LOG || new Location(source.location()).isLocal()) {
             return;
         }
@@ -307,6 +308,9 @@ public final class TableCommand extends CatalogCommand {
                 throw ExitCode.USAGE.failure("expected a partition for each of " + lanes + " lanes; found " + partitions
                         + ". Add partitions to the topic instead. A publisher then adds their lanes by itself");
             }
+        } catch (StoreException e) {
+            // Such a lane does no harm, so this is no reason to refuse.
+            note("warning: " + e.getMessage() + ". A lane that has no partition stays empty");
         }
     }
 
