@@ -1,6 +1,5 @@
 package io.fedcat.cli.table;
 
-import io.fedcat.stores.error.StoreException;
 import static java.util.Objects.requireNonNullElse;
 
 import io.fedcat.cli.support.CatalogCommand;
@@ -43,6 +42,7 @@ import io.fedcat.stores.Location;
 import io.fedcat.stores.OwnLocations;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.attach.ExistingTable;
+import io.fedcat.stores.error.StoreException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
