@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs queries on the calling thread. Their time and their memory are limited from outside: see {@link RunnerMain}. */
 final class Queries {
-    /** A batch is about 1 MiB, so only a single row of this size reaches the limit. */
-    private static final long MAX_BATCH_BYTES = 128 << 20;
+    /** Room for a row of 128 MiB. Arrow rounds each buffer up to a power of two, and holds the old one while it grows. */
+    private static final long MAX_BATCH_BYTES = 384 << 20;
 
     /** A query's syntax tree takes hundreds of times the memory of its text. */
     private static final int MAX_SQL_CHARACTERS = 128 * 1024;
