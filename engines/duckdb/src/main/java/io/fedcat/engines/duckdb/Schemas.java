@@ -19,7 +19,8 @@ import java.util.stream.Collectors;
  * take two of the tables for one because it ignores case. Such a table gets a schema of its own, which is written into the query.
  */
 final class Schemas {
-    private static final Set<String> TAKEN = Set.of("temp", "system", "memory", "information_schema", "pg_catalog");
+    private static final Set<String> TAKEN =
+            Set.of("temp", "system", "memory", "information_schema", "pg_catalog", "recurring");
 
     /** What may lie between a name and the dot that follows it. */
     private static final String BEFORE_DOT = "(?![\\w$])(?=\"?[\\s\\h]*+(?:\\.|--|/\\*))";

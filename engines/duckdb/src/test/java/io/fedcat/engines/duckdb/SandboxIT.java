@@ -137,6 +137,15 @@ class SandboxIT {
     }
 
     @Test
+    void aTableInRecurringIsNotARecursiveClauseOfItsName() {
+        CATALOG.create("recurring.r").put(TestTable.LOG, 1, 2, id -> Map.of());
+
+        assertThat(query("WITH RECURSIVE r(id) AS (SELECT 9::BIGINT UNION SELECT id + 10 FROM recurring.r"
+                        + " WHERE id < 50) FROM r ORDER BY id"))
+                .containsExactly(row(9L), row(11L));
+    }
+
+    @Test
     void refusesANameThatCouldBeATablesColumnOrAStructsField() {
         CATALOG.create("temp.s").put(TestTable.LOG, 1, 2, id -> Map.of());
 
