@@ -10,10 +10,17 @@ import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -25,6 +32,11 @@ import org.apache.iceberg.RewriteFiles;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.jdbc.JdbcCatalog;
+import org.apache.iceberg.types.Types;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.Statistics;
+import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -98,6 +110,59 @@ class AttachedTableIT extends OnOneNode {
 
         assertThat(ownersFiles()).isEqualTo(before);
         assertThat(ids()).isEqualTo("1 2 3 4");
+    }
+
+    /** Parquet asks writers to leave NaN out of the bounds. Only the newest ones also count it, as DuckDB does. */
+    @Test
+    void aFilterFindsANanThatTheFootersBoundsLeaveOut() throws IOException, SQLException {
+        theirs.updateSchema().addColumn("delta", Types.DoubleType.get()).commit();
+        Path file = home.resolve("nan.parquet");
+        try (Connection duckdb = DriverManager.getConnection("jdbc:duckdb:");
+                Statement statement = duckdb.createStatement()) {
+            statement.execute(
+                    """
+                    COPY (SELECT 'Oslo' AS port, 10 + range::int AS number, if(range = 1, 'NaN'::double, range) AS delta FROM range(3))
+                    TO '%s' (FIELD_IDS {port: 1, number: 2, delta: %d})""".formatted(file, theirs.schema().findField("delta").fieldId()));
+        }
+        boundLastColumn(file, 0, 2);
+        theirs.newAppend()
+                .appendFile(DataFiles.builder(theirs.spec())
+                        .withPath(file.toString())
+                        .withPartitionPath("port=Oslo")
+                        .withRecordCount(3)
+                        .withFileSizeInBytes(Files.size(file))
+                        .build())
+                .commit();
+        run("schema add-column port.calls delta double").text();
+        attach("--replace --accept-other-rows --map delta=delta").text();
+
+        assertThat(run("sql --csv", "SELECT id FROM port.calls WHERE delta > 1e9")
+                        .text()
+                        .lines())
+                .containsExactly("id", "11");
+    }
+
+    private static void boundLastColumn(Path file, double least, double most) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        int length = littleEndian(bytes).getInt(bytes.length - 8);
+        int start = bytes.length - 8 - length;
+        FileMetaData footer = Util.readFileMetaData(new ByteArrayInputStream(bytes, start, length));
+        List<ColumnChunk> columns = footer.getRow_groups().get(0).getColumns();
+        columns.get(columns.size() - 1)
+                .getMeta_data()
+                .setStatistics(new Statistics()
+                        .setMin_value(littleEndian(new byte[8]).putDouble(least).array())
+                        .setMax_value(littleEndian(new byte[8]).putDouble(most).array()));
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        out.write(bytes, 0, start);
+        Util.writeFileMetaData(footer, out);
+        out.write(littleEndian(new byte[4]).putInt(out.size() - start).array());
+        out.write(bytes, bytes.length - 4, 4);
+        Files.write(file, out.toByteArray());
+    }
+
+    private static ByteBuffer littleEndian(byte[] bytes) {
+        return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
     }
 
     @Test

@@ -46,6 +46,9 @@ final class AvroRecords {
     private final AvroSchemas schemas;
     private final IdentityHashMap<Schema, GenericDatumReader<GenericRecord>> readers = new IdentityHashMap<>();
 
+    /** Kept for one range only, since a producer may add a schema with a known fingerprint before it writes the next. */
+    private Map<Long, Schema> byFingerprint = Map.of();
+
     AvroRecords(Projection columns, AvroSchemas schemas) {
         this.columns = columns;
         this.schemas = schemas;
@@ -89,12 +92,19 @@ final class AvroRecords {
         try {
             return value[0] == BY_ID
                     ? schemas.withId(header.getInt(1))
-                    : schemas.withFingerprint(
+                    : withFingerprint(
                             header.order(ByteOrder.LITTLE_ENDIAN).getLong(2));
         } catch (StoreException e) {
             // Any stray record may begin as Avro does, so this must not fail the records around it.
             throw new UnreadableRecordException(lane, position, e);
         }
+    }
+
+    private Optional<Schema> withFingerprint(long fingerprint) {
+        if (!byFingerprint.containsKey(fingerprint)) {
+            byFingerprint = schemas.byFingerprint();
+        }
+        return Optional.ofNullable(byFingerprint.get(fingerprint));
     }
 
     /** A map's keys may hold dots themselves, so the whole path is tried first, and then each way to split it. */

@@ -1,5 +1,7 @@
 package io.fedcat.stores.kafka;
 
+import java.nio.file.Files;
+import java.util.HashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fedcat.model.codec.Json;
@@ -28,7 +30,7 @@ final class AvroSchemas {
 
     private final Map<String, String> settings;
     private final Map<Integer, Schema> byId = new ConcurrentHashMap<>();
-    private final Map<Long, Schema> byFingerprint = new ConcurrentHashMap<>();
+    private final Map<String, Schema> byText = new ConcurrentHashMap<>();
 
     record Registered(String schema) {}
 
@@ -41,13 +43,6 @@ final class AvroSchemas {
             fetch(id).ifPresent(schema -> byId.putIfAbsent(id, schema));
         }
         return Optional.ofNullable(byId.get(id));
-    }
-
-    Optional<Schema> withFingerprint(long fingerprint) {
-        if (!byFingerprint.containsKey(fingerprint)) {
-            readDirectory();
-        }
-        return Optional.ofNullable(byFingerprint.get(fingerprint));
     }
 
     private Optional<Schema> fetch(int id) {
@@ -75,26 +70,24 @@ final class AvroSchemas {
         }
     }
 
-    private void readDirectory() {
+    /** The directory's schemas as they are now. A fingerprint leaves out logical types, so two files could give the same bytes different values. */
+    Map<Long, Schema> byFingerprint() {
         Path directory = Path.of(required(DIRECTORY));
+        Map<Long, Schema> found = new HashMap<>();
         try {
             for (Path file : Disk.list(directory)) {
                 if (file.toString().endsWith(".avsc")) {
-                    remember(new Schema.Parser().parse(file.toFile()), file);
+                    Schema schema = byText.computeIfAbsent(Files.readString(file), new Schema.Parser()::parse);
+                    Schema other = found.putIfAbsent(SchemaNormalization.parsingFingerprint64(schema), schema);
+                    if (other != null && !other.equals(schema)) {
+                        throw new StoreException("expected one schema for each fingerprint; found a second in " + file);
+                    }
                 }
             }
         } catch (IOException | AvroRuntimeException e) {
             throw new StoreException("could not read the Avro schemas in " + directory, e);
         }
-    }
-
-    /** A fingerprint leaves out logical types, so two files could give the same bytes different values. */
-    private void remember(Schema schema, Path file) {
-        Schema known = byFingerprint.putIfAbsent(SchemaNormalization.parsingFingerprint64(schema), schema);
-        if (known != null && !known.equals(schema)) {
-            byFingerprint.clear();
-            throw new StoreException("expected one schema for each fingerprint; found a second in " + file);
-        }
+        return found;
     }
 
     private String required(String setting) {

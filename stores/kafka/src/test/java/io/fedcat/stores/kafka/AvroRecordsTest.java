@@ -1,5 +1,6 @@
 package io.fedcat.stores.kafka;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
@@ -124,6 +125,18 @@ class AvroRecordsTest {
                 .isThrownBy(() -> records(Map.of()).decode(2, 50, withId(7)))
                 .matches(failure -> failure instanceof RecordFailure at && at.lane() == 2 && at.position() == 50)
                 .withMessageContaining("schema.registry.url");
+    }
+
+    @Test
+    void aRunningProcessSeesASecondSchemaWithAKnownFingerprint(@TempDir Path schemas) throws IOException {
+        AvroSchemas ofProcess = new AvroSchemas(Map.of("avro.schema.directory", schemas.toString()));
+        Files.writeString(schemas.resolve("first.avsc"), WRITTEN.toString());
+        new AvroRecords(EVENTS.all(), ofProcess).decode(0, 0, singleObject());
+
+        Files.writeString(schemas.resolve("second.avsc"), WRITTEN.toString().replaceAll("\"scale\":\\d+", "\"scale\":0"));
+
+        assertThatThrownBy(() -> new AvroRecords(EVENTS.all(), ofProcess).decode(0, 1, singleObject()))
+                .hasMessageContaining("one schema for each fingerprint");
     }
 
     @Test
