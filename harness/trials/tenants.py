@@ -12,6 +12,7 @@ def stage(w):
     w.env['FEDCAT_STORES_FILE'] = w.write('stores.json', {  # The listener is at 127.0.0.1, of which these keys are prefixes or neighbours.
         f'postgresql://127.0.0.1:{w.listener.port // 10}': {'user': 'fedcat', 'password': 'store-password'},
         f'postgresql://127.0.0.1:{w.listener.port + 1000}/db': {'user': 'fedcat', 'password': 'store-password'}})
+    w.env['FEDCAT_LOCATIONS'] = '*'  # For the set-up's single workers. The services are given a list of their own.
     w.start_client()
     home = types.SimpleNamespace(dir=w.dir, spare_port=next(w.ports), security={})
     provider = Provider(home)
