@@ -92,8 +92,7 @@ final class AvroRecords {
         try {
             return value[0] == BY_ID
                     ? schemas.withId(header.getInt(1))
-                    : withFingerprint(
-                            header.order(ByteOrder.LITTLE_ENDIAN).getLong(2));
+                    : withFingerprint(header.order(ByteOrder.LITTLE_ENDIAN).getLong(2));
         } catch (StoreException e) {
             // Any stray record may begin as Avro does, so this must not fail the records around it.
             throw new UnreadableRecordException(lane, position, e);

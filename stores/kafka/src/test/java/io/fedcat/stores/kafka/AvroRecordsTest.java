@@ -1,8 +1,8 @@
 package io.fedcat.stores.kafka;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import io.fedcat.model.codec.Json;
@@ -133,7 +133,8 @@ class AvroRecordsTest {
         Files.writeString(schemas.resolve("first.avsc"), WRITTEN.toString());
         new AvroRecords(EVENTS.all(), ofProcess).decode(0, 0, singleObject());
 
-        Files.writeString(schemas.resolve("second.avsc"), WRITTEN.toString().replaceAll("\"scale\":\\d+", "\"scale\":0"));
+        Files.writeString(
+                schemas.resolve("second.avsc"), WRITTEN.toString().replaceAll("\"scale\":\\d+", "\"scale\":0"));
 
         assertThatThrownBy(() -> new AvroRecords(EVENTS.all(), ofProcess).decode(0, 1, singleObject()))
                 .hasMessageContaining("one schema for each fingerprint");
