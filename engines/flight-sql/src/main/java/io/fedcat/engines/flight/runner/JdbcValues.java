@@ -64,7 +64,7 @@ record JdbcValues(@Nullable ZoneId zone) {
 
     private boolean isHeld(ArrowType type, Object value) {
         if (type instanceof ArrowType.Time) {
-            return ((LocalTime) value).getNano() % 1_000_000 == 0;
+            return ((LocalTime) value).toNanoOfDay() % 1_000_000 == 0;
         }
         if (type instanceof ArrowType.Timestamp) {
             return isHeld(
