@@ -30,7 +30,7 @@ public final class ClusterCommand extends CatalogCommand {
 
     @Command(description = "Start a cluster on this machine, new or stopped. Returns once it serves.")
     void up(@Mixin Local local, @Mixin Founding founding) {
-        LocalCluster cluster = ClusterLock.holding(local.dir, () -> founding.bringUp(local.dir));
+        LocalCluster cluster = founding.bringUp(local.dir, running -> {});
         ClusterReport report = ClusterReport.of(cluster);
         print(
                 report,

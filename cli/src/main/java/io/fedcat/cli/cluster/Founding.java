@@ -1,5 +1,6 @@
 package io.fedcat.cli.cluster;
 
+import java.util.function.Consumer;
 import io.fedcat.cli.backup.RestoreOptions;
 import io.fedcat.cli.support.ExitCode;
 import io.fedcat.local.ClusterBuilder;
@@ -52,14 +53,27 @@ final class Founding {
     @Mixin
     RestoreOptions restoreOptions = new RestoreOptions();
 
-    /** Founds the cluster unless it exists, starts the nodes that are down, and waits until they serve. */
-    LocalCluster bringUp(Path dir) {
+    /**
+     * Founds the cluster unless it exists, starts the nodes that are down, and waits until they serve.
+     *
+     * @param startMore runs before another command may start or stop the cluster
+     */
+    LocalCluster bringUp(Path dir, Consumer<LocalCluster> startMore) {
         if (backup == null && restoreOptions.areGiven()) {
             throw ExitCode.USAGE.failure("--keys, --grants and --clock need --restore");
         }
-        if (!LocalCluster.existsIn(dir)) {
-            return builder(dir).start();
-        }
+        // Before the lock makes the directory, so that options which are refused leave nothing behind.
+        Optional<ClusterBuilder> founder = LocalCluster.existsIn(dir) ? Optional.empty() : Optional.of(builder(dir));
+        return ClusterLock.holding(dir, () -> {
+            LocalCluster cluster = founder.filter(unused -> !LocalCluster.existsIn(dir))
+                    .map(ClusterBuilder::start)
+                    .orElseGet(() -> resume(dir));
+            startMore.accept(cluster);
+            return cluster;
+        });
+    }
+
+    private LocalCluster resume(Path dir) {
         if (backup != null) {
             throw ExitCode.USAGE.failure("that directory holds a cluster already. Restore into a new one");
         }

@@ -32,11 +32,7 @@ public final class UpCommand extends CatalogCommand implements Runnable {
 
     @Override
     public void run() {
-        LocalCluster cluster = ClusterLock.holding(local.dir, () -> {
-            LocalCluster running = founding.bringUp(local.dir);
-            Service.startAll(running, fedcat.getClass());
-            return running;
-        });
+        LocalCluster cluster = founding.bringUp(local.dir, running -> Service.startAll(running, fedcat.getClass()));
         ClusterReport report = ClusterReport.of(cluster);
         Map<String, String> variables = new LinkedHashMap<>();
         variables.put("FEDCAT_URL", cluster.catalogUrl());
