@@ -1,6 +1,5 @@
 package io.fedcat.cli.cluster;
 
-import java.util.function.Consumer;
 import io.fedcat.cli.backup.RestoreOptions;
 import io.fedcat.cli.support.ExitCode;
 import io.fedcat.local.ClusterBuilder;
@@ -9,6 +8,7 @@ import io.fedcat.model.cluster.NodeConfig;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
