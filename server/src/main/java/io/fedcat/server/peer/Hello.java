@@ -6,7 +6,11 @@ import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.error.ErrorCode;
 import java.util.List;
 
-/** The first frame on a connection. It keeps strangers out, and nodes that were dialled by mistake. */
+/**
+ * The first frame on a connection. It keeps strangers out, and nodes that were dialled by mistake.
+ *
+ * @param to the callee's name, or its {@link #nameAndAddress} if the caller has dialled another address than the callee's own
+ */
 record Hello(String cluster, Member from, String to, MessageType verb) {
     private static final String PROTOCOL = "fedcat-peer-3";
     private static final List<MessageType> VERBS = List.of(MessageType.values());
@@ -18,6 +22,18 @@ record Hello(String cluster, Member from, String to, MessageType verb) {
             throw ErrorCode.MALFORMED.exception("expected the protocol %s; found '%.40s'", PROTOCOL, protocol);
         }
         return new Hello(in.text(), Member.parse(in.text()), in.text(), in.oneOf(VERBS));
+    }
+
+    static String nameAndAddress(String name, String host, int peerPort) {
+        return name + "@" + host + ":" + peerPort;
+    }
+
+    String calleeName() {
+        return to.split("@", -1)[0];
+    }
+
+    boolean isFor(Member node) {
+        return to.equals(node.name()) || to.equals(nameAndAddress(node.name(), node.host(), node.peerPort()));
     }
 
     byte[] encode() {

@@ -172,7 +172,7 @@ final class Link {
     }
 
     private CatalogException unavailable(String why) {
-        return new CatalogException(new Problem(ErrorCode.UNAVAILABLE, "cannot reach " + hello.to() + ": " + why));
+        return new CatalogException(new Problem(ErrorCode.UNAVAILABLE, "cannot reach " + hello.calleeName() + ": " + why));
     }
 
     /** One attempt to connect, and its life. Once the link has moved on from it, its events are ignored. */
@@ -200,7 +200,7 @@ final class Link {
                     .connect(resolved);
             attempt.addListener(unused -> {
                 if (attempt.isSuccess()) {
-                    guard.dial(attempt.channel(), hello.to()).whenComplete((proved, doubt) -> {
+                    guard.dial(attempt.channel(), hello.calleeName()).whenComplete((proved, doubt) -> {
                         if (doubt == null) {
                             begin(attempt.channel());
                         } else {

@@ -168,12 +168,14 @@ public final class Peers implements Network {
                 .option(ChannelOption.WRITE_BUFFER_WATER_MARK, MAX_UNSENT);
         InetSocketAddress address =
                 routes.getOrDefault(key.name, InetSocketAddress.createUnresolved(key.host, key.port));
+        // A route goes by name, so it may still lead to a removed voter that had this one's name.
+        String callee = routes.containsKey(key.name) ? Hello.nameAndAddress(key.name, key.host, key.port) : key.name;
         return new Link(
                 loop,
                 dialler,
                 guard,
                 address,
-                new Hello(config.cluster(), config.member(), key.name, key.verb),
+                new Hello(config.cluster(), config.member(), callee, key.verb),
                 sentBytes);
     }
 

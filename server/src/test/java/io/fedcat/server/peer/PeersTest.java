@@ -121,6 +121,20 @@ class PeersTest {
         assertThat(heard.join()).isEqualTo(YES);
     }
 
+    @Test
+    void aStaleRouteDoesNotLeadToARemovedVoterOfTheSameName() throws IOException, InterruptedException {
+        Peers routed = start(CANDIDATE, "ours", Map.of(voter.name(), voter.host() + ":" + voter.peerPort()));
+
+        CompletableFuture<byte[]> forSuccessor =
+                routed.call(voter.name(), "127.0.0.2", voter.peerPort(), MessageType.RAFT, new byte[0], PATIENCE_MS);
+        forSuccessor.handle((reply, failure) -> reply).join();
+        assertThat(unanswered).isEmpty();
+
+        CompletableFuture<byte[]> heard = ask(routed);
+        unanswered.take().complete(YES);
+        assertThat(heard.join()).isEqualTo(YES);
+    }
+
     private CompletableFuture<byte[]> relayTo(Relay relay, String host) {
         return relay.answer(
                 CANDIDATE,
@@ -132,8 +146,12 @@ class PeersTest {
     }
 
     private Peers start(Member member, String cluster) throws IOException {
+        return start(member, cluster, Map.of());
+    }
+
+    private Peers start(Member member, String cluster, Map<String, String> routes) throws IOException {
         Peers peers = new Peers(new NodeConfig(
-                cluster, member, "", List.of(), null, null, Map.of(), 0, 0, 0, 0, 0, 0, false, null, null, false));
+                cluster, member, "", List.of(), null, null, routes, 0, 0, 0, 0, 0, 0, false, null, null, false));
         started.add(peers);
         return peers;
     }
