@@ -172,7 +172,8 @@ final class Link {
     }
 
     private CatalogException unavailable(String why) {
-        return new CatalogException(new Problem(ErrorCode.UNAVAILABLE, "cannot reach " + hello.calleeName() + ": " + why));
+        return new CatalogException(
+                new Problem(ErrorCode.UNAVAILABLE, "cannot reach " + hello.calleeName() + ": " + why));
     }
 
     /** One attempt to connect, and its life. Once the link has moved on from it, its events are ignored. */

@@ -131,8 +131,7 @@ final class Responder extends SimpleChannelInboundHandler<Frame> {
     }
 
     private Hello admit(Hello offered) {
-        if (!offered.cluster().equals(config.cluster())
-                || !offered.isFor(config.member())) {
+        if (!offered.cluster().equals(config.cluster()) || !offered.isFor(config.member())) {
             throw ErrorCode.BAD_MEMBERSHIP.exception(
                     "expected a call for %s of cluster %s; found one for %.64s of cluster %.64s",
                     config.member().name(), config.cluster(), offered.to(), offered.cluster());
