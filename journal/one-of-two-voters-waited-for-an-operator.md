@@ -7,15 +7,16 @@ Bug D13. Found by an independent review of the nodes. It has three cases. The fi
 **Cause.** A voter that knows of a loss casts no vote, and one of two cannot win alone.
 
 **Fix.** The voter may vote once a counted round shows that there are just these two voters, with no change under way, and that the other has *kept up*:
-a leader has added to its log since its present process was cleared. The end of that log becomes the voter's least floor.
+a leader has added an entry of its own term to its log since its present process was cleared. The end of that log becomes the voter's least floor.
 
 **Why it is safe.**
 
 1. A voter's last configuration names just the two only if they are the founders, or if the joint entry before it was committed. From then on, every commit and every further change needs its disk.
-2. When a leader added to its cleared log, that log held all that was committed. The disk of a running process does not go back. So its durable log holds all that was saved.
+2. When a leader added such an entry to its cleared log, that log held all that was committed. The disk of a running process does not go back. So its durable log holds all that was saved.
 3. The voter that lost data votes only for a log that reaches that end, and only above the round's term. It is cleared only there too. No later round lowers that bound, in case the other disk goes back next.
 
-Being cleared would not do as the proof. An old disk is cleared at once after a reboot if the other is empty, but then no leader can add to it. So two bad disks still stop service, and lose nothing.
+Being cleared would not do as the proof. An old disk is cleared at once after a reboot if the other is empty, but then no leader can add to it. If the other gets its disk back and leads, the old one may be fed only in part, which is why older entries prove nothing.
+So two bad disks still stop service, and lose nothing.
 
 **Test.** `TwoVotersTest`, and `RandomWalksTest.nothingSavedIsLostWhileOneOfTwoDisksIsBad`, which goes beyond assumption A1.
 

@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
  * @param stored where its durable log ends, which is what {@code voter set} comes from
  * @param inUse the same, or the last entry that it has sent as a leader
  * @param generations those on its disk, including the generation that the query announced
- * @param keptUp whether a leader has added to its log since this process was cleared
+ * @param keptUp whether a leader has added an entry of its own term to its log since this process was cleared
  */
 record DiskReport(
         long startId,

@@ -36,6 +36,8 @@ public final class RejoinGate implements DiskState.Listener {
     /** Where the log ended when this process was cleared. */
     private Position clearedAt = Position.NONE;
 
+    private boolean keptUp;
+
     /** Whether nothing that was saved lies beyond {@link #lost}. A restart forgets this, and needs a new proof. */
     private boolean lossIsBounded;
 
@@ -129,6 +131,7 @@ public final class RejoinGate implements DiskState.Listener {
         position = newPosition;
         if (phase != Phase.CLOSED) {
             clearIfCaughtUp();
+            keptUp |= phase == Phase.CLEARED && clearedAt.isBehind(position) && position.term() == term;
             tellWitness();
         }
     }
@@ -174,11 +177,12 @@ public final class RejoinGate implements DiskState.Listener {
     }
 
     /**
-     * Whether a leader has added to this log since this process was cleared. Being cleared proves less, since an old disk is
-     * cleared at once if all the others are empty. No leader can be elected then.
+     * Whether a leader has added an entry of its own term to this log since this process was cleared. Being cleared proves
+     * less, since an old disk is cleared at once if all the others are empty. So does an entry of an earlier term, since a
+     * leader that then gets its disk back may feed this log only in part.
      */
     public synchronized boolean hasKeptUp() {
-        return phase == Phase.CLEARED && clearedAt.isBehind(position);
+        return keptUp;
     }
 
     public synchronized boolean knowsOfLoss() {

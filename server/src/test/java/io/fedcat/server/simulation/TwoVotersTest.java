@@ -52,6 +52,26 @@ class TwoVotersTest {
     }
 
     @Test
+    void anOldDiskThatWasFedOnlyInPartHasNotKeptUp() {
+        cluster.save(first, List.of(second));
+        Disk whole = first.disk();
+        first.restore(Disk.EMPTY).start();
+        second.powerOff().restore(oldOfSecond).start();
+        cluster.survey(second);
+        assertThat(second.gate().isCleared()).isTrue();
+
+        first.restore(whole).start();
+        cluster.survey(first);
+        cluster.campaign(first, List.of(second));
+        first.raft().replicate(second.member, (int) oldOfSecond.log().end().index() + 1);
+        cluster.exchange(Wire.Kind.APPEND, first, List.of(second));
+        assertThat(oldOfSecond.log().end().isBehind(second.disk().log().end())).isTrue();
+        first.restore(Disk.EMPTY).start();
+
+        assertThat(cluster.resumes()).isFalse();
+    }
+
+    @Test
     void aProofDoesNotLetTheVoterElectAnOlderDiskAfterwards() {
         first.powerOff().restore(Disk.EMPTY).start();
         cluster.survey(first);
