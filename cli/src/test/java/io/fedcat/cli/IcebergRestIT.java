@@ -248,6 +248,15 @@ class IcebergRestIT {
         run("folder attached.narrow --once --locations *").text();
 
         assertThat(rows("attached.narrow")).containsExactly("Busan new", "Durban null", "Santos null");
+
+        Path cold = Files.writeString(dir.resolve("cold.yaml"), "{name: cold, kind: files, location: cold}");
+        run("table attach attached.narrow -f", cold, "--store-dir", dir.resolve("narrow"))
+                .text();
+        new Ingester(WorkerContext.of(client, STORES, TableName.parse("attached.narrow"), "test"), "log")
+                .write(List.of(Map.of("port", "Tema", "note", "cold")));
+        move("attached.narrow", "log", "cold");
+
+        assertThat(rows("attached.narrow")).as("with a later file store").contains("Busan new", "Tema cold");
     }
 
     @Test

@@ -387,7 +387,7 @@ final class Definitions {
             }
         }
         List<Source> sources = new ArrayList<>(table.sources());
-        sources.add(Sources.of(spec, table.schema().columns(), version));
+        sources.add(Sources.of(spec, table, version));
         return redefined(table, version, table.schema().columns(), sources);
     }
 

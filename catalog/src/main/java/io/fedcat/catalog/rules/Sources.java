@@ -7,22 +7,26 @@ import io.fedcat.model.claim.FileToken;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Column;
+import io.fedcat.model.table.Field;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** Makes new sources and new lanes. */
 final class Sources {
     private Sources() {}
 
     /** Every field is exposed, so that no work done before the source was attached can apply to it. */
-    static Source of(SourceSpec spec, List<Column> columns, long version) {
+    static Source of(SourceSpec spec, Table table, long version) {
         Source unmapped = withBounds(spec, version);
         Map<String, String> named = new TreeMap<>();
         spec.mapping().forEach((column, field) -> {
@@ -31,9 +35,10 @@ final class Sources {
             }
         });
         MappingEditor mapping = new MappingEditor(unmapped, Marks.NONE, version);
-        for (Column column : columns) {
+        Set<String> besideAttached = idsBesideAttached(table);
+        for (Column column : table.schema().columns()) {
             String field = spec.mapping().isEmpty()
-                    ? Source.freshField(spec.kind(), spec.fieldOffset(), column)
+                    ? defaultField(unmapped, column, besideAttached)
                     : named.remove(ColumnEditor.key(column.name()));
             if (field == null) {
                 throw badMapping(spec, "none for", column.name());
@@ -47,6 +52,23 @@ final class Sources {
                     named.keySet().iterator().next());
         }
         return mapping.build();
+    }
+
+    /** A stock engine needs one id for a column in all file stores, also if it was added beside attached history. */
+    private static String defaultField(Source source, Column column, Set<String> besideAttached) {
+        String lifted = source.fieldBesideAttached(column);
+        return besideAttached.contains(lifted)
+                ? lifted
+                : Source.freshField(source.kind(), source.fieldOffset(), column);
+    }
+
+    private static Set<String> idsBesideAttached(Table table) {
+        return table.sources().stream()
+                .filter(source -> source.kind() == SourceKind.FILES && !source.showsAttachedTable())
+                .flatMap(source -> source.mapping().stream())
+                .map(Field::name)
+                .filter(id -> Long.parseLong(id) > Source.LAST_OWNER_FIELD)
+                .collect(Collectors.toSet());
     }
 
     private static CatalogException badMapping(SourceSpec spec, String found, String column) {
