@@ -41,13 +41,14 @@ class _Held:
 
     def _keep(self, lifetime: float) -> None:
         pause = lifetime / RENEWALS_PER_LIFETIME
-        renewed_at = time.monotonic()
+        # An outage does not count, since the catalog clock stands still during one.
+        counted_from = time.monotonic()
         while not self._stopped.wait(pause):
             try:
                 outcome = self._renew()
             except Exception:
                 # A credential or a grant may be in the middle of being replaced.
-                if time.monotonic() - renewed_at > lifetime:
+                if time.monotonic() - counted_from > lifetime:
                     return self._lose()
                 pause = min(PAUSE_AFTER_ERROR, lifetime / RENEWALS_PER_LIFETIME)
                 continue
@@ -55,8 +56,8 @@ class _Held:
             is_over = isinstance(outcome, Refused) and outcome.code not in ("over_budget", "forbidden")
             if is_over or (isinstance(outcome, Saved) and outcome.receipt.get("ended")):
                 return self._lose()
-            if isinstance(outcome, Saved):
-                renewed_at = time.monotonic()
+            if isinstance(outcome, (Saved, Unknown)):
+                counted_from = time.monotonic()
             # The catalog clock stands still without a majority, so it may well be live yet.
             pause = PAUSE_AFTER_FAILURE if isinstance(outcome, Unknown) else lifetime / RENEWALS_PER_LIFETIME
 

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from unittest import mock
 
-from fedcat import CatalogError, Client, Unavailable
+from fedcat import CatalogError, Client, Unavailable, Unknown
 from fedcat.held import HeldClaim
 from fedcat.turns import Turns
 
@@ -133,3 +133,20 @@ class HealthyCatalogTest(unittest.TestCase):
         for failure in CatalogError("forbidden", ""), CatalogError("unauthenticated", ""), KeyError("code"):
             claim = HeldClaim(mock.Mock(side_effect=failure), {"token": 1, "ttl_ms": 100})
             self.assertTrue(claim.lost.wait(20), failure)
+
+    def test_one_error_after_a_long_outage_loses_no_claim(self):
+        outage = [Unknown("1-a", False, "no majority")] * 25
+        renewed = threading.Event()
+        answers = iter([*outage, OSError("no credential")])
+
+        def submit(*unused):
+            answer = next(answers, None)
+            if isinstance(answer, OSError):
+                raise answer
+            if answer is None:
+                renewed.set()
+            return answer or outage[0]
+
+        with HeldClaim(submit, {"token": 1, "ttl_ms": 2000}) as claim:
+            self.assertTrue(renewed.wait(20))
+            self.assertFalse(claim.lost.is_set())
