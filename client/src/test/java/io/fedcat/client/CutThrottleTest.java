@@ -35,10 +35,11 @@ class CutThrottleTest {
     @Test
     void aLinkThatIsAlwaysLateDoesNotKeepItGoing() {
         throttle.start(0);
-        for (int second = 1; second <= 20; second++) {
+        for (int second = 1; second <= 19; second++) {
             throttle.served(LATE, second(second));
         }
 
+        assertThat(throttle.sheds(LATE, second(19))).isTrue();
         assertThat(throttle.sheds(LATE, second(21))).isFalse();
     }
 
