@@ -1369,6 +1369,7 @@ components:
               name: {type: string}
               identity: {type: string, description: "Of a log, if it is known."}
               taken_below: {type: array, items: {$ref: "#/components/schemas/Number"}, description: "For each lane of a log, the position below which rows entered by it."}
+              taken_from: {type: array, items: {$ref: "#/components/schemas/Number"}, description: "Where each lane of a log was attached. Left out once it has been attached again."}
     ProgressList:
       type: object
       required: [table_id, restored_at, notes]
@@ -1539,6 +1540,7 @@ components:
           properties:
             token: {$ref: "#/components/schemas/Number", description: "A row store's highest revision, or the token of a file store's snapshot, or 0."}
             manifest_rows: {$ref: "#/components/schemas/Number", description: The rows of a file store that its snapshot lacks.}
+            start: {type: array, items: {$ref: "#/components/schemas/Number"}, description: "For each lane of a row store, the position below which its rows had been handed off."}
         freed: {type: boolean, description: "Whether a collector has found nothing left to free, or an operator has given the store up. Left out if false."}
     RetainedStore:
       description: >-

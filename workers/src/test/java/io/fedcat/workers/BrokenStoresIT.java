@@ -453,6 +453,56 @@ class BrokenStoresIT {
     }
 
     @Test
+    void aLogThatIsDetachedBeforeAnyCollectionKeepsWhatAMoverDidNotCopy() {
+        shipments.produce(20);
+        publish();
+
+        assertThat(keptAfterAFaultyMoveAndADetach(LOG))
+                .singleElement()
+                .asString()
+                .contains("handed off");
+    }
+
+    @Test
+    void aRowStoreThatIsDetachedBeforeAnyCollectionKeepsWhatAMoverDidNotCopy() {
+        shipments.ingest(ROWS, 20);
+
+        assertThat(keptAfterAFaultyMoveAndADetach(ROWS))
+                .singleElement()
+                .asString()
+                .contains("kept_uncopied_1_2");
+    }
+
+    @Test
+    void detachedSourcesKeepNothingIfAllWasCopiedOrDeleted() {
+        shipments.ingest(LOG, 20);
+        shipments.move(LOG, ROWS);
+        shipments.correct(Correction.deletion(Map.of("id", 3L)));
+        shipments.move(ROWS, FILES);
+        Table before = shipments.table();
+        List.of(LOG, ROWS).forEach(this::detach);
+        awaitHorizon();
+
+        assertThat(shipments.collect()).contains(ROWS);
+        assertThat(shipments.stores().open(before, before.source(LOG)).kept()).isEmpty();
+    }
+
+    private List<String> keptAfterAFaultyMoveAndADetach(String source) {
+        handOffWithoutTheSecondRow(source);
+        shipments.move(source, FILES);
+        Table before = shipments.table();
+        detach(source);
+        awaitHorizon();
+        shipments.collect();
+        return shipments.stores().open(before, before.source(source)).kept();
+    }
+
+    private void detach(String source) {
+        shipments.commit(
+                new DetachSource(shipments.name(), shipments.table().schema().id(), source));
+    }
+
+    @Test
     void rowsThatWereDeletedOrHaveMovedOnAreNotTakenForUncopied() {
         shipments.ingest(LOG, 20);
         shipments.move(LOG, ROWS);

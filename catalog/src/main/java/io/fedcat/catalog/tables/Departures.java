@@ -4,15 +4,18 @@ import io.fedcat.catalog.budget.Shares;
 import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
 import io.fedcat.model.Limits;
+import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.report.TableList;
 import io.fedcat.model.request.ForgetDeparture;
 import io.fedcat.model.retention.Retention.Departed;
 import io.fedcat.model.retention.Retention.Shown;
+import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
+import io.fedcat.model.table.VectorDelta;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Comparator;
@@ -79,7 +82,8 @@ public final class Departures {
         }
 
         long bytes() {
-            return ENTRY_BYTES + Shares.bytesOf(source.source()) + Shares.bytesOf(source.location());
+            Shown shown = source.shown();
+            return ENTRY_BYTES + (shown == null ? 0 : (long) Long.BYTES * shown.start().size()) + Shares.bytesOf(source.source()) + Shares.bytesOf(source.location());
         }
     }
 
@@ -242,9 +246,16 @@ public final class Departures {
         Shown shown = source.shown();
         out.flag(shown != null);
         if (shown != null) {
-            out.number(shown.token()).number(shown.manifestRows());
+            VectorDelta.write(out.number(shown.token()).number(shown.manifestRows()), LaneVector.EMPTY, shown.start());
         }
         out.flag(source.freed());
+    }
+
+    private static Shown readShown(ByteReader in) {
+        return new Shown(
+                in.number(),
+                in.number(),
+                in.isBeforeFormat(10) ? LaneVector.EMPTY : VectorDelta.read(in, LaneVector.EMPTY));
     }
 
     static Departures read(FrameReader in) throws IOException {
@@ -259,7 +270,7 @@ public final class Departures {
                         item.text(),
                         SourceKind.valueOf(item.text()),
                         item.text(),
-                        !item.isFormat8() && item.flag() ? new Shown(item.number(), item.number()) : null,
+                        !item.isFormat8() && item.flag() ? readShown(item) : null,
                         !item.isBeforeFormat(10) && item.flag())))) {
             read = read.plus(entry);
         }

@@ -46,6 +46,10 @@ public record LogIntake(
             return new DetachedLog(source, location, identity, newTakenBelow, newFormer);
         }
 
+        LaneVector takenFrom() {
+            return former == null ? LaneVector.EMPTY : former.attachedAt();
+        }
+
         boolean matters() {
             return former != null || !isZero(takenBelow);
         }

@@ -86,8 +86,10 @@ public record TableState(
     public List<FormerSource> formerSources() {
         return Stream.concat(
                         intake.detached().stream()
-                                .map(log -> new FormerSource(log.source(), log.identity(), log.takenBelow())),
-                        detachedRowStores.stream().map(name -> new FormerSource(name, null, LaneVector.EMPTY)))
+                                .map(log -> new FormerSource(
+                                        log.source(), log.identity(), log.takenBelow(), log.takenFrom())),
+                        detachedRowStores.stream()
+                                .map(name -> new FormerSource(name, null, LaneVector.EMPTY, LaneVector.EMPTY)))
                 .toList();
     }
 

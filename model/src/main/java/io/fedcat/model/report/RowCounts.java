@@ -36,11 +36,14 @@ public record RowCounts(
      * @param identity of a log, if it is known
      * @param takenBelow for each lane of a log, the position below which rows entered by it. A row store has none, since nothing else
      *     ever gets its name.
+     * @param takenFrom where each of those lanes was attached. It is empty once the log has been attached again, and for one that an
+     *     earlier release detached.
      */
     public record FormerSource(
             String name,
             @Omittable @Nullable String identity,
-            @Omittable LaneVector takenBelow) {
+            @Omittable LaneVector takenBelow,
+            @Omittable LaneVector takenFrom) {
         /** Whether a row of this origin entered the table by it. */
         public boolean gave(String source, int lane, long position) {
             return name.equals(source)

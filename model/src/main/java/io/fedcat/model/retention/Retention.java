@@ -111,12 +111,16 @@ public record Retention(
      *
      * @param token a row store's highest revision, or the token of a file store's snapshot. It is 0 if there is none.
      * @param manifestRows the rows of a file store that its snapshot lacks
+     * @param start for each lane of a row store, the position below which its rows had been handed off. An earlier release recorded none.
      */
-    public record Shown(long token, long manifestRows) {
+    public record Shown(
+            long token, long manifestRows, @Omittable LaneVector start) {
         public static @Nullable Shown by(Source source) {
             if (source.kind() == SourceKind.ROWS) {
                 return new Shown(
-                        LongStream.of(source.lanes().revision().toArray()).max().orElse(0), 0);
+                        LongStream.of(source.lanes().revision().toArray()).max().orElse(0),
+                        0,
+                        source.lanes().start());
             }
             if (source.kind() == SourceKind.LOG || source.showsAttachedTable()) {
                 return null;
@@ -126,7 +130,7 @@ public record Retention(
             long rows = source.files().manifests().stream()
                     .mapToLong(Manifest::rows)
                     .reduce(0, (sum, more) -> sum + Math.min(more, Long.MAX_VALUE - sum));
-            return new Shown(snapshot == null ? 0 : Snapshot.tokenIn(snapshot.metadata()), rows);
+            return new Shown(snapshot == null ? 0 : Snapshot.tokenIn(snapshot.metadata()), rows, LaneVector.EMPTY);
         }
     }
 

@@ -128,6 +128,9 @@ public final class Collector extends Worker {
     private void collectLanesAndCache(Table table, Retention retention, Salvages.Found salvaged) {
         // The logs come first, since the search for their records needs the deleted rows that a row store is about to
         // free.
+        if (!salvaged.keeps(table.id(), SourceKind.LOG)) {
+            copies.keepUncopiedInFormerLogs(table, retention);
+        }
         for (SourceKind kind : List.of(SourceKind.LOG, SourceKind.ROWS)) {
             if (salvaged.keeps(table.id(), kind)) {
                 table.sources().stream()
@@ -231,6 +234,9 @@ public final class Collector extends Worker {
         if (forgotten.isPresent()) {
             return new Vacated(store, 0, forgotten.get());
         }
+        catalog.tableUnlessDropped()
+                .filter(table -> table.id() == source.tableId())
+                .ifPresent(table -> copies.keepUncopied(table, source, store, retention));
         if (store instanceof LogStore log) {
             keepOlderHolds(log, source.tableId());
             if (retention.stores().stream().noneMatch(used -> used.tableId() == source.tableId())) {

@@ -4,6 +4,7 @@ import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.report.RowCounts.FormerSource;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.Field;
+import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
@@ -23,13 +24,18 @@ import io.fedcat.workers.origin.Origins;
 import io.fedcat.workers.turn.TableClient;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * The catalog believes a mover about what it has copied. So before the collector frees what has left a log or a row store, this looks
@@ -45,6 +51,8 @@ final class CopyCheck {
 
     /** By source, how far this process has checked under one schema. */
     private final Map<String, LaneVector> checked = new HashMap<>();
+
+    private final Set<Retention.Departed> triedFormerLogs = new HashSet<>();
 
     private long schemaId;
 
@@ -64,10 +72,93 @@ final class CopyCheck {
             if (source.kind() == SourceKind.LOG) {
                 checkLog(table, source, known, retention);
             } else {
-                checkRows(table, source, known, retention);
+                checkRows(table, source, context.stores().rows(table, source), known, retention);
             }
             checked.put(source.name(), start);
         }
+    }
+
+    /**
+     * Checks the logs that were detached, without waiting for the horizon, since the search needs the deleted rows that a row store is
+     * about to free. One that cannot be asked is left to {@link #keepUncopied(Table, Retention.Departed, Store, Retention)}.
+     */
+    void keepUncopiedInFormerLogs(Table table, Retention retention) {
+        Set<Retention.Departed> logs = Stream.concat(
+                        retention.stores().stream()
+                                .map(store -> new Retention.Departed(
+                                        0, 0, store.tableId(), store.source(), store.kind(), store.location())),
+                        retention.departed().stream())
+                .filter(log -> log.kind() == SourceKind.LOG && log.tableId() == table.id() && !log.freed())
+                .filter(log -> table.find(log.source()).isEmpty())
+                .collect(Collectors.toSet());
+        triedFormerLogs.retainAll(logs);
+        for (Retention.Departed log : logs) {
+            try {
+                // A log may have been detached because it is dead, and must not hold up every round.
+                if (triedFormerLogs.add(log)) {
+                    checkFormerLog(table, log, retention);
+                }
+            } catch (StoreException reportedWhenItIsVacated) {
+                // Its hold keeps the records until then.
+            }
+        }
+    }
+
+    /**
+     * For a source that was detached from the table, and is about to be vacated. The rows that it still showed were given up.
+     *
+     * @throws StoreException if it could not tell, so that nothing of the source may be freed
+     */
+    void keepUncopied(Table table, Retention.Departed source, Store store, Retention retention) {
+        Retention.Shown shown = source.shown();
+        if (store instanceof LogStore) {
+            checkFormerLog(table, source, retention);
+        } else if (store instanceof RowStore rows && shown != null) {
+            LaneVector start = shown.start();
+            LaneVector revision = LaneVector.of(
+                    LongStream.generate(shown::token).limit(start.size()).toArray());
+            LaneVector first = LaneVector.of(IntStream.range(0, start.size())
+                    .mapToLong(lane -> start.get(lane) == 0 ? 0 : firstLeftIn(rows, lane))
+                    .toArray());
+            checkRows(table, asSource(source, new LaneBounds(start, start, revision)), rows, first, retention);
+        }
+    }
+
+    private static long firstLeftIn(RowStore store, int lane) {
+        try {
+            return store.firstPosition(lane);
+        } catch (MissingDataException vacatedAlready) {
+            return NONE;
+        }
+    }
+
+    private void checkFormerLog(Table table, Retention.Departed departed, Retention retention) {
+        List<FormerSource> formers = catalog.rowCounts().stream()
+                .filter(counts -> counts.tableId() == table.id())
+                .flatMap(counts -> counts.formerSources().stream())
+                .filter(former -> former.name().equals(departed.source())
+                        && former.takenFrom().size() > 0)
+                .filter(former -> !former.takenFrom().hasReached(former.takenBelow()))
+                .toList();
+        for (FormerSource former : formers) {
+            LaneVector end = former.takenBelow();
+            Source source = asSource(departed, new LaneBounds(end, end, LaneVector.EMPTY, former.identity()));
+            LogStore log = context.stores().log(table, source);
+            try {
+                if (!log.ends(end.size()).hasReached(end)) {
+                    continue;
+                }
+            } catch (MissingDataException goneOrReplaced) {
+                continue;
+            }
+            if (!notedIn(log, source).hasReached(end)) {
+                checkLog(table, source, former.takenFrom(), retention);
+            }
+        }
+    }
+
+    private static Source asSource(Retention.Departed source, LaneBounds bounds) {
+        return new Source(source.source(), source.kind(), source.location(), 0, List.of(), bounds);
     }
 
     /** For a source that keeps all that has moved anyway, and whose discard gives all of that up. */
@@ -143,7 +234,9 @@ final class CopyCheck {
 
     private void keepRecords(Table table, Source source, Origins missing, Retention retention) {
         LogStore log = context.stores().log(table, source);
-        Projection columns = Projection.all(table, source);
+        // Nothing says any more how a detached log was mapped.
+        Projection columns =
+                source.mapping().isEmpty() ? Projection.of(table, source, List.of()) : Projection.all(table, source);
         // Another collector may have found the rows meanwhile, and then freed those that were deleted.
         LaneVector noted = notedIn(log, source);
         long[] from = IntStream.range(0, noted.size())
@@ -192,8 +285,7 @@ final class CopyCheck {
         }
     }
 
-    private void checkRows(Table table, Source source, LaneVector known, Retention retention) {
-        RowStore store = context.stores().rows(table, source);
+    private void checkRows(Table table, Source source, RowStore store, LaneVector known, Retention retention) {
         List<LaneRange> moved = IntStream.range(0, source.lanes().count())
                 .filter(lane -> known.get(lane) < source.lanes().start().get(lane))
                 .mapToObj(lane -> movedOf(source, lane, Math.max(known.get(lane), store.firstPosition(lane))))

@@ -8,6 +8,7 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.error.MisfitException;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,17 +113,21 @@ public final class Projection {
     /**
      * Empties the columns that were added after a record was written. A mark does that only for what had been published by
      * then. A field that was set on purpose, by a remap or an attachment, is read all the same, but widening a float is no
-     * such purpose.
+     * such purpose. It also empties those that had been dropped by then, and that a restore has brought back.
      */
     void hideLaterColumns(Stamp stamp, int lane, long position, @Nullable Object[] values) {
         long highest = stamp.highestColumn(stampPrefix);
         long writtenUnder = stamp.schemaId(stampPrefix);
+        IntPredicate wasDropped = stamp.droppedColumns(stampPrefix);
         for (int i = 0; i < values.length; i++) {
             Field field = fields.get(i);
             boolean hasLaterId = field.column() > highest;
             if (field.exposed()
                     ? hasLaterId && field.wasFloatAt(lane, position)
                     : hasLaterId || field.since() > writtenUnder) {
+                values[i] = null;
+            } else if (wasDropped.test(field.column())
+                    && (field.since() <= writtenUnder || field.wasFloatAt(lane, position))) {
                 values[i] = null;
             }
         }

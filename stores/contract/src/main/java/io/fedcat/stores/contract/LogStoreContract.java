@@ -284,6 +284,21 @@ public abstract class LogStoreContract extends StoreContract {
     }
 
     @Test
+    void aColumnThatARestoreBringsBackDoesNotShowItsSuccessorsValues() {
+        Fixture backedUp = events.add(3, "size", "long").add(4, "port", "string");
+        Fixture lost = backedUp.drop("size").add(5, "size", "string");
+        Stamp stamp = Stamp.of(lost.table(), UUID.randomUUID());
+        log.append(0, records("{'id':1,'size':'large','port':'Oslo','%s':'%s'}".formatted(Stamp.KEY, stamp.text())));
+        LaneRange record = LaneRange.of(0, 0, 1);
+
+        assertThat(column(0, log.read(record, lost.only("size")))).containsExactly("large");
+        assertThat(column(0, log.read(record, backedUp.only("port")))).containsExactly("Oslo");
+        assertThat(column(0, log.read(record, backedUp.only("size"))))
+                .singleElement()
+                .isNull();
+    }
+
+    @Test
     void aTableThatJoinsIsToldWhatWasLetGo() {
         Fixture audit = events.as("test.audit", 2);
         log.append(0, ids(0, 10));
