@@ -83,7 +83,10 @@ public final class Departures {
 
         long bytes() {
             Shown shown = source.shown();
-            return ENTRY_BYTES + (shown == null ? 0 : (long) Long.BYTES * shown.start().size()) + Shares.bytesOf(source.source()) + Shares.bytesOf(source.location());
+            return ENTRY_BYTES
+                    + (shown == null ? 0 : (long) Long.BYTES * shown.start().size())
+                    + Shares.bytesOf(source.source())
+                    + Shares.bytesOf(source.location());
         }
     }
 
