@@ -20,11 +20,13 @@ import io.fedcat.stores.row.Row;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -132,6 +134,22 @@ class HostilePostgresLongIT extends SqlStoreContract {
         }
 
         assertThat(runs).hasValueGreaterThan(1);
+    }
+
+    @Test
+    void aReaderWhosePageAlwaysTakesSecondsToArriveGetsIt() {
+        fill();
+        StoreSettings otherRole = new StoreSettings(Map.of(server.location(), server.settings()));
+
+        try (Database reader =
+                new PostgresDatabase(Tenancy.of(events().table(), events().source()), otherRole, none -> {})) {
+            boolean read = reader.read(0, connection -> {
+                LockSupport.parkNanos(Duration.ofSeconds(6).toNanos());
+                return true;
+            });
+
+            assertThat(read).isTrue();
+        }
     }
 
     @Test

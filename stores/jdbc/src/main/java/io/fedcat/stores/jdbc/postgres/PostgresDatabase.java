@@ -13,6 +13,7 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 
@@ -35,8 +37,11 @@ public final class PostgresDatabase implements Database {
      */
     private static final String BEGIN_READ = """
             SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY;
-            SET LOCAL idle_in_transaction_session_timeout = '5s'; SET LOCAL tcp_user_timeout = '10s';
+            SET LOCAL idle_in_transaction_session_timeout = '%ss'; SET LOCAL tcp_user_timeout = '%ss';
             LOCK versions IN ACCESS SHARE MODE""";
+
+    private static final Duration LEAST_IDLE = Duration.ofSeconds(5);
+    private static final Duration MOST_IDLE = Duration.ofMinutes(5);
 
     private final Sessions sessions;
     private final WriteChecks checks;
@@ -73,10 +78,13 @@ public final class PostgresDatabase implements Database {
 
     @Override
     public <T> T read(int lane, Query<T> query) {
+        AtomicLong lastTryNanos = new AtomicLong(System.nanoTime());
         return sessions.run(prefix + lane, connection -> {
+            long now = System.nanoTime();
+            long idle = idleSecondsAfter(Duration.ofNanos(now - lastTryNanos.getAndSet(now)));
             try {
                 // The snapshot is taken after the lock, so no column that it knows of can have been dropped.
-                Sessions.execute(connection, BEGIN_READ);
+                Sessions.execute(connection, BEGIN_READ.formatted(idle, 2 * idle));
             } catch (SQLException e) {
                 if (UNDEFINED_TABLE.equals(e.getSQLState())) {
                     throw new MissingDataException("expected the schema " + prefix + lane + "; found none");
@@ -85,6 +93,11 @@ public final class PostgresDatabase implements Database {
             }
             return query.apply(connection);
         });
+    }
+
+    /** A page that is still on its way over a slow link looks like an idle reader. So a try may idle twice as long as the last one took. */
+    private static long idleSecondsAfter(Duration lastTry) {
+        return Math.max(LEAST_IDLE.toSeconds(), Math.min(2 * lastTry.toSeconds(), MOST_IDLE.toSeconds()));
     }
 
     @Override
