@@ -147,7 +147,11 @@ final class Link {
         }
     }
 
+    /** A status is small, and is asked of any node that announces itself, which must not hold up the roll call. */
     private void sawMovement() {
+        if (hello.verb() == MessageType.STATUS) {
+            return;
+        }
         quietSinceNanos = System.nanoTime();
         movingUntilNanos = quietSinceNanos + SILENCE_NANOS;
     }

@@ -7,7 +7,10 @@ import io.fedcat.model.access.Strangers;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeConfig;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -133,6 +136,23 @@ class PeersTest {
         CompletableFuture<byte[]> heard = ask(routed);
         unanswered.take().complete(YES);
         assertThat(heard.join()).isEqualTo(YES);
+    }
+
+    @Test
+    void signsOfLifeDoNotHoldUpAQuestionAboutAStatus() throws IOException, InterruptedException {
+        try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
+            Member rogue = Member.parse("rogue@127.0.0.1:1:" + listener.getLocalPort());
+            CompletableFuture<byte[]> reply = start(CANDIDATE, "ours").call(rogue, MessageType.STATUS, NO, 500);
+            try (Socket caller = listener.accept()) {
+                for (int sign = 0; sign < 400 && !reply.isDone(); sign++) {
+                    caller.getOutputStream().write(new byte[Integer.BYTES + Long.BYTES + 1]);
+                    Thread.sleep(50);
+                }
+                assertThat(reply).isCompletedExceptionally();
+            } catch (SocketException givenUp) {
+                assertThat(reply).failsWithin(30, SECONDS);
+            }
+        }
     }
 
     private CompletableFuture<byte[]> relayTo(Relay relay, String host) {
