@@ -1,6 +1,6 @@
 # A slow link to PostgreSQL failed every read
 
-Caused by [the fix of E13](a-frozen-query-stopped-postgres-writers.md). Found by an independent test of the stores.
+Bug N113. Caused by [the fix of E13](a-frozen-query-stopped-postgres-writers.md). Found by an independent test of the stores.
 
 **How it showed.** Through a tunnel of 400 kB/s, a query of 3 MB of rows failed after a minute with `terminating connection due to idle-in-transaction timeout`.
 

@@ -48,11 +48,17 @@ record State(
 
     /** Which departed sources may be freed now. */
     Departures.Freeable freeable() {
-        // While a quarantine lasts this may be a trial copy, and the catalog that was backed up may still have cuts of
-        // its dropped tables.
-        long withheldBelow = restores.quarantined().isEmpty() ? 0 : restores.lastVersion();
-        return (table, version, fromMs) ->
-                version <= horizon.version() && fromMs <= clockMs && (version >= withheldBelow || wasRestored(table));
+        return (table, version, fromMs) -> version <= horizon.version()
+                && fromMs <= clockMs
+                && (version >= restores.lastVersion() || wasRestored(table) || hasTakenOver());
+    }
+
+    /**
+     * If not, this may be a trial copy, and the catalog that was backed up may still have cuts of its dropped tables. An empty
+     * quarantine does not tell by itself, since a drop ends a table's quarantine too.
+     */
+    private boolean hasTakenOver() {
+        return restores.quarantined().isEmpty() && tables.names().stream().anyMatch(this::wasRestored);
     }
 
     private boolean wasRestored(TableName name) {

@@ -147,11 +147,26 @@ class BackupTest {
     }
 
     @Test
+    void aCopyThatTookNoTableOverFreesNoTableThatWasDroppedBeforeTheBackup() throws IOException {
+        long otherSchemaId = f.save(Fixture.create(OTHER, 1));
+        f.save(new DropTable(EVENTS, f.schemaId()));
+        restore(backUp(TAKEN), 1);
+
+        f.save(new DropTable(OTHER, otherSchemaId));
+        f.save(Fixture.create(OTHER, 1));
+        f.outwaitRetention();
+
+        assertThat(f.catalog.retention(EVENTS).departed()).isEmpty();
+    }
+
+    @Test
     void aDroppedTableIsSparedAfterARestoreForAsLongAsItsPinWouldHaveLasted() throws IOException {
         long dayMs = 86_400_000;
+        f.save(Fixture.create(OTHER, 1));
         f.submit(new TakePin("audit", null, "tester", dayMs)).orThrow();
         f.save(new DropTable(EVENTS, f.schemaId()));
         restore(backUp(TAKEN), 1);
+        f.submit(new LiftQuarantine(List.of(OTHER))).orThrow();
 
         f.tick(dayMs - 1);
         assertThat(f.catalog.retention(EVENTS).departed()).isEmpty();
