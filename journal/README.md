@@ -40,6 +40,9 @@ any kind. The bugs that are still open are the README's [known issues](../README
 | A30 | [After a restore, the collector trimmed the only copy of a later column](a-restore-let-the-collector-trim-a-later-column.md) |
 | A31 | [A new table made the holds' topic again, and its collector trimmed an older table's rows](a-new-table-made-the-holds-topic-again.md) |
 | A32 | [A catalog that went back erased a lane's last write, and its drop deleted forgotten rows](a-catalog-that-went-back-erased-a-lanes-last-write.md) |
+| A33 | [A collector trimmed the rows of a table whose hold was lost](a-lost-hold-went-unnoticed.md) |
+| A34 | [After a row store was salvaged, the collector trimmed the log that had its rows](a-salvaged-row-stores-log-was-trimmed.md) |
+| A35 | [The collector freed rows that a mover had not copied](the-collector-freed-rows-that-a-mover-had-not-copied.md) |
 | B1 | [A timestamp that was bound through JDBC arrived in January 1970](a-bound-timestamp-arrived-in-1970.md) |
 | B2 | [The Spark plugin decoded a renamed column with the type of its successor](spark-decoded-a-renamed-column-with-another-type.md) |
 | B3 | [JDBC read another instant outside UTC](jdbc-read-another-instant-outside-utc.md) |
@@ -82,6 +85,11 @@ any kind. The bugs that are still open are the README's [known issues](../README
 | B40 | [An ingest that froze early wrote its rows again](an-ingest-that-froze-early-wrote-its-rows-again.md) |
 | B41 | [A table's changes listed only its recent rows](a-list-of-changes-had-only-recent-rows.md) |
 | B41 | [Infinity printed as a year, and a variant as Java's text](infinity-printed-as-a-year.md) |
+| B42 | [JDBC cut a fraction that was bound to a bigint](jdbc-cut-a-fraction-bound-to-a-bigint.md) |
+| B43 | [Spark skipped an attached file that held NaN](spark-skipped-an-attached-nan.md) |
+| B44 | [A flipped bit in a footer made a column read as nulls](a-flipped-bit-in-a-footer-read-as-nulls.md) |
+| B45 | [JDBC read another day, or another time](jdbc-read-another-day-or-time.md) |
+| B46 | [Trino lost a float that was -0.0](trino-lost-a-float-that-was-negative-zero.md) |
 | C1 | [The SQL server handed out its freed memory](the-sql-server-handed-out-freed-memory.md) |
 | C2 | [Shared processes opened any store that a tenant named](shared-processes-opened-any-store.md) |
 | C3 | [A tenant's links were followed](a-tenants-links-were-followed.md) |
@@ -102,7 +110,10 @@ any kind. The bugs that are still open are the README's [known issues](../README
 | C18 | [One table's writer took its neighbours' claims](one-tables-writer-took-its-neighbours-claims.md) |
 | C19 | [One tenant's commits got everybody's pins refused](one-tenants-commits-refused-everybodys-pins.md) |
 | C20 | [A single worker copied another tenant's log](single-workers-opened-any-store.md) |
+| C21 | [A raced link had SQLite delete the rows of a lane with plain names](a-raced-link-deleted-a-plain-lanes-rows.md) |
 | C21 | [A raced link had SQLite delete another lane's rows](a-raced-link-deleted-another-lanes-rows.md) |
+| C22 | [A read replica's certificate was sent the operator's key](a-replicas-certificate-was-sent-the-operators-key.md) |
+| C23 | [The writer of one table used up the history and the grants of its namespace](the-writer-of-one-table-used-up-its-namespaces-history.md) |
 | D1 | [A follower refused what it had applied](a-follower-refused-what-it-had-applied.md) |
 | D2 | [A newcomer counted before it could vote](a-newcomer-counted-before-it-could-vote.md) |
 | D3 | [A leader's damaged snapshot spread to its followers](a-damaged-snapshot-spread-to-followers.md) |
@@ -110,6 +121,15 @@ any kind. The bugs that are still open are the README's [known issues](../README
 | D5 | [A failed write at the end of a copy made a follower delete its log](a-failed-copy-deleted-the-log.md) |
 | D6 | [A catalog could not be loaded again](a-catalog-could-not-be-loaded-again.md) |
 | D7 | [A follower had no room for a snapshot](a-follower-had-no-room-for-a-snapshot.md) |
+| D8 | [A restarted leader behind a relay never served](a-leader-behind-a-relay-never-served.md) |
+| D9 | [A voter withdrew although a change of voters needed it](a-needed-voter-withdrew.md) |
+| D10 | [A large message never crossed a slow link](a-large-message-never-crossed-a-slow-link.md) |
+| D12 | [A commit that was sent without a majority applied later](a-commit-without-a-majority-applied-later.md) |
+| D13 | [One of two voters came back empty, and both waited for an operator](one-of-two-voters-waited-for-an-operator.md) |
+| D14 | [A read replica asked frozen voters in turn](a-replica-asked-frozen-voters-in-turn.md) |
+| D15 | [A removal counted on a voter that stored nothing](a-removal-counted-on-a-voter-that-stored-nothing.md) |
+| D16 | [Writes queued behind a slow disk](writes-queued-behind-a-slow-disk.md) |
+| D17 | [A halt in the fuzz test is still unexplained](a-halt-in-the-fuzz-test-is-unexplained.md) |
 | E1 | [The demo passed and never exited](the-demo-waited-for-a-stranger.md) |
 | E2 | [The first use of S3 failed on another library's thread](the-first-use-of-s3-failed-on-a-foreign-thread.md) |
 | E3 | [Backlogs of large rows, and wide tables, ended every pool](backlogs-and-wide-tables-ended-pools.md) |
@@ -117,15 +137,44 @@ any kind. The bugs that are still open are the README's [known issues](../README
 | E5 | [A pool took and kept tables that it could not reach](a-pool-kept-tables-that-it-could-not-reach.md) |
 | E6 | [One failure at the start disabled a process for good](one-failure-at-the-start-disabled-a-process.md) |
 | E7 | [After a restore, a row store refused every writer](a-restored-row-store-refused-every-writer.md) |
+| E8 | [One record stopped all lanes of its block](one-record-stopped-all-lanes-of-its-block.md) |
 | E9 | [An ingest across a dropped and added column made its table unreadable](an-ingest-across-a-new-column-broke-its-table.md) |
 | E10 | [A Kafka location at another service's port ended pools and fronts](a-kafka-location-at-another-port-ended-pools.md) |
+| E11 | [A store that had filled its disk was never collected](a-store-that-filled-its-disk-was-never-collected.md) |
+| E12 | [A pause sealed a SQLite lane for good](a-pause-sealed-a-sqlite-lane-for-good.md) |
+| E13 | [A frozen query stopped the writers of a PostgreSQL lane](a-frozen-query-stopped-postgres-writers.md) |
+| E14 | [One dead store blocked the front and the folds, and a query waited for a silent cache](a-dead-store-blocked-other-tables.md) |
+| E15 | [Deleting the cache failed queries](deleting-the-cache-failed-queries.md) |
+| E16 | [A dropped table was never freed after a pool's restart or a restore](a-dropped-table-was-never-freed.md) |
 | E17 | [A refused check held the original's log for ever](a-refused-check-held-the-originals-log.md) |
 | E18 | [An old floor refused the new records of a truncated log](an-old-floor-refused-a-truncated-log.md) |
+| E19 | [A row from the future held back its lane](a-row-from-the-future-held-back-its-lane.md) |
+| E20 | [`fedcat up` left dead services, orphans and half-founded clusters](up-left-dead-services.md) |
+| E21 | [Clients failed beside a healthy catalog](clients-failed-beside-a-healthy-catalog.md) |
+| E22 | [In the Python client, threads starved and a retry after a crash failed](python-threads-starved-and-retries-failed.md) |
 | E23 | [A JWT with many groups was refused](a-jwt-with-many-groups-was-refused.md) |
+| E24 | [One bad value closed a table to the front](one-bad-value-closed-the-front.md) |
+| E25 | [Files at a former location, and those that a server had open, were never freed](files-at-a-former-location-were-never-freed.md) |
+| E26 | [Adding a column closed a table with attached history to the front](an-added-column-closed-the-front.md) |
+| E27 | [Trino was denied a table with a capital in its name](trino-was-denied-a-name-with-a-capital.md) |
+| E28 | [A running mover wrote inside an Iceberg table](a-running-mover-wrote-inside-an-iceberg-table.md) |
 | E29 | [Replacing every column refused a hand-off](replacing-every-column-refused-a-hand-off.md) |
+| E30 | [Lanes without partitions stopped a Kafka log](lanes-without-partitions-stopped-a-kafka-log.md) |
+| E31 | [A publication of all tables stopped the row store](a-publication-stopped-the-row-store.md) |
+| E32 | [A pool never took up mended credentials](a-pool-never-took-up-mended-credentials.md) |
 | E33 | [A table named `metadata` stopped its neighbours](a-table-named-metadata-stopped-its-neighbours.md) |
+| E34 | [One fold under a fast clock stopped all later ones](a-fold-under-a-fast-clock-stopped-all-later-ones.md) |
+| E35 | [A step of the clock cut processes off from Kafka](a-step-of-the-clock-cut-processes-off-from-kafka.md) |
+| E36 | [One 401 ended a long query's attempts to keep its pin](one-401-ended-a-querys-pin.md) |
+| E37 | [A Latin-1 locale wrote rows into another directory](a-latin-1-locale-wrote-rows-into-another-directory.md) |
+| E38 | [A front that was paused served files that had been collected](a-paused-front-served-collected-files.md) |
 | E39 | [A column that was added again after a restore read the lost column's values](a-column-added-again-after-a-restore-read-old-values.md) |
 | E40 | [An old floor refused a lane that was filled again](an-old-floor-refused-a-lane-that-was-filled-again.md) |
+| E41 | [A file of corrections to large rows ended every pool](corrections-of-large-rows-ended-every-pool.md) |
+| E42 | [Rows of a megabyte in PostgreSQL ended every pool](large-rows-in-postgres-ended-every-pool.md) |
+| E43 | [Large records that did not compress ended every pool](records-that-did-not-compress-ended-every-pool.md) |
+| E44 | [One table's drops made a neighbour's files stay for good](one-tables-drops-made-a-neighbours-files-stay.md) |
+| E45 | [Pools of one namespace took nothing over from each other](pools-of-one-namespace-took-nothing-over.md) |
 | N1 | [A cached table kept its old schema in Spark](a-cached-table-kept-its-schema-in-spark.md) |
 | N2 | [Spark let go of a cut before an iterator or an RDD had read it](spark-let-go-of-a-cut-before-reading-it.md) |
 | N3 | [A voter that was restored later undid every commit](a-later-restore-undid-every-commit.md) |
@@ -163,6 +212,44 @@ any kind. The bugs that are still open are the README's [known issues](../README
 | N43 | [One table's dropped sources stopped its neighbours](one-tables-dropped-sources-stopped-its-neighbours.md) |
 | N50 | [A correction claimed a wide row store lane by lane](a-correction-claimed-a-wide-store-lane-by-lane.md) |
 | N51 | [`verify` failed a sound table while its topic was trimmed](verify-failed-while-a-topic-was-trimmed.md) |
+| N52 | [Dropping a salvaged table freed the last copy of its lost rows](a-drop-freed-what-a-salvage-had-kept.md) |
+| N54 | [A salvage called a log with a hole sound](a-salvage-called-a-log-with-a-hole-sound.md) |
+| N55 | [A salvage doubled the rows of a renamed log that had lost a column](a-salvage-doubled-rows-that-had-lost-a-column.md) |
+| N56 | [A salvage preferred a record to its corrected row in a second file store](a-salvage-undid-a-correction-in-a-second-file-store.md) |
+| N57 | [A column that was added between two restores showed the values of a lost one](a-column-added-between-two-restores-showed-lost-values.md) |
+| N58 | [A salvage emptied a column whose values the log still had](a-salvage-emptied-a-column-that-the-log-had.md) |
+| N58 | [A salvage took a former log's rows for records of the present one](a-salvage-left-out-a-former-logs-rows.md) |
+| N58 | [A salvage missed the lanes that a row store was given after the backup](a-salvage-missed-lanes-added-after-the-backup.md) |
+| N59 | [A salvage took another restore's rows for its own](a-salvage-took-another-restores-rows.md) |
+| N59 | [A second restore of one backup got no row back](a-second-restore-of-one-backup-got-no-row-back.md) |
+| N59 | [Checking an older backup spoiled the salvage of a newer one](checking-an-older-backup-spoiled-a-newer-one.md) |
+| N60 | [A forgotten table's keep mark stopped a shared log for ever](a-forgotten-tables-keep-mark-stayed-for-ever.md) |
+| N61 | [A publish with the revision 0 erased a lane's revision](a-publish-erased-a-lanes-revision.md) |
+| N61 | [A quiet Kafka lane kept the weak mark of an earlier release](a-quiet-lane-kept-an-earlier-releases-mark.md) |
+| N61 | [An upgraded table moved its first rows into an unmounted disk](an-upgraded-table-moved-rows-into-an-unmounted-disk.md) |
+| N61 | [`verify` counted the positions that a log had skipped as lost rows](verify-counted-skipped-positions-as-lost.md) |
+| N62 | [A relay fed a removed voter of the same name, and a saved commit was lost](a-relay-fed-a-removed-namesake.md) |
+| N63 | [A read replica counted a removed voter of the same name, and served a stale cut](a-round-counted-a-removed-namesake.md) |
+| N78 | [The local PostgreSQL did not start again on a busy machine](postgres-did-not-start-again-on-a-busy-machine.md) |
+| N86 | [A signal to the SQL server and its runners ended queries without their grace](a-signal-to-the-runners-ended-their-queries.md) |
+| N94 | [Through the connector, Trino lost rows of a join on floats](trino-lost-rows-of-a-join-on-floats.md) |
+| N95 | [`fedcat sql` answered from another catalog](sql-answered-from-another-catalog.md) |
+| N96 | [A cancelled commit was confirmed without the synchronous standby](a-cancelled-commit-was-confirmed-without-the-standby.md) |
+| N97 | [`table relocate` took a copy of a row store with damaged values](relocate-took-a-copy-with-damaged-values.md) |
+| N98 | [A trigger dropped a lane's bookkeeping, and the write was saved](a-trigger-dropped-a-lanes-bookkeeping.md) |
+| N99 | [A constant of over 20 million characters failed its query](a-long-constant-failed-its-query.md) |
+| N100 | [A running mover decoded Avro with a former scale](a-running-mover-decoded-avro-with-a-former-scale.md) |
+| N101 | [A table in the namespace `recurring` meant a `WITH RECURSIVE` clause](a-table-in-recurring-meant-the-with-clause.md) |
+| N102 | [`fedcat sql` missed an attached file's NaN rows](sql-missed-an-attached-files-nan-rows.md) |
+| N103 | [A detached source was freed without a search for its rows](a-detached-source-was-freed-without-a-search.md) |
+| N104 | [A restored column read the values of its successor](a-restored-column-read-its-successors-values.md) |
+| N109 | [A stale route led a read round to a removed voter of the same name](a-stale-route-led-to-a-removed-namesake.md) |
+| N110 | [A file store that was attached later closed its table to the front](a-later-file-store-closed-the-front.md) |
+| N111 | [The Python client gave up a live pin after an outage](python-gave-up-a-live-pin-after-an-outage.md) |
+| N112 | [A half-fed old disk passed for complete, and saved commits were lost](a-half-fed-old-disk-passed-for-complete.md) |
+| N113 | [A slow link to PostgreSQL failed every read](a-slow-link-to-postgres-failed-every-read.md) |
+| N114 | [A restored copy freed the original's dropped table](a-trial-copy-freed-the-originals-dropped-table.md) |
+| N115 | [A replica's certificate could hold up the roll call](signs-of-life-held-up-the-roll-call.md) |
 
 ## Decisions and measurements
 
@@ -176,6 +263,7 @@ any kind. The bugs that are still open are the README's [known issues](../README
 - [A fair yardstick](a-fair-yardstick.md)
 - [A float that is widened while its rows are in the log](widened-floats.md)
 - [A front that keeps up with the log](a-front-that-keeps-up.md)
+- [A garbled reply from a broker could end a pool](a-garbled-reply-from-a-broker-could-end-a-pool.md)
 - [A large state](a-large-state.md)
 - [A leader kept the buffers that it had sent](a-leader-kept-the-buffers-that-it-had-sent.md)
 - [A log that no writer can block](log-without-locks.md)
@@ -242,6 +330,7 @@ any kind. The bugs that are still open are the README's [known issues](../README
 - [The first round of tuning](first-tuning.md)
 - [The health of tables](table-health.md)
 - [The larger runs](larger-runs.md)
+- [The leader counted writes against its heap that it never took](the-leader-counted-writes-that-it-never-took.md)
 - [The pipeline at 400,000 events a second](the-pipeline.md)
 - [The read barrier](read-barrier.md)
 - [The second round of tuning](second-tuning.md)

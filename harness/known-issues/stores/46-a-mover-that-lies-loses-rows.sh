@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Somebody's own mover hands off 100 rows, and its file has 60 of them. The catalog cannot see that, so queries lack the other 40,
-# and the collector then deletes their only copy. CONTROL=1 copies all.
+# Somebody's own mover hands off 100 rows, and its file has 60 of them. The catalog cannot see that, so queries lack the other 40.
+# The collector keeps their records until a discard. CONTROL=1 copies all.
 . "$(dirname "$0")/lib/common.sh"
 start_kafka; start_catalog
 kafka create events 1 1; ids 1 100 | kafka produce events
@@ -13,4 +13,5 @@ collect
 found=$(count)
 [ "$found" = 100 ] && correct "the table still has its 100 rows"
 [ "$found" = $copied ] || unsure "the count is: $found"
-bug "the table has $found of its 100 rows, and the collector has left the topic with the offsets [$(kafka offsets events)]"
+[ "$(kafka offsets events)" = "$copied 100" ] || unsure "expected the topic to keep the records that were not copied; found the offsets [$(kafka offsets events)]"
+bug "queries find $found of the table's 100 rows. The topic keeps the others"
