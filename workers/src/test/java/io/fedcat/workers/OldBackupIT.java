@@ -66,6 +66,7 @@ class OldBackupIT {
     private static Shipments lostAColumn;
     private static Shipments changedItsLog;
     private static Shipments salvagedTwice;
+    private static Shipments movedTwice;
     private static Shipments unmarked;
 
     @BeforeAll
@@ -84,6 +85,7 @@ class OldBackupIT {
                 Shipments toNarrow = new Shipments(cluster, dir.resolve("narrowed"));
                 Shipments twoLogs = new Shipments(cluster, dir.resolve("two-logs"));
                 Shipments again = new Shipments(cluster, dir.resolve("salvaged-twice"));
+                Shipments toMoveTwice = new Shipments(cluster, dir.resolve("moved-twice"));
                 Shipments noMarker = new Shipments(cluster, dir.resolve("unmarked"));
                 Shipments slow = new Shipments(cluster, dir.resolve("shared"));
                 Shipments fast = new Shipments(cluster, dir.resolve("shared"))) {
@@ -118,6 +120,7 @@ class OldBackupIT {
             publish(toNarrow);
             replaceTheLog(twoLogs);
             again.ingest(LOG, 20);
+            toMoveTwice.ingest(LOG, 20);
             noMarker.ingest(LOG, 10);
             Files.write(backup, toFiles.client().cluster().backup().join());
 
@@ -145,6 +148,9 @@ class OldBackupIT {
             collect(twoLogs);
             again.move(LOG, ROWS);
             collect(again);
+            toMoveTwice.alter(new SchemaEdit.Drop("weight"));
+            toMoveTwice.move(LOG, FILES);
+            toMoveTwice.fold();
 
             toFiles.alter(new SchemaEdit.Add("port", ColumnType.parse("string"), false));
             Map<String, Object> withLostColumn =
@@ -181,6 +187,7 @@ class OldBackupIT {
             changedItsLog = new Shipments(restored, twoLogs);
             unmarked = new Shipments(restored, noMarker);
             salvagedTwice = new Shipments(restored, again);
+            movedTwice = new Shipments(restored, toMoveTwice);
         }
     }
 
@@ -196,6 +203,7 @@ class OldBackupIT {
                         lostAColumn,
                         changedItsLog,
                         salvagedTwice,
+                        movedTwice,
                         unmarked)
                 .forEach(Shipments::close);
         restored.close();
@@ -318,6 +326,24 @@ class OldBackupIT {
         try (LocalCluster cluster =
                         oneNode("same-backup").restoring(dir.resolve("backup")).start();
                 Shipments shipments = new Shipments(cluster, salvagedTwice)) {
+            accept(shipments);
+
+            salvage(shipments);
+
+            shipments.assertExact();
+        }
+    }
+
+    @Test
+    void aColumnThatWasDroppedAfterTheBackupGetsItsValuesFromAnEarlierRestore() {
+        Quarantine quarantine = Quarantine.of(movedTwice.client()).orElseThrow();
+        assertThat(quarantine.checkAndLift(movedTwice.name()).passed()).isTrue();
+        movedTwice.move(LOG, FILES);
+        movedTwice.fold();
+        collect(movedTwice);
+        try (LocalCluster cluster =
+                        oneNode("once-more").restoring(dir.resolve("backup")).start();
+                Shipments shipments = new Shipments(cluster, movedTwice)) {
             accept(shipments);
 
             salvage(shipments);

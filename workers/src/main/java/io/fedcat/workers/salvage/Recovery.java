@@ -24,6 +24,7 @@ import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.origin.Origins;
 import io.fedcat.workers.turn.Untouched;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -88,7 +89,11 @@ final class Recovery {
     RowReader rowsFor(Source files) {
         List<LongPredicate> catalogs = catalogsThatWentOn(stores.files(table, files));
         List<Supplier<RowReader>> parts = new ArrayList<>();
-        catalogs.forEach(catalog -> parts.addAll(partsOfFullest(files, catalog)));
+        catalogs.stream()
+                .flatMap(catalog -> fullestOf(files, catalog).stream())
+                // A row's first copy is taken, and only some of the catalogs may have dropped a column.
+                .sorted(Comparator.comparingInt(spare -> spare.absentColumns().size()))
+                .forEach(spare -> parts.addAll(partsOf(files, spare)));
         // A row's copy in any file store is its latest, and may have been corrected.
         if (++fileStoresAsked == losses.files().size()) {
             parts.addAll(partsOfLanes(token -> catalogs.stream().anyMatch(catalog -> catalog.test(token))));
@@ -112,17 +117,18 @@ final class Recovery {
         return catalogs;
     }
 
-    private List<Supplier<RowReader>> partsOfFullest(Source files, LongPredicate isOfTheCatalog) {
+    private Optional<SpareSnapshot> fullestOf(Source files, LongPredicate isOfTheCatalog) {
         FileStore store = stores.files(table, files);
-        SpareSnapshot fullest =
-                store.fullestSnapshot(isOfTheCatalog, oldColumns(files)).orElse(null);
-        if (fullest == null) {
-            return List.of();
-        }
-        long token = Snapshot.tokenIn(fullest.metadata());
-        Projection columns = columnsKnownTo(token, files);
-        SpareSnapshot spare =
-                store.fullestSnapshot(other -> other == token, columns).orElse(fullest);
+        return store.fullestSnapshot(isOfTheCatalog, oldColumns(files)).map(fullest -> {
+            long token = Snapshot.tokenIn(fullest.metadata());
+            return store.fullestSnapshot(other -> other == token, columnsKnownTo(token, files))
+                    .orElse(fullest);
+        });
+    }
+
+    private List<Supplier<RowReader>> partsOf(Source files, SpareSnapshot spare) {
+        FileStore store = stores.files(table, files);
+        Projection columns = columnsKnownTo(Snapshot.tokenIn(spare.metadata()), files);
         requireFit(spare);
         Set<String> shown = Objects.requireNonNull(losses.files().get(files.name())).files().stream()
                 .map(DataFile::path)

@@ -281,8 +281,21 @@ public final class Holds {
                             > (lane < shown.count() ? shown.end().get(lane) : 0))) {
                 post(KEEP_MARK, mark);
             }
+            lowerChecksTo(table, shown.start());
             post(TAKEOVER, mark);
         }
+    }
+
+    /** The copies that a lost catalog's collector has found are not those that the restored table is going to make. */
+    private void lowerChecksTo(TableName table, LaneVector start) {
+        Map<String, Note> old = read(name -> name.startsWith(COPIED), note -> note.isOf(catalogId, table));
+        for (Note note : old.values()) {
+            LaneVector below = LaneVector.of(IntStream.range(0, start.size())
+                    .mapToLong(lane -> Math.min(start.get(lane), note.at(lane)))
+                    .toArray());
+            post(COPIED, new Note(catalogId, table, note.version(), below, LaneVector.EMPTY, LaneVector.EMPTY));
+        }
+        board.remove(old.keySet());
     }
 
     /**

@@ -52,6 +52,16 @@ class HoldsTest {
     }
 
     @Test
+    void aRestoreTakesBackTheSearchForCopiesThatItsBackupDoesNotHave() {
+        holds.noteCheckedForCopies(EVENTS, 1, LaneVector.of(100, 5));
+        LaneBounds shown = new LaneBounds(LaneVector.of(10, 10), LaneVector.of(100, 100), LaneVector.EMPTY);
+
+        holds.keepAfterRestore(EVENTS, 1000, shown, shown::end);
+
+        assertThat(holds.checkedForCopies(EVENTS, 1, 1, 2)).isEqualTo(LaneVector.of(10, 5));
+    }
+
+    @Test
     void anOldRetentionNeitherMovesNorEndsTheHoldOfALogThatWasAttachedAgain() {
         collect(EVENTS, 5, LaneVector.of(0));
         holds.take(EVENTS, 9, 1);
