@@ -250,6 +250,8 @@ any kind. The bugs that are still open are the README's [known issues](../README
 | N113 | [A slow link to PostgreSQL failed every read](a-slow-link-to-postgres-failed-every-read.md) |
 | N114 | [A restored copy freed the original's dropped table](a-trial-copy-freed-the-originals-dropped-table.md) |
 | N115 | [A replica's certificate could hold up the roll call](signs-of-life-held-up-the-roll-call.md) |
+| N116 | [A second restore nulled a column that the first had saved](a-second-restore-nulled-a-column.md) |
+| N117 | [A lost catalog's note spared the search for copies](a-lost-catalogs-note-spared-the-search-for-copies.md) |
 
 ## Decisions and measurements
 
