@@ -140,7 +140,7 @@ class PeersTest {
 
     @Test
     void signsOfLifeDoNotHoldUpAQuestionAboutAStatus() throws IOException, InterruptedException {
-        try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
+        try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             Member rogue = Member.parse("rogue@127.0.0.1:1:" + listener.getLocalPort());
             CompletableFuture<byte[]> reply = start(CANDIDATE, "ours").call(rogue, MessageType.STATUS, NO, 500);
             try (Socket caller = listener.accept()) {
