@@ -159,7 +159,7 @@ class CertificatesIT {
         byte[] announcement = new ByteWriter()
                 .text(replica.toString())
                 .text("")
-                .number(NodeStatus.Role.REPLICA.ordinal())
+                .number(List.of(NodeStatus.Role.values()).indexOf(NodeStatus.Role.REPLICA))
                 .number(Listing.FULL_SHARE)
                 .toArray();
         Callable<Boolean> isListed = () -> {
