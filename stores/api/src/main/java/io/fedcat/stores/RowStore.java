@@ -111,7 +111,8 @@ public interface RowStore extends LaneStore {
 
     /**
      * Stages a revision that holds whatever is left of a lane that has lost writes or has damaged rows. A publish of no rows
-     * then makes it visible. Every position whose row cannot be read becomes a deleted row. A copy of all that it erases is
+     * then makes it visible. Every position whose row cannot be read becomes a deleted row, and so does one
+     * whose correction the restore of an older backup has undone. A copy of all that it erases is
      * {@linkplain #kept kept}.
      *
      * @param token of the write claim on the lane

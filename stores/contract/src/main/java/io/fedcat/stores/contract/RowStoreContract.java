@@ -208,6 +208,50 @@ public abstract class RowStoreContract extends StoreContract {
     }
 
     @Test
+    void aSalvageDoesNotShowWhatAnOlderBackupsRestoreHasUncorrected() {
+        correctBetweenTwoBackupsAndRestoreTheOlder();
+        stage(101, 4, 1, rows(4, 5, "of the first restore"));
+        store.collect(events.atSchema(102).retaining(LaneVector.of(0), LaneVector.of(101)));
+
+        assertNewerBackupGivesUpItsCorrectedRows();
+    }
+
+    @Test
+    void aSalvageDoesNotShowUncorrectedRowsBeforeACollectionEither() {
+        correctBetweenTwoBackupsAndRestoreTheOlder();
+        stage(101, 4, 1, rows(4, 5, "of the first restore"));
+
+        assertNewerBackupGivesUpItsCorrectedRows();
+    }
+
+    @Test
+    void aSalvageDoesNotShowWhatADiscardHasUncorrected() {
+        correctBetweenTwoBackupsAndRestoreTheOlder();
+        store.discardKept(101, bounds(0, 4, 1), events.source().mapping());
+
+        assertNewerBackupGivesUpItsCorrectedRows();
+    }
+
+    /** The older backup has revision 1, and the newer one revision 2. */
+    private void correctBetweenTwoBackupsAndRestoreTheOlder() {
+        stage(1, 0, 0, rows(0, 4, "first"));
+        stage(2, 4, 1, rows(2, 3, "corrected"), 3L);
+        stage(3, 4, 2, rows(1, 2, "corrected after both backups"));
+        store.takeOver(100, bounds(0, 4, 1));
+    }
+
+    private void assertNewerBackupGivesUpItsCorrectedRows() {
+        store.takeOver(200, bounds(0, 4, 2));
+
+        assertThat(store.readSurvivors(range(0, 4, 2), true, events.all()).toList())
+                .isEqualTo(rows(0, 2, "first"));
+        assertThat(store.salvage(201, range(0, 4, 2), true, events.all())).isEqualTo(2);
+        // The catalog may have refused the first.
+        assertThat(store.salvage(202, range(0, 4, 2), true, events.all())).isEqualTo(2);
+        assertThat(read(0, 4, 202)).isEqualTo(rows(0, 2, "first"));
+    }
+
+    @Test
     void theTakeoverForAnOlderBackupDoesNotSpoilTheSalvageOfANewerOne() {
         stage(1, 0, 0, rows(0, 2, "first"));
         stage(2, 2, 1, rows(2, 3, "later"));

@@ -209,7 +209,10 @@ final class JdbcRowStore implements RowStore {
         }
         LaneRange left = database.read(
                 shown.lane(), connection -> stagings(shown.lane(), connection).surviving(shown, keepLastWrite));
-        return new PagedReader(left, columns, page -> read(page, versions -> versions.readSound(page, columns)));
+        Set<Long> undone = database.read(
+                shown.lane(), connection -> stagings(shown.lane(), connection).undoneIn(shown));
+        return new PagedReader(
+                left, columns, page -> read(page, versions -> versions.readSound(page, columns, undone)));
     }
 
     @Override

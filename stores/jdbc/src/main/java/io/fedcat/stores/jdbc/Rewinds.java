@@ -1,29 +1,68 @@
 package io.fedcat.stores.jdbc;
 
+import io.fedcat.model.change.LaneRange;
 import java.sql.SQLException;
+import java.util.Set;
 
 /**
- * Where each restored catalog has gone on in one lane. It gives the positions from there on to other rows, which a backup that is
- * restored after it, and that had those positions, must not take for its own.
+ * What each restored catalog has taken back in one lane. It gives the positions from its end on to other rows, and undoes the later
+ * corrections of those below. A backup that is restored after it, and that had those rows, must not take what is left for its own.
  */
 final class Rewinds {
     private static final String TABLE = "rewinds";
+    private static final String UNDONE = "undone";
 
     private Rewinds() {}
 
-    static void record(Transaction sql, long restoredAt, long end) throws SQLException {
+    /**
+     * It must come before the versions are erased.
+     *
+     * @param surviving the newest revision whose versions stay
+     */
+    static void record(Transaction sql, long restoredAt, long surviving, long end) throws SQLException {
         sql.execute("CREATE TABLE IF NOT EXISTS " + TABLE + " (restored BIGINT PRIMARY KEY, end_position BIGINT)");
         sql.execute("INSERT INTO " + TABLE + " VALUES (?, ?) ON CONFLICT DO NOTHING", restoredAt, end);
+        sql.execute(
+                "CREATE TABLE IF NOT EXISTS " + UNDONE
+                        + " (fedcat_position BIGINT, restored BIGINT, first_revision BIGINT, PRIMARY KEY (fedcat_position, restored))");
+        sql.execute("""
+                INSERT INTO %s SELECT fedcat_position, %s, min(fedcat_since) FROM versions
+                WHERE fedcat_position < ? AND fedcat_since > ? GROUP BY fedcat_position ON CONFLICT DO NOTHING""".formatted(UNDONE, restoredAt), end, surviving);
     }
 
     /** The first position that may have been given to another row since this revision, or the largest number. */
     static long firstReusedSince(Transaction sql, long revision) throws SQLException {
-        if (sql.query(row -> true, sql.dialect().findTable(), TABLE).isEmpty()) {
+        if (!exists(sql, TABLE)) {
             return Long.MAX_VALUE;
         }
         return sql
                 .query(row -> row.getLong(1), "SELECT end_position FROM " + TABLE + " WHERE restored > ?", revision)
                 .stream()
                 .reduce(Long.MAX_VALUE, Math::min);
+    }
+
+    /**
+     * The positions of a range at which an earlier restore has erased a write that the range's revision had.
+     *
+     * @param restoredAt of the catalog that asks, whose own salvage may have set a write aside on purpose
+     */
+    static Set<Long> undoneIn(Transaction sql, LaneRange range, long restoredAt) throws SQLException {
+        if (!exists(sql, UNDONE)) {
+            return Set.of();
+        }
+        return Set.copyOf(sql.query(
+                row -> row.getLong(1),
+                """
+                SELECT fedcat_position FROM %s WHERE fedcat_position >= ? AND fedcat_position < ?
+                    AND first_revision <= ? AND restored > ? AND restored < ?""".formatted(UNDONE),
+                range.from(),
+                range.to(),
+                range.revision(),
+                range.revision(),
+                restoredAt));
+    }
+
+    private static boolean exists(Transaction sql, String table) throws SQLException {
+        return !sql.query(row -> true, sql.dialect().findTable(), table).isEmpty();
     }
 }

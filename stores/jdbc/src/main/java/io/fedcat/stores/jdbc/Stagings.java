@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -91,7 +92,7 @@ final class Stagings {
         long end = Math.min(survivor.end(), shown.to());
         keepAllAfter(token, Math.min(survivor.revision(), shown.revision()), end);
         if (state.isPending()) {
-            settle(shown.revision(), Math.max(shown.revision(), survivor.revision()), shown.to(), columns.fields());
+            settle(shown.revision(), survivor.revision(), shown.to(), columns.fields());
         }
         state.admit(token, attempt, collected ? state.keptRevision() : shown.revision(), columns.schemaId());
         state.writeFrom(shown.from());
@@ -99,9 +100,9 @@ final class Stagings {
         eraseAfter(survivor.revision(), end, true);
 
         long revision = LaneBounds.revisionAfter(shown.revision(), token);
-        Set<Long> givenUp = versions.findDamage(
-                        new LaneRange(shown.lane(), shown.from(), shown.to(), revision), columns)
-                .keySet();
+        Set<Long> givenUp = new TreeSet<>(undoneIn(shown));
+        givenUp.addAll(versions.findDamage(new LaneRange(shown.lane(), shown.from(), shown.to(), revision), columns)
+                .keySet());
         sql.executeEach(
                 "UPDATE versions SET fedcat_until = ? WHERE fedcat_position = ? AND (fedcat_until IS NULL OR fedcat_until > ?)",
                 givenUp.stream()
@@ -127,6 +128,11 @@ final class Stagings {
         return new LaneRange(shown.lane(), shown.from(), shown.to(), survivor.revision())
                 .onFrom(state.keptPosition())
                 .upTo(survivor.end());
+    }
+
+    /** The positions at which the lane has gone back to a row that the table had corrected or deleted. A salvage gives them up. */
+    Set<Long> undoneIn(LaneRange shown) throws SQLException {
+        return Rewinds.undoneIn(sql, shown, state.restored());
     }
 
     private Held survivor(LaneRange shown, boolean keepLastWrite) throws SQLException {
@@ -197,9 +203,10 @@ final class Stagings {
                 .map(Field::name)
                 .collect(Collectors.toSet());
         state.fields().forget(versions.withoutValues(state.fields().numbersOfAllBut(restored), revision, end));
-        state.fields().forget(versions.withoutValues(state.fields().numbersOfDropped(), surviving, end));
+        state.fields()
+                .forget(versions.withoutValues(state.fields().numbersOfDropped(), Math.max(revision, surviving), end));
         state.writeFrom(end);
-        Rewinds.record(sql, state.restored(), end);
+        Rewinds.record(sql, state.restored(), surviving, end);
         state.settle(revision);
     }
 

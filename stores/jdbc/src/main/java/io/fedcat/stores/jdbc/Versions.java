@@ -90,13 +90,14 @@ final class Versions {
         return new PagedReader.Page(rows(first.versions()), first.range().to());
     }
 
-    /** As {@link #read}, but it leaves out the rows that are missing or damaged. */
-    PagedReader.Page readSound(LaneRange range, Projection columns) throws SQLException {
+    /** As {@link #read}, but it leaves out the rows that are missing or damaged, and those at the {@code unwanted} positions. */
+    PagedReader.Page readSound(LaneRange range, Projection columns, Set<Long> unwanted) throws SQLException {
         Stretch first = firstOf(range, columns);
         Set<Long> damaged = damage(first.range(), first.versions()).keySet();
         return new PagedReader.Page(
                 rows(first.versions().stream()
-                        .filter(version -> !damaged.contains(version.position()))
+                        .filter(version ->
+                                !damaged.contains(version.position()) && !unwanted.contains(version.position()))
                         .toList()),
                 first.range().to());
     }
