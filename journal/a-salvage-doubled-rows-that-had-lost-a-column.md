@@ -8,7 +8,7 @@ Bug N55, a gap in the fix of N36. Found by an independent review, and then shown
 
 **Fix.** A null in the row contradicts nothing, if some other value is the same.
 
-**What is left.** If a column of such a table was remapped instead, its rows have other values, and nothing tells them from those of another log. They are brought back, with the salvage's remark about their source, since leaving them out could lose rows.
+**What is left.** If a column of such a table was remapped instead, its rows have other values. [A later fix](a-salvage-doubled-rows-after-a-remap.md) deals with that.
 
 **Test.** `OldBackupIT.recordsWithoutAKeyThatMovedUnderAnotherNameAndLostAColumnShowOnce`.
 

@@ -21,6 +21,7 @@ import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.row.Stamp;
 import io.fedcat.workers.correct.Correction;
 import io.fedcat.workers.fixture.Shipments;
 import io.fedcat.workers.fold.Folder;
@@ -60,6 +61,7 @@ class OldBackupIT {
     private static Shipments belowTheFloor;
     private static Shipments renamed;
     private static Shipments renamedWithoutKey;
+    private static Shipments renamedAndRemapped;
     private static Shipments withTwoFileStores;
     private static Shipments restoredTwice;
     private static Shipments widened;
@@ -79,6 +81,7 @@ class OldBackupIT {
                 Shipments letGo = new Shipments(cluster, dir.resolve("let-go"));
                 Shipments toRename = new Shipments(cluster, dir.resolve("renamed"));
                 Shipments keyless = new Shipments(cluster, dir.resolve("keyless"), false);
+                Shipments toRemap = new Shipments(cluster, dir.resolve("remapped"), false);
                 Shipments twoStores = new Shipments(cluster, dir.resolve("two-stores"));
                 Shipments twice = new Shipments(cluster, dir.resolve("twice"));
                 Shipments toWiden = new Shipments(cluster, dir.resolve("widened"));
@@ -107,6 +110,8 @@ class OldBackupIT {
             toRename.fold();
             keyless.handOff(20);
             keyless.fold();
+            toRemap.handOff(20);
+            toRemap.fold();
             SourceSpec archive = SourceSpec.files(
                     ARCHIVE, dir.resolve("two-stores").resolve(ARCHIVE).toString());
             twoStores.commit(new AttachSource(
@@ -130,6 +135,7 @@ class OldBackupIT {
             collect(letGo);
             handOffUnderAnotherName(toRename, () -> {});
             handOffUnderAnotherName(keyless, () -> keyless.alter(new SchemaEdit.Drop("weight")));
+            handOffUnderAnotherName(toRemap, () -> toRemap.alter(new SchemaEdit.Remap("status", "stream", Stamp.KEY)));
             archiveACorrectedRow(twoStores);
             handOffWithANewColumn(twice);
             toWiden.commit(new AddLanes(toWiden.name(), toWiden.table().schema().id(), ROWS, 2, LaneVector.zeros(2)));
@@ -180,6 +186,7 @@ class OldBackupIT {
             belowTheFloor = new Shipments(restored, letGo);
             renamed = new Shipments(restored, toRename);
             renamedWithoutKey = new Shipments(restored, keyless);
+            renamedAndRemapped = new Shipments(restored, toRemap);
             withTwoFileStores = new Shipments(restored, twoStores);
             restoredTwice = new Shipments(restored, twice);
             widened = new Shipments(restored, toWiden);
@@ -197,6 +204,7 @@ class OldBackupIT {
                 .forEach(Shipments::close);
         Stream.of(
                         renamedWithoutKey,
+                        renamedAndRemapped,
                         withTwoFileStores,
                         restoredTwice,
                         widened,
@@ -261,6 +269,16 @@ class OldBackupIT {
 
         publish(renamedWithoutKey);
         assertThat(renamedWithoutKey.scan(renamedWithoutKey.table())).hasSize(60);
+    }
+
+    @Test
+    void recordsWithoutAKeyThatMovedUnderAnotherNameAndMappingShowOnce() {
+        accept(renamedAndRemapped);
+
+        salvage(renamedAndRemapped);
+
+        publish(renamedAndRemapped);
+        renamedAndRemapped.assertExact();
     }
 
     @Test

@@ -24,6 +24,7 @@ import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.ingest.IngestNotes;
+import io.fedcat.workers.origin.MappingNotes;
 import io.fedcat.workers.turn.ConfirmedRows;
 import io.fedcat.workers.turn.TableClient;
 import java.io.IOException;
@@ -241,6 +242,7 @@ public final class Collector extends Worker {
             keepOlderHolds(log, source.tableId());
             if (retention.stores().stream().noneMatch(used -> used.tableId() == source.tableId())) {
                 log.forgetCheckedForCopies();
+                new MappingNotes(log, retention.catalogId(), source.tableId()).remove();
             }
         }
         return new Vacated(store, store.vacate(source), null);

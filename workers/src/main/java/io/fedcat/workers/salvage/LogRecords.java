@@ -2,7 +2,9 @@ package io.fedcat.workers.salvage;
 
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.schema.Column;
+import io.fedcat.model.table.Field;
 import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.MarkChain;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
@@ -10,18 +12,23 @@ import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
 import io.fedcat.workers.origin.FittingRows;
+import io.fedcat.workers.origin.MappingNotes;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Recognises a record of one of a restored table's logs in a row that moved under a name which the table does not know. An origin has
  * only that name, and the catalog that knew its location is lost. So the record must have the row's lane, position and key, or each value
- * that the row has in a table without a key. A row is thus only ever left out in favour of one that the table is going to show.
+ * that the row has in a table without a key, if it is read by the table's mapping or by one that a mover has noted for that name.
+ * A row is thus only ever left out in favour of one that the table is going to show.
  */
 final class LogRecords {
     /** Files have a lane's rows mostly in order, so one read serves many questions. */
@@ -32,9 +39,12 @@ final class LogRecords {
     private final Table table;
     private final Map<String, Projection> columnsOf = new HashMap<>();
     private final Map<String, LaneVector> ends = new HashMap<>();
+    private final Map<Alias, List<Projection>> notedColumns = new HashMap<>();
     private final Map<Lane, Block> lastRead = new HashMap<>();
 
-    private record Lane(String log, int number) {}
+    private record Alias(String log, String otherName) {}
+
+    private record Lane(Projection columns, int number) {}
 
     private record Block(LaneRange range, Map<Long, Row> byPosition) {}
 
@@ -45,7 +55,13 @@ final class LogRecords {
         this.table = losses.table();
         losses.firsts().forEach((name, first) -> {
             Source log = table.source(name);
-            columnsOf.put(name, oldColumns.apply(log));
+            Projection columns = oldColumns.apply(log);
+            columnsOf.put(name, columns);
+            new MappingNotes(stores.log(table, log), table.catalogId(), table.id())
+                    .read()
+                    .forEach(note -> notedColumns
+                            .computeIfAbsent(new Alias(name, note.source()), any -> new ArrayList<>())
+                            .add(asNoted(log, columns.columns(), note.fields())));
             ends.put(name, stores.log(table, log).ends(first.size()));
         });
     }
@@ -53,8 +69,24 @@ final class LogRecords {
     /** @param read the columns of the row */
     Optional<String> logThatHas(Row row, Projection read) {
         return losses.firsts().keySet().stream()
-                .filter(log -> has(log, row, read))
+                .filter(log -> has(log, Objects.requireNonNull(columnsOf.get(log)), row, read)
+                        || notedColumns.getOrDefault(new Alias(log, row.origin().source()), List.of()).stream()
+                                .anyMatch(columns -> has(log, columns, row, read)))
                 .findFirst();
+    }
+
+    /** A column that the noted mapping lacks had been dropped, so no row has a value of it to compare. */
+    private Projection asNoted(Source log, List<Column> columns, List<Field> noted) {
+        Map<Integer, Field> byColumn = noted.stream().collect(Collectors.toMap(Field::column, field -> field));
+        List<Field> mapping = log.mapping().stream()
+                .map(own -> byColumn.getOrDefault(own.column(), own))
+                .toList();
+        return Projection.of(
+                table,
+                log.with(mapping, MarkChain.NONE),
+                columns.stream()
+                        .filter(column -> byColumn.containsKey(column.id()))
+                        .toList());
     }
 
     /**
@@ -81,8 +113,7 @@ final class LogRecords {
         return filled;
     }
 
-    private boolean has(String log, Row row, Projection read) {
-        Projection columns = Objects.requireNonNull(columnsOf.get(log));
+    private boolean has(String log, Projection columns, Row row, Projection read) {
         boolean hasKey = columns.columns().stream().anyMatch(Column::key);
         Row record = recordAt(log, row.origin(), columns).orElse(null);
         if (record == null) {
@@ -120,7 +151,7 @@ final class LogRecords {
         if (position < Math.max(start, first.get(lane)) || position >= end) {
             return Optional.empty();
         }
-        Block block = lastRead.get(new Lane(log, lane));
+        Block block = lastRead.get(new Lane(columns, lane));
         if (block == null
                 || position < block.range().from()
                 || position >= block.range().to()) {
@@ -131,7 +162,7 @@ final class LogRecords {
                         byPosition.put(record.position(), record);
                         return true;
                     });
-            lastRead.put(new Lane(log, lane), block);
+            lastRead.put(new Lane(columns, lane), block);
         }
         return Optional.ofNullable(block.byPosition().get(position));
     }

@@ -11,6 +11,9 @@ public interface Board {
     /** Begins the names of the copies that ingests post of their notes. They hold no record back. */
     String INGEST_PREFIX = "ingest-";
 
+    /** Begins the names of the notes that say under which mappings records were moved. They hold none back either. */
+    String MAPPING_PREFIX = "mapping-";
+
     /** The notes by name, as they all were at one moment during this call. They are durable. */
     Map<String, byte[]> read();
 

@@ -435,7 +435,8 @@ public final class Holds {
     }
 
     private static boolean isHoldOrFloor(String name) {
-        return Stream.of(Board.INGEST_PREFIX, KEEP_MARK, TAKEOVER, COPIED).noneMatch(name::startsWith);
+        return Stream.of(Board.INGEST_PREFIX, Board.MAPPING_PREFIX, KEEP_MARK, TAKEOVER, COPIED)
+                .noneMatch(name::startsWith);
     }
 
     private Map<String, Note> read(Predicate<Note> wanted) {
