@@ -9,7 +9,7 @@ Bug N103, a gap in the fix of [A35](the-collector-freed-rows-that-a-mover-had-no
 **Fix.** The catalog also says which positions a detached source had handed off, and the collector searches for those before it vacates the store.
 It searches for a detached log's records at once, before a row store frees the versions that show a deletion. Rows that were given up with `--discard` are not looked for.
 
-**What is left.** A row store that an earlier release detached has no such record, nor has a log that bcf4b43d detached.
+Sources that an earlier release detached have no such record, and needed [a further fix](a-source-without-recorded-bounds-was-freed-without-a-search.md).
 
 **Test.** `BrokenStoresIT.aLogThatIsDetachedBeforeAnyCollectionKeepsWhatAMoverDidNotCopy`, `aRowStoreThatIsDetachedBeforeAnyCollectionKeepsWhatAMoverDidNotCopy` and `detachedSourcesKeepNothingIfAllWasCopiedOrDeleted`.
 

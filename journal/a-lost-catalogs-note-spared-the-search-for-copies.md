@@ -6,7 +6,7 @@ Bug N117, a gap in the fix of A35. Found by an independent test of the fixes to 
 
 **Cause.** The note of how far the search had come lies beside the log, and so outlived the catalog whose hand-offs it was about.
 
-**Fix.** A takeover lowers the note to the backup's start. By reading, a hold on a shared log can still stand in for that note; that was not run.
+**Fix.** The note counts only up to the backup's start. [So does a hold](a-stale-proof-spared-the-search-for-copies.md).
 
 **Test.** `HoldsTest.aRestoreTakesBackTheSearchForCopiesThatItsBackupDoesNotHave`.
 

@@ -18,6 +18,7 @@ import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.claim.LaneSet;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.request.ReleasePin;
+import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
@@ -32,6 +33,7 @@ import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
 import io.fedcat.workers.collect.Collector;
 import io.fedcat.workers.correct.Correction;
+import io.fedcat.workers.event.Listener;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.fixture.Shipments;
 import io.fedcat.workers.fixture.Steps;
@@ -40,6 +42,7 @@ import io.fedcat.workers.publish.Publisher;
 import io.fedcat.workers.salvage.Salvager;
 import io.fedcat.workers.salvage.TableSalvager;
 import io.fedcat.workers.turn.Turn;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -305,7 +308,7 @@ class BrokenStoresIT {
         shipments
                 .stores()
                 .log(moved, moved.source(LOG))
-                .noteCheckedForCopies(moved.source(LOG).lanes().start());
+                .noteCheckedForCopies(moved.source(LOG).lanes());
         shipments.stores().close();
         Disk.deleteTree(dir.resolve(ROWS));
         Salvager salvager = new Salvager(shipments.context("operator"), ROWS);
@@ -609,6 +612,74 @@ class BrokenStoresIT {
 
             assertThat(keptIn(LOG)).isNotEmpty();
         }
+    }
+
+    @Test
+    void theSearchOfALogThatWasTruncatedSinceDoesNotCountForItsNewRecords() throws IOException {
+        try (Shipments slow = new Shipments(cluster, dir)) {
+            publish(slow);
+            shipments.produce(20);
+            publish();
+            shipments.move(LOG, FILES);
+            awaitHorizon();
+            shipments.collect();
+            Files.delete(filesIn(LOG, ".segment").get(0));
+            shipments.produce(5);
+            detach(LOG);
+            SourceSpec anew = SourceSpec.log("anew", dir.resolve(LOG).toString(), 4);
+            shipments.commit(new AttachSource(
+                    shipments.name(), shipments.table().schema().id(), anew, LaneSet.of(0)));
+            try (Publisher publisher = new Publisher(shipments.context("publisher"), "anew", Duration.ZERO)) {
+                publisher.round();
+            }
+            handOffWithoutTheSecondRow("anew");
+
+            shipments.collect();
+
+            assertThat(keptIn("anew")).isNotEmpty();
+        }
+    }
+
+    @Test
+    void aRowStoreKeepsItsDeletedRowsUntilTheLogsRecordsHaveBeenLookedFor() throws IOException {
+        shipments.ingest(LOG, 20);
+        shipments.move(LOG, ROWS);
+        shipments.correct(Correction.deletion(Map.of("id", 3L)));
+        awaitHorizon();
+        File away = dir.resolve("away").toFile();
+        Steps steps = new Steps();
+        Listener failingTheLog = event -> {
+            steps.on(event);
+            if (event.step() == Step.COLLECTING && event.source().equals(LOG)) {
+                assertThat(dir.resolve(LOG).toFile().renameTo(away)).isTrue();
+            } else if (event.step() == Step.FAILED) {
+                assertThat(away.renameTo(dir.resolve(LOG).toFile())).isTrue();
+            }
+        };
+        new Collector(shipments.context("collector", failingTheLog), Duration.ZERO).round();
+        assertThat(steps.of(Step.FAILED)).hasSize(1);
+
+        shipments.collect();
+
+        assertThat(keptIn(LOG)).isEmpty();
+    }
+
+    @Test
+    void aLogIsSearchedAlsoIfNothingSaysAnyMoreWhereItWasAttached() {
+        shipments.produce(20);
+        publish();
+        handOffWithoutTheSecondRow(LOG);
+        Table before = shipments.table();
+        Source log = before.source(LOG);
+        // As after a detach by an earlier release, the catalog then has no first positions of the log.
+        replaceTheLogWith(
+                SourceSpec.log("again", log.location(), log.lanes().count()).startingAt(LaneVector.of(21, 0, 0, 0)));
+        detach("again");
+        awaitHorizon();
+
+        shipments.collect();
+
+        assertThat(shipments.stores().open(before, log).kept()).isNotEmpty();
     }
 
     private void replaceTheLogWith(SourceSpec next) {

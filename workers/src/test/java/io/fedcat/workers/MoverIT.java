@@ -28,6 +28,10 @@ import io.fedcat.workers.publish.Publisher;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -35,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Phaser;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -144,6 +149,28 @@ class MoverIT extends OnOneTable {
         });
         assertThat(mover.obstacle()).isEmpty();
         shipments.assertExact();
+    }
+
+    @Test
+    void aDamagedRowStopsItsLaneAlone() throws IOException, SQLException {
+        shipments.ingest(ROWS, 100);
+        try (Stream<Path> files = Files.walk(dir.resolve(ROWS));
+                Connection lane = DriverManager.getConnection("jdbc:sqlite:"
+                        + files.filter(file -> file.toString().contains("lane-1")
+                                        && file.toString().endsWith(".db"))
+                                .findFirst()
+                                .orElseThrow());
+                Statement sql = lane.createStatement()) {
+            sql.execute("UPDATE versions SET fedcat_checksum = fedcat_checksum + 1 WHERE fedcat_position = 7");
+        }
+        Mover mover = new Mover(shipments.context("mover"), route(ROWS, FILES));
+
+        mover.drain();
+
+        LaneBounds rows = shipments.table().source(ROWS).lanes();
+        assertThat(rows.start()).isEqualTo(rows.end().with(1, 7));
+        mover.drain();
+        assertThat(mover.obstacle()).get().asString().contains("position 7", "fedcat salvage");
     }
 
     @ParameterizedTest

@@ -160,8 +160,7 @@ final class KeptData {
     private void giveUpMovedRecords(Table present) {
         present.sources().stream()
                 .filter(source -> source.kind() == SourceKind.LOG && !source.isUnwritten())
-                .forEach(log -> stores.log(present, log)
-                        .noteCheckedForCopies(log.lanes().start()));
+                .forEach(log -> stores.log(present, log).noteCheckedForCopies(log.lanes()));
     }
 
     private List<String> keptIn(Place place) {

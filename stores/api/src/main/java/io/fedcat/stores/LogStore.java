@@ -54,14 +54,19 @@ public interface LogStore extends LaneStore {
      * For each lane, the position below which a collector has already looked for the copies of the table's moved records.
      *
      * @param attachedIn a version at which the table had this log, the earlier the better
+     * @param shown the table's bounds
+     * @param known how far the caller knows it already. The result is no lower.
      */
-    LaneVector checkedForCopies(long attachedIn, int lanes);
+    LaneVector checkedForCopies(long attachedIn, LaneBounds shown, LaneVector known);
+
+    /** For each lane, the first position that the table's hold keeps, if it has a hold. */
+    Optional<LaneVector> heldFrom(int lanes);
 
     /** For a table that has been dropped. One that has only detached the log may attach it again. */
-    void forgetCheckedForCopies();
+    void forgetCheckedForCopies(long droppedIn);
 
-    /** Spares later collectors that search. They could not repeat it, since a row that was deleted is soon gone without a trace. */
-    void noteCheckedForCopies(LaneVector below);
+    /** Spares later collectors that search below the start of these bounds. They could not repeat it, since a row that was deleted is soon gone without a trace. */
+    void noteCheckedForCopies(LaneBounds shown);
 
     /**
      * Makes the log {@linkplain #kept keep} records that were handed off but not copied, and all that follow them.

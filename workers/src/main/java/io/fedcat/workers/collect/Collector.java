@@ -83,7 +83,11 @@ public final class Collector extends Worker {
         found.ifPresent(table -> collectLanesAndCache(table, retention, salvaged));
         vacated.retainAll(Set.copyOf(retention.departed()));
         for (Retention.Departed source : retention.departed()) {
-            if (vacated.contains(source) || isLogStillRead(source, retention) || salvaged.keeps(source)) {
+            if (vacated.contains(source)
+                    || isLogStillRead(source, retention)
+                    || salvaged.keeps(source)
+                    || found.filter(table -> isNeededBySearch(source, table, retention))
+                            .isPresent()) {
                 continue;
             }
             if (!source.freed()) {
@@ -137,7 +141,7 @@ public final class Collector extends Worker {
                 table.sources().stream()
                         .filter(source -> source.kind() == kind)
                         .forEach(source -> copies.skip(table, source, retention));
-            } else {
+            } else if (kind == SourceKind.LOG || copies.hasCheckedLogs(table, retention)) {
                 collectEach(table, retention, source -> source.kind() == kind);
             }
         }
@@ -241,7 +245,7 @@ public final class Collector extends Worker {
         if (store instanceof LogStore log) {
             keepOlderHolds(log, source.tableId());
             if (retention.stores().stream().noneMatch(used -> used.tableId() == source.tableId())) {
-                log.forgetCheckedForCopies();
+                log.forgetCheckedForCopies(source.version());
                 new MappingNotes(log, retention.catalogId(), source.tableId()).remove();
             }
         }
@@ -278,6 +282,12 @@ public final class Collector extends Worker {
         if (!reasons.equals(lastWithheld.put(source, reasons))) {
             reasons.forEach(reason -> context.report(Step.WITHHELD, source, 0, reason));
         }
+    }
+
+    private boolean isNeededBySearch(Retention.Departed source, Table table, Retention retention) {
+        return source.kind() == SourceKind.ROWS
+                && source.tableId() == table.id()
+                && !copies.hasCheckedLogs(table, retention);
     }
 
     /** A table has one hold on a log, under however many spellings it is attached. */

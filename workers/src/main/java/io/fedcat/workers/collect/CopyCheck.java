@@ -28,6 +28,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -79,6 +80,17 @@ final class CopyCheck {
     }
 
     /**
+     * Whether all that has left the table's logs has been looked for. Until then a row store must keep its deleted rows, or their
+     * records would pass for ones that a mover did not copy.
+     */
+    boolean hasCheckedLogs(Table table, Retention retention) {
+        return table.sources().stream()
+                .filter(source -> source.kind() == SourceKind.LOG)
+                .allMatch(log ->
+                        checkedOf(table, log, retention).hasReached(log.lanes().start()));
+    }
+
+    /**
      * Checks the logs that were detached, without waiting for the horizon, since the search needs the deleted rows that a row store is
      * about to free. One that cannot be asked is left to {@link #keepUncopied(Table, Retention.Departed, Store, Retention)}.
      */
@@ -110,18 +122,39 @@ final class CopyCheck {
      * @throws StoreException if it could not tell, so that nothing of the source may be freed
      */
     void keepUncopied(Table table, Retention.Departed source, Store store, Retention retention) {
-        Retention.Shown shown = source.shown();
         if (store instanceof LogStore) {
             checkFormerLog(table, source, retention);
-        } else if (store instanceof RowStore rows && shown != null) {
-            LaneVector start = shown.start();
-            LaneVector revision = LaneVector.of(
-                    LongStream.generate(shown::token).limit(start.size()).toArray());
-            LaneVector first = LaneVector.of(IntStream.range(0, start.size())
-                    .mapToLong(lane -> start.get(lane) == 0 ? 0 : firstLeftIn(rows, lane))
+        } else if (store instanceof RowStore rows) {
+            LaneBounds moved = boundsAtDeparture(source, rows, retention);
+            LaneVector first = LaneVector.of(IntStream.range(0, moved.count())
+                    .mapToLong(lane -> moved.start().get(lane) == 0 ? 0 : firstLeftIn(rows, lane))
                     .toArray());
-            checkRows(table, asSource(source, new LaneBounds(start, start, revision)), rows, first, retention);
+            checkRows(table, asSource(source, moved), rows, first, retention);
         }
+    }
+
+    /** An earlier release did not record what a row store had handed off, so all of its rows are looked for. */
+    private static LaneBounds boundsAtDeparture(Retention.Departed source, RowStore store, Retention retention) {
+        Retention.Shown shown = source.shown();
+        LaneVector start = shown == null || shown.start().size() == 0 ? endsOf(store, retention) : shown.start();
+        long revision = shown == null ? Long.MAX_VALUE : shown.token();
+        return new LaneBounds(
+                start,
+                start,
+                LaneVector.of(
+                        LongStream.generate(() -> revision).limit(start.size()).toArray()));
+    }
+
+    private static LaneVector endsOf(RowStore store, Retention retention) {
+        Set<Integer> lanes = store.confirmedRevisions(retention.version()).keySet();
+        long[] ends = new long[lanes.stream().mapToInt(lane -> lane + 1).max().orElse(0)];
+        for (int lane : lanes) {
+            CopySearch.readWholeLane(store, lane, row -> {
+                ends[lane] = Math.max(ends[lane], row.position() + 1);
+                return true;
+            });
+        }
+        return LaneVector.of(ends);
     }
 
     private static long firstLeftIn(RowStore store, int lane) {
@@ -137,8 +170,11 @@ final class CopyCheck {
                 .filter(counts -> counts.tableId() == table.id())
                 .flatMap(counts -> counts.formerSources().stream())
                 .filter(former -> former.name().equals(departed.source())
-                        && former.takenFrom().size() > 0)
-                .filter(former -> !former.takenFrom().hasReached(former.takenBelow()))
+                        && former.takenBelow().size() > 0)
+                .filter(former -> !former.takenFrom()
+                        .edit(former.takenBelow().size())
+                        .build()
+                        .hasReached(former.takenBelow()))
                 .toList();
         for (FormerSource former : formers) {
             LaneVector end = former.takenBelow();
@@ -151,8 +187,11 @@ final class CopyCheck {
             } catch (MissingDataException goneOrReplaced) {
                 continue;
             }
-            if (!notedIn(log, source).hasReached(end)) {
-                checkLog(table, source, former.takenFrom(), retention);
+            // The catalog may no longer say where it was attached, but a hold shows what was never let go.
+            Optional<LaneVector> from =
+                    former.takenFrom().size() > 0 ? Optional.of(former.takenFrom()) : log.heldFrom(end.size());
+            if (from.isPresent() && !notedIn(log, source, from.get()).hasReached(end)) {
+                checkLog(table, source, from.get(), retention);
             }
         }
     }
@@ -166,7 +205,7 @@ final class CopyCheck {
         LaneVector start = source.lanes().start();
         if (!checkedOf(table, source, retention).hasReached(start)) {
             if (source.kind() == SourceKind.LOG) {
-                noteChecked(context.stores().log(table, source), start);
+                noteChecked(context.stores().log(table, source), source.lanes());
             }
             checked.put(source.name(), start);
         }
@@ -187,20 +226,19 @@ final class CopyCheck {
     private void checkLog(Table table, Source source, LaneVector known, Retention retention) {
         LogStore log = context.stores().log(table, source);
         int lanes = source.lanes().count();
-        LaneVector noted = notedIn(log, source);
+        LaneVector noted = notedIn(log, source, known);
         LaneVector floor = log.floor(lanes);
         List<LaneRange> moved = IntStream.range(0, lanes)
-                .mapToObj(lane ->
-                        movedOf(source, lane, Math.max(known.get(lane), Math.max(noted.get(lane), floor.get(lane)))))
+                .mapToObj(lane -> movedOf(source, lane, Math.max(noted.get(lane), floor.get(lane))))
                 .filter(range -> range.length() > 0)
                 .toList();
         Origins missing = recordsIn(table, source, moved);
         search(table, source, missing, retention);
         if (!missing.isEmpty()) {
-            keepRecords(table, source, missing, retention);
+            keepRecords(table, source, missing, noted, retention);
         }
         if (!noted.equals(source.lanes().start())) {
-            noteChecked(log, source.lanes().start());
+            noteChecked(log, source.lanes());
         }
     }
 
@@ -232,13 +270,13 @@ final class CopyCheck {
         }
     }
 
-    private void keepRecords(Table table, Source source, Origins missing, Retention retention) {
+    private void keepRecords(Table table, Source source, Origins missing, LaneVector known, Retention retention) {
         LogStore log = context.stores().log(table, source);
         // Nothing says any more how a detached log was mapped.
         Projection columns =
                 source.mapping().isEmpty() ? Projection.of(table, source, List.of()) : Projection.all(table, source);
         // Another collector may have found the rows meanwhile, and then freed those that were deleted.
-        LaneVector noted = notedIn(log, source);
+        LaneVector noted = notedIn(log, source, known);
         long[] from = IntStream.range(0, noted.size())
                 .mapToLong(lane -> missing.runsOf(source.name(), lane).stream()
                         .filter(run -> run.to() > noted.get(lane))
@@ -271,15 +309,15 @@ final class CopyCheck {
         }
     }
 
-    private static LaneVector notedIn(LogStore log, Source source) {
+    private static LaneVector notedIn(LogStore log, Source source, LaneVector known) {
         long attachedIn =
                 source.mapping().stream().mapToLong(Field::since).min().orElse(Long.MAX_VALUE);
-        return log.checkedForCopies(attachedIn, source.lanes().count());
+        return log.checkedForCopies(attachedIn, source.lanes(), known);
     }
 
-    private static void noteChecked(LogStore log, LaneVector start) {
+    private static void noteChecked(LogStore log, LaneBounds shown) {
         try {
-            log.noteCheckedForCopies(start);
+            log.noteCheckedForCopies(shown);
         } catch (StoreException perhapsFull) {
             // The note only spares other processes the search, and a full store must still be freed.
         }

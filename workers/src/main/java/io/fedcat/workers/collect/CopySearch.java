@@ -23,6 +23,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -68,14 +69,19 @@ final class CopySearch {
     /** For a row store that has been detached, where a row may have been deleted. Nothing says any more where its lanes end. */
     void searchFormer(RowStore store, long version) {
         for (int lane : store.confirmedRevisions(version).keySet()) {
-            for (long first = store.firstPosition(lane);
-                    first < Long.MAX_VALUE - PAGE && !wanted.isEmpty();
-                    first += PAGE) {
-                List<Row> rows = store.origins(new LaneRange(lane, first, first + PAGE, Long.MAX_VALUE), true);
-                if (rows.isEmpty()) {
-                    break;
-                }
-                rows.forEach(row -> found(row.origin()));
+            readWholeLane(store, lane, row -> {
+                found(row.origin());
+                return !wanted.isEmpty();
+            });
+        }
+    }
+
+    /** Gives the origins of all that a lane has, with its deleted rows. */
+    static void readWholeLane(RowStore store, int lane, Predicate<Row> goesOnAfter) {
+        for (long first = store.firstPosition(lane); first < Long.MAX_VALUE - PAGE; first += PAGE) {
+            List<Row> rows = store.origins(new LaneRange(lane, first, first + PAGE, Long.MAX_VALUE), true);
+            if (rows.isEmpty() || !rows.stream().allMatch(goesOnAfter)) {
+                return;
             }
         }
     }

@@ -1,6 +1,6 @@
 package io.fedcat.stores.error;
 
-/** The file that should hold a record is there, but has no sound copy of it. */
+/** The file or lane that should hold a record or a row is there, but has no sound copy of it. */
 public final class DamagedRecordException extends MissingDataException implements RecordFailure {
     private final int lane;
     private final long position;

@@ -39,13 +39,13 @@ public final class Holds {
     private static final String KEEP_MARK = "keep-";
 
     /** Says that a restore has looked at the log, so that a keep mark that was discarded is not posted again. */
-    private static final String TAKEOVER = "takeover-";
+    static final String TAKEOVER = "takeover-";
 
     /** Begins the name of a keep mark that a collector posts, for records that have moved and that the table does not have. */
     private static final String UNCOPIED_MARK = KEEP_MARK + "uncopied-";
 
-    /** Says how far a table's collector has looked for the copies of the records that have moved. It holds nothing, and has the table's id for a version. */
-    private static final String COPIED = "copied-";
+    /** Begins the name of a note of {@link CopyProofs}. It holds nothing. */
+    static final String COPIED = "copied-";
 
     private final Board board;
     private final Roster roster;
@@ -281,21 +281,8 @@ public final class Holds {
                             > (lane < shown.count() ? shown.end().get(lane) : 0))) {
                 post(KEEP_MARK, mark);
             }
-            lowerChecksTo(table, shown.start());
             post(TAKEOVER, mark);
         }
-    }
-
-    /** The copies that a lost catalog's collector has found are not those that the restored table is going to make. */
-    private void lowerChecksTo(TableName table, LaneVector start) {
-        Map<String, Note> old = read(name -> name.startsWith(COPIED), note -> note.isOf(catalogId, table));
-        for (Note note : old.values()) {
-            LaneVector below = LaneVector.of(IntStream.range(0, start.size())
-                    .mapToLong(lane -> Math.min(start.get(lane), note.at(lane)))
-                    .toArray());
-            post(COPIED, new Note(catalogId, table, note.version(), below, LaneVector.EMPTY, LaneVector.EMPTY));
-        }
-        board.remove(old.keySet());
     }
 
     /**
@@ -309,32 +296,6 @@ public final class Holds {
                 post(KEEP_MARK, hold);
             }
         }
-    }
-
-    /** See {@link io.fedcat.stores.LogStore#checkedForCopies}. */
-    public LaneVector checkedForCopies(TableName table, long tableId, long attachedIn, int lanes) {
-        List<Note> proofs = new ArrayList<>(checksOf(table, tableId).values());
-        // What a hold has let go was either checked, or let go by an earlier release. An older one may be a namesake's.
-        proofs.addAll(read(note -> note.isOf(catalogId, table) && note.version() >= attachedIn)
-                .values());
-        return highest(proofs, lanes);
-    }
-
-    /** See {@link io.fedcat.stores.LogStore#forgetCheckedForCopies}. */
-    public void forgetCheckedForCopies(TableName table, long tableId) {
-        board.remove(checksOf(table, tableId).keySet());
-    }
-
-    private Map<String, Note> checksOf(TableName table, long tableId) {
-        return read(name -> name.startsWith(COPIED), note -> note.isOf(catalogId, table) && note.version() == tableId);
-    }
-
-    /** See {@link io.fedcat.stores.LogStore#noteCheckedForCopies}. */
-    public void noteCheckedForCopies(TableName table, long tableId, LaneVector below) {
-        Map<String, Note> old =
-                read(name -> name.startsWith(COPIED), note -> note.isCoveredBy(catalogId, table, tableId));
-        post(COPIED, new Note(catalogId, table, tableId, below, LaneVector.EMPTY, LaneVector.EMPTY));
-        board.remove(old.keySet());
     }
 
     /** See {@link io.fedcat.stores.LogStore#keepUncopied}. */
@@ -430,7 +391,11 @@ public final class Holds {
         post(note.isFloor() ? "floor-" : "hold-", note);
     }
 
-    private void post(String prefix, Note note) {
+    void remove(Collection<String> names) {
+        board.remove(names);
+    }
+
+    void post(String prefix, Note note) {
         board.post(prefix + UUID.randomUUID(), Json.write(note));
     }
 
@@ -439,11 +404,11 @@ public final class Holds {
                 .noneMatch(name::startsWith);
     }
 
-    private Map<String, Note> read(Predicate<Note> wanted) {
+    Map<String, Note> read(Predicate<Note> wanted) {
         return read(Holds::isHoldOrFloor, wanted);
     }
 
-    private Map<String, Note> read(Predicate<String> named, Predicate<Note> wanted) {
+    Map<String, Note> read(Predicate<String> named, Predicate<Note> wanted) {
         Map<String, Note> notes = new HashMap<>();
         board.read().forEach((name, json) -> {
             if (named.test(name)) {

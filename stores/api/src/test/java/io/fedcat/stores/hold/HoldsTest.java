@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fedcat.model.table.CatalogId;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.TableName;
+import io.fedcat.stores.Location;
+import io.fedcat.stores.Tenancy;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
@@ -18,9 +21,11 @@ import org.junit.jupiter.params.provider.MethodSource;
 class HoldsTest {
     private static final TableName EVENTS = TableName.parse("test.events");
     private static final TableName AUDIT = TableName.parse("test.audit");
+    private static final long RESTORED_AT = 1000;
 
     private final Interrupted board = new Interrupted();
-    private final Holds holds = new Holds(board, new Interrupted(), CatalogId.random());
+    private final CatalogId catalogId = CatalogId.random();
+    private final Holds holds = new Holds(board, new Interrupted(), catalogId);
 
     /** More than a collector takes, so that the last ones come after it has decided. */
     static IntStream steps() {
@@ -53,12 +58,49 @@ class HoldsTest {
 
     @Test
     void aRestoreTakesBackTheSearchForCopiesThatItsBackupDoesNotHave() {
-        holds.noteCheckedForCopies(EVENTS, 1, LaneVector.of(100, 5));
-        LaneBounds shown = new LaneBounds(LaneVector.of(10, 10), LaneVector.of(100, 100), LaneVector.EMPTY);
+        proofs(0).note(shownFrom(100, 5));
 
-        holds.keepAfterRestore(EVENTS, 1000, shown, shown::end);
+        restoreFrom(10, 10);
 
-        assertThat(holds.checkedForCopies(EVENTS, 1, 1, 2)).isEqualTo(LaneVector.of(10, 5));
+        assertThat(checkedAfterTheRestore()).isEqualTo(LaneVector.of(10, 5));
+    }
+
+    @Test
+    void theHoldOfALostCatalogIsNoProofOfASearchBeyondItsBackup() {
+        holds.move(EVENTS, 5, LaneVector.of(100, 5), LaneBounds.NONE);
+
+        restoreFrom(10, 10);
+
+        assertThat(checkedAfterTheRestore()).isEqualTo(LaneVector.of(10, 5));
+    }
+
+    @Test
+    void aLostCatalogsCollectorThatWakesUpAddsNoProof() {
+        restoreFrom(10, 10);
+        proofs(RESTORED_AT).note(shownFrom(20, 20));
+
+        proofs(0).note(shownFrom(100, 100));
+
+        assertThat(checkedAfterTheRestore()).isEqualTo(LaneVector.of(20, 20));
+    }
+
+    private void restoreFrom(long... start) {
+        holds.take(EVENTS, RESTORED_AT, 2);
+        holds.keepAfterRestore(EVENTS, RESTORED_AT, shownFrom(start), shownFrom(start)::end);
+    }
+
+    private LaneVector checkedAfterTheRestore() {
+        return proofs(RESTORED_AT).checked(1, shownFrom(100, 100), LaneVector.EMPTY);
+    }
+
+    private CopyProofs proofs(long restoredAt) {
+        Tenancy tenancy =
+                new Tenancy(catalogId, EVENTS, 1, "log", SourceKind.LOG, new Location("/log"), null, restoredAt);
+        return new CopyProofs(holds, tenancy, sound -> {});
+    }
+
+    private static LaneBounds shownFrom(long... start) {
+        return new LaneBounds(LaneVector.of(start), LaneVector.of(100, 100), LaneVector.EMPTY);
     }
 
     @Test

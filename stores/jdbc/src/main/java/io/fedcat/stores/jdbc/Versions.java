@@ -3,6 +3,7 @@ package io.fedcat.stores.jdbc;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.table.Field;
 import io.fedcat.stores.LaneStore;
+import io.fedcat.stores.error.DamagedRecordException;
 import io.fedcat.stores.jdbc.RowCodec.Version;
 import io.fedcat.stores.row.HeapSize;
 import io.fedcat.stores.row.Origin;
@@ -79,15 +80,27 @@ final class Versions {
                 deletedToo ? 0 : range.revision());
     }
 
-    /** The first rows of a short range, as many as fit a page. */
+    /** The first rows of a short range, as many as fit a page. It ends before a damaged row, and fails if that is the first. */
     PagedReader.Page read(LaneRange range, Projection columns) throws SQLException {
         state.requireRange(range);
         Stretch first = firstOf(range, columns);
         SortedMap<Long, String> damage = damage(first.range(), first.versions());
-        if (!damage.isEmpty()) {
-            throw damaged(range, damage.firstKey(), damage.get(damage.firstKey()));
+        if (damage.isEmpty()) {
+            return new PagedReader.Page(rows(first.versions()), first.range().to());
         }
-        return new PagedReader.Page(rows(first.versions()), first.range().to());
+        long position = damage.firstKey();
+        if (position <= range.from() || position >= first.range().to()) {
+            throw new DamagedRecordException(
+                    range.lane(),
+                    range.from(),
+                    String.valueOf(
+                            damaged(range, position, damage.get(position)).getMessage()));
+        }
+        return new PagedReader.Page(
+                rows(first.versions().stream()
+                        .filter(version -> version.position() < position)
+                        .toList()),
+                position);
     }
 
     /** As {@link #read}, but it leaves out the rows that are missing or damaged, and those at the {@code unwanted} positions. */

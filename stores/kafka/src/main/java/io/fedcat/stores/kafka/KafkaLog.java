@@ -13,6 +13,7 @@ import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.UnreadableRecordException;
 import io.fedcat.stores.hold.Board;
+import io.fedcat.stores.hold.CopyProofs;
 import io.fedcat.stores.hold.Holds;
 import io.fedcat.stores.hold.TrimLimit;
 import io.fedcat.stores.row.Projection;
@@ -266,22 +267,27 @@ final class KafkaLog implements LogStore {
     }
 
     @Override
-    public LaneVector checkedForCopies(long attachedIn, int count) {
-        return holds(checks.requireSameTopic()).checkedForCopies(tenancy.table(), tenancy.tableId(), attachedIn, count);
+    public LaneVector checkedForCopies(long attachedIn, LaneBounds shown, LaneVector known) {
+        return proofs(checks.requireSameTopic()).checked(attachedIn, shown, known);
     }
 
     @Override
-    public void forgetCheckedForCopies() {
+    public Optional<LaneVector> heldFrom(int count) {
+        return proofs(checks.requireSameTopic()).heldFrom(count);
+    }
+
+    @Override
+    public void forgetCheckedForCopies(long droppedIn) {
         try {
-            holds(topic.describe()).forgetCheckedForCopies(tenancy.table(), tenancy.tableId());
+            proofs(topic.describe()).forget(droppedIn);
         } catch (MissingDataException deleted) {
             // The note has gone with its topic.
         }
     }
 
     @Override
-    public void noteCheckedForCopies(LaneVector below) {
-        holds(checks.requireSameTopic()).noteCheckedForCopies(tenancy.table(), tenancy.tableId(), below);
+    public void noteCheckedForCopies(LaneBounds shown) {
+        proofs(checks.requireSameTopic()).note(shown);
     }
 
     @Override
@@ -335,6 +341,10 @@ final class KafkaLog implements LogStore {
 
     private Holds holds(TopicDescription description) {
         return new Holds(boardOf(description), new RosterTopic(topic, description), tenancy.catalogId());
+    }
+
+    private CopyProofs proofs(TopicDescription description) {
+        return new CopyProofs(holds(description), tenancy, this::check);
     }
 
     private TopicBoard boardOf(TopicDescription description) {

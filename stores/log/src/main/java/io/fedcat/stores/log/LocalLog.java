@@ -14,6 +14,7 @@ import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.disk.Reserve;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.hold.Board;
+import io.fedcat.stores.hold.CopyProofs;
 import io.fedcat.stores.hold.Holds;
 import io.fedcat.stores.hold.TrimLimit;
 import io.fedcat.stores.row.JsonRecords;
@@ -26,6 +27,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
@@ -45,6 +47,7 @@ final class LocalLog implements LogStore {
     private final long segmentBytes;
     private final Board board;
     private final Holds holds;
+    private final CopyProofs proofs;
     private final IdentityFile identityFile;
     private final LogErrors errors;
     private final Map<Integer, Lane> lanes = new ConcurrentHashMap<>();
@@ -60,6 +63,7 @@ final class LocalLog implements LogStore {
         this.errors = new LogErrors(tenancy);
         this.board = new DirectoryBoard(directory.resolve("holds"));
         this.holds = new Holds(board, new DirectoryBoard(directory.resolve("roster")), tenancy.catalogId());
+        this.proofs = new CopyProofs(holds, tenancy, this::check);
     }
 
     @Override
@@ -274,18 +278,23 @@ final class LocalLog implements LogStore {
     }
 
     @Override
-    public LaneVector checkedForCopies(long attachedIn, int count) {
-        return holds.checkedForCopies(tenancy.table(), tenancy.tableId(), attachedIn, count);
+    public LaneVector checkedForCopies(long attachedIn, LaneBounds shown, LaneVector known) {
+        return proofs.checked(attachedIn, shown, known);
     }
 
     @Override
-    public void forgetCheckedForCopies() {
-        holds.forgetCheckedForCopies(tenancy.table(), tenancy.tableId());
+    public Optional<LaneVector> heldFrom(int count) {
+        return proofs.heldFrom(count);
     }
 
     @Override
-    public void noteCheckedForCopies(LaneVector below) {
-        holds.noteCheckedForCopies(tenancy.table(), tenancy.tableId(), below);
+    public void forgetCheckedForCopies(long droppedIn) {
+        proofs.forget(droppedIn);
+    }
+
+    @Override
+    public void noteCheckedForCopies(LaneBounds shown) {
+        proofs.note(shown);
     }
 
     @Override
