@@ -281,6 +281,29 @@ class SqlServerIT {
     }
 
     @Test
+    void aHalfIsNotRoundedAsADoubleWhenItMayHaveBeenADecimal() throws SQLException {
+        try (Connection jdbc = server.jdbc(analyst)) {
+            for (String half : List.of("2.5", "-0.5", "3.4999999999999999999")) {
+                assertThatThrownBy(() -> bound(jdbc, "SELECT ?::int", new BigDecimal(half)))
+                        .hasStackTraceContaining("?::varchar::decimal");
+            }
+            assertThat(bound(jdbc, "SELECT ?::varchar::decimal(38, 9)::bigint", "2.5"))
+                    .containsExactly("3");
+            assertThat(bound(jdbc, "SELECT ?::double::bigint", 2.5)).containsExactly("2");
+        }
+    }
+
+    @Test
+    void jdbcReadsNestedDatesAndTimesAsSuchAndNotAsNumbers() throws SQLException {
+        try (Connection jdbc = server.jdbc(Map.of("token", analyst, "fedcat-jvm-zone", "UTC"))) {
+            assertThat(bound(jdbc, "SELECT [DATE '2026-01-02']")).containsExactly("[\"2026-01-02\"]");
+            assertThat(bound(jdbc, "SELECT {sent: TIME '03:04:05'}")).containsExactly("{\"sent\":\"03:04:05\"}");
+            assertThat(bound(jdbc, "SELECT MAP {DATE '2026-01-02': TIMESTAMPTZ '2026-01-02 03:04:05Z'}"))
+                    .containsExactly("{\"2026-01-02\":\"2026-01-02T03:04:05Z\"}");
+        }
+    }
+
+    @Test
     void aDateOrTimeThatJdbcWouldReadAsAnotherIsRefused() throws SQLException {
         Map<String, String> zones = Map.of(
                 "DATE '1582-10-10'", "Europe/Rome",

@@ -33,6 +33,13 @@ record ParsedQuery(
             Pattern.compile("[\\u00A0\\u2000-\\u200F\\u202F\\u205F\\u2060\\u3000\\uFEFF]");
 
     private static final Pattern BEGINS_A_STRING_OR_COMMENT = Pattern.compile("['\"$]|--|/\\*");
+
+    /** A string, a quoted name, a comment to the end of its line, or a word. */
+    private static final Pattern TOKEN = Pattern.compile(
+            "'[^']*+'|\"[^\"]*+\"|--[^\\n\\r]*+|(\\$(?!\\d)[\\w\\P{ASCII}]*+\\$).*?(?:\\1|\\z)"
+                    + "|(?<word>[\\w\\P{ASCII}][\\w$\\P{ASCII}]*+)",
+            Pattern.DOTALL);
+
     private static final Set<String> DUCKDB_SCHEMAS = Set.of("information_schema", "pg_catalog");
 
     static ParsedQuery parse(Database database, String sql) {
@@ -42,8 +49,8 @@ record ParsedQuery(
         }
         if (OTHER_SPACE.matcher(sql).find() && mayHideWhereStringsAre(sql)) {
             throw new QueryException(
-                    "expected Unicode spaces only in a query that has no backslash before a quote, and no"
-                            + " quote, dollar sign or comment inside a /* comment */; DuckDB would change them. In a string,"
+                    "expected Unicode spaces only in a query that has no backslash before a quote, no dollar sign in"
+                            + " a name without quotes, and no quote, dollar sign or comment inside a /* comment */; DuckDB would change them. In a string,"
                             + " write chr(160) and the like");
         }
         Matcher explain = EXPLAIN.matcher(sql);
@@ -68,7 +75,7 @@ record ParsedQuery(
                 new Schemas(tables));
     }
 
-    /** DuckDB's pass over the spaces knows neither block comments nor escapes. */
+    /** DuckDB's pass over the spaces knows neither block comments nor escapes, and takes the end of a name like a$b$ to begin a string. */
     private static boolean mayHideWhereStringsAre(String sql) {
         for (int begin = sql.indexOf("/*"); begin >= 0; begin = sql.indexOf("/*", begin + 1)) {
             int end = sql.indexOf("*/", begin + 2);
@@ -76,6 +83,12 @@ record ParsedQuery(
                 break;
             }
             if (BEGINS_A_STRING_OR_COMMENT.matcher(sql).region(begin + 2, end).find()) {
+                return true;
+            }
+        }
+        for (Matcher token = TOKEN.matcher(sql); token.find(); ) {
+            String word = token.group("word");
+            if (word != null && word.contains("$")) {
                 return true;
             }
         }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * Writes a query's parameters into its text. A constant lets the planning skip files, which a bound parameter would not. DuckDB's
@@ -17,6 +18,15 @@ final class Placeholders {
     private static final Pattern BIGINT = Pattern.compile("(?i)bigint|int8|int64|long");
 
     private Placeholders() {}
+
+    /** The numbers of the parameters that have a placeholder directly under a cast. */
+    static Set<Integer> cast(ParsedQuery query) {
+        return Trees.nodesOfType(query.tree(), "OPERATOR_CAST").stream()
+                .map(node -> node.path("child"))
+                .filter(child -> child.path("type").asText().equals("VALUE_PARAMETER"))
+                .map(placeholder -> placeholder.path("identifier").asInt())
+                .collect(Collectors.toUnmodifiableSet());
+    }
 
     /** The numbers of the parameters whose every placeholder is directly under a cast to BIGINT. */
     static Set<Integer> castToBigint(ParsedQuery query) {

@@ -84,6 +84,13 @@ class PruningIT {
         for (String misleading : List.of("/* it's */ " + select, "/* /* */ it's */ " + select, select + ", e'\\''")) {
             assertThatThrownBy(() -> CATALOG.query(misleading)).hasMessageContaining("Unicode spaces");
         }
+        for (String name : List.of("a$b$", "a$$")) {
+            String misleading = "SELECT 1 AS %s, '%s', unicode('\u3000')".formatted(name, name);
+            assertThatThrownBy(() -> CATALOG.query(misleading)).hasMessageContaining("Unicode spaces");
+        }
+        assertThat(CATALOG.query(select + ", 'US$', $a$b$c$a$ AS \"a$b$\" -- a$b$")
+                        .toString())
+                .contains("12288");
         assertThat(CATALOG.query("/* plain */ " + select).toString()).contains("12288");
     }
 

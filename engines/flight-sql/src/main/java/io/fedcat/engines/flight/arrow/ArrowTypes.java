@@ -4,6 +4,7 @@ import io.fedcat.engines.duckdb.QueryResult.ResultColumn;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.arrow.vector.types.DateUnit;
@@ -41,7 +42,17 @@ public final class ArrowTypes {
     /** @param timesAsText whether times and timestamps, also nested ones, are to be text. Dates never are. */
     public static Schema schemaOf(List<ResultColumn> columns, boolean timesAsText) {
         Schema schema = schemaOf(columns);
-        return timesAsText ? new Schema(withTimesAsText(schema.getFields())) : schema;
+        return timesAsText ? new Schema(asText(schema.getFields(), ArrowTypes::isTime)) : schema;
+    }
+
+    /** For the JDBC driver, which shows a date or time inside a list, struct or map as its bare count of days or microseconds. */
+    public static Schema withNestedTimesAsText(Schema schema) {
+        return new Schema(schema.getFields().stream()
+                .map(column -> new Field(
+                        column.getName(),
+                        column.getFieldType(),
+                        asText(column.getChildren(), type -> isTime(type) || type instanceof ArrowType.Date)))
+                .toList());
     }
 
     /** The reverse of {@link #schemaOf(List)}. */
@@ -52,19 +63,22 @@ public final class ArrowTypes {
                 .toList();
     }
 
-    private static List<Field> withTimesAsText(List<Field> fields) {
+    private static boolean isTime(ArrowType type) {
+        return type instanceof ArrowType.Time || type instanceof ArrowType.Timestamp;
+    }
+
+    private static List<Field> asText(List<Field> fields, Predicate<ArrowType> chosen) {
         return fields.stream()
                 .map(field -> {
                     ArrowType type = field.getType();
-                    boolean isTime = type instanceof ArrowType.Time || type instanceof ArrowType.Timestamp;
                     return new Field(
                             field.getName(),
                             new FieldType(
                                     field.isNullable(),
-                                    isTime ? new ArrowType.Utf8() : type,
+                                    chosen.test(type) ? new ArrowType.Utf8() : type,
                                     null,
                                     field.getMetadata()),
-                            withTimesAsText(field.getChildren()));
+                            asText(field.getChildren(), chosen));
                 })
                 .toList();
     }

@@ -82,7 +82,7 @@ final class Constants {
             case BIGINT, UINT4 -> whole(((BaseIntVector) vector).getValueAsLong(0), placeholder);
             case UINT8 -> unsigned(((UInt8Vector) vector).getObjectNoOverflow(0), placeholder);
             case FLOAT4 -> typed(vector.getObject(0), "FLOAT");
-            case FLOAT8 -> number((Float8Vector) vector, placeholder);
+            case FLOAT8 -> number((Float8Vector) vector, placeholder, client);
             case DECIMAL, DECIMAL256 -> decimal((BigDecimal) vector.getObject(0));
             case VARCHAR, LARGEVARCHAR, VIEWVARCHAR -> text(((VariableWidthFieldVector) vector).get(0));
             case VARBINARY, LARGEVARBINARY, VIEWVARBINARY, FIXEDSIZEBINARY ->
@@ -118,8 +118,15 @@ final class Constants {
     }
 
     /** JDBC sends whole numbers as doubles too, since {@link Parameters} asks it to. */
-    private static String number(Float8Vector vector, String placeholder) {
+    private static String number(Float8Vector vector, String placeholder, JavaClient client) {
         double value = vector.get(0);
+        boolean isRounded = Parameters.isWhole(placeholder) && Parameters.isCast(vector.getField());
+        if (client.mayBeJdbc() && isRounded && Math.abs(value % 1) == 0.5) {
+            throw refusal(
+                    ("the JDBC driver sends a BigDecimal as a double, and a cast to %s may round %s differently for the two."
+                                    + " Write the placeholder as ?::double::%1$s, or as ?::varchar::decimal(38, 9)::%1$s and use setString")
+                            .formatted(placeholder.toLowerCase(Locale.ROOT), value));
+        }
         if (!isAsAnnounced(vector) || !Parameters.isWhole(placeholder) || value % 1 != 0) {
             return typed(value, "DOUBLE");
         }

@@ -1,10 +1,12 @@
 package io.fedcat.engines.flight.runner;
 
+import io.fedcat.engines.flight.arrow.ArrowTypes;
 import io.fedcat.engines.flight.link.Request;
 import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import org.apache.arrow.flight.CallHeaders;
+import org.apache.arrow.vector.types.pojo.Schema;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,11 @@ record JavaClient(
      */
     boolean zoneBlind() {
         return mayBeJdbc && (zone == null || !zone.normalized().equals(ZoneOffset.UTC));
+    }
+
+    /** The columns of a prepared statement as this client gets them. JDBC prepares every statement. */
+    Schema preparedColumns(Schema columns) {
+        return mayBeJdbc ? ArrowTypes.withNestedTimesAsText(columns) : columns;
     }
 
     private static @Nullable ZoneId zoneOf(@Nullable String name) {

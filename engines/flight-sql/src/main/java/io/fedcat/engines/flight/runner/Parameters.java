@@ -4,7 +4,9 @@ import io.fedcat.engines.duckdb.Description;
 import io.fedcat.engines.duckdb.QueryResult.ResultColumn;
 import io.fedcat.engines.flight.Statuses;
 import io.fedcat.engines.flight.arrow.ArrowTypes;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.arrow.flight.CallStatus;
@@ -25,6 +27,9 @@ final class Parameters {
     private static final Set<String> WITHIN_INTEGER = Set.of("TINYINT", "UTINYINT", "SMALLINT", "USMALLINT", "INTEGER");
     private static final Set<String> BEYOND_INTEGER = Set.of("UINTEGER", "BIGINT", "UBIGINT", "HUGEINT", "UHUGEINT");
 
+    /** Marks the announcement of a parameter that the query casts. JDBC sends the announcement back with the value. */
+    private static final String CAST = "fedcat:cast";
+
     private Parameters() {}
 
     static Schema announce(Description query, JavaClient client) {
@@ -32,6 +37,7 @@ final class Parameters {
         return new Schema(IntStream.rangeClosed(1, query.parameterTypes().size())
                 .mapToObj(number -> announce(
                         new ResultColumn("$" + number, query.parameterTypes().get(number - 1)),
+                        query.cast().contains(number),
                         takesInt64 && query.castToBigint().contains(number)))
                 .toList());
     }
@@ -56,6 +62,10 @@ final class Parameters {
         return constants;
     }
 
+    static boolean isCast(Field announced) {
+        return announced.getMetadata().containsKey(CAST);
+    }
+
     static boolean fitsInteger(String type) {
         return WITHIN_INTEGER.contains(type);
     }
@@ -64,7 +74,7 @@ final class Parameters {
         return fitsInteger(type) || BEYOND_INTEGER.contains(type);
     }
 
-    private static Field announce(ResultColumn placeholder, boolean castToBigint) {
+    private static Field announce(ResultColumn placeholder, boolean cast, boolean castToBigint) {
         Field field = ArrowTypes.schemaOf(List.of(placeholder)).getFields().get(0);
         ArrowType type = field.getType();
         if (castToBigint) {
@@ -78,6 +88,10 @@ final class Parameters {
         } else if (type instanceof ArrowType.Timestamp timestamp) {
             type = new ArrowType.Timestamp(TimeUnit.MILLISECOND, timestamp.getTimezone());
         }
-        return new Field(field.getName(), new FieldType(true, type, null, field.getMetadata()), field.getChildren());
+        Map<String, String> metadata = new HashMap<>(field.getMetadata());
+        if (cast) {
+            metadata.put(CAST, "true");
+        }
+        return new Field(field.getName(), new FieldType(true, type, null, metadata), field.getChildren());
     }
 }

@@ -99,8 +99,9 @@ final class Queries {
             Schema columns = ArrowTypes.schemaOf(rows.columns(), statement.timesAsText());
             JavaClient reader = caller.client();
             JdbcValues jdbc = new JdbcValues(reader.zone());
+            Schema sent = statement.prepared() ? reader.preparedColumns(columns) : columns;
             send(
-                    new Schema(columns.getFields(), metadata),
+                    new Schema(sent.getFields(), metadata),
                     statement.prepared() && reader.mayBeJdbc() && !reader.readsAnyTime()
                             ? () -> jdbc.checked(columns.getFields(), rows.next())
                             : rows::next,

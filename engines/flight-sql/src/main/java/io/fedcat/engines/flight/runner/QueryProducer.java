@@ -17,6 +17,7 @@ import org.apache.arrow.flight.FlightStream;
 import org.apache.arrow.flight.PutResult;
 import org.apache.arrow.flight.Result;
 import org.apache.arrow.flight.SchemaResult;
+import org.apache.arrow.flight.Ticket;
 import org.apache.arrow.flight.sql.impl.FlightSql.ActionCreatePreparedStatementRequest;
 import org.apache.arrow.flight.sql.impl.FlightSql.ActionCreatePreparedStatementResult;
 import org.apache.arrow.flight.sql.impl.FlightSql.CommandPreparedStatementQuery;
@@ -41,11 +42,9 @@ final class QueryProducer extends MetadataProducer {
     @Override
     public FlightInfo getFlightInfoStatement(
             CommandStatementQuery query, CallContext call, FlightDescriptor descriptor) {
+        List<ResultColumn> columns = describe(call, query.getQuery()).columns();
         return infoOf(
-                Statement.plain(query.getQuery()),
-                describe(call, query.getQuery()).columns(),
-                false,
-                descriptor);
+                ArrowTypes.schemaOf(columns), Statement.plain(query.getQuery()).ticket(columns, false), descriptor);
     }
 
     @Override
@@ -67,7 +66,7 @@ final class QueryProducer extends MetadataProducer {
         Statement statement = Statement.prepared(sql, description);
         client.onNext(new Result(Any.pack(ActionCreatePreparedStatementResult.newBuilder()
                         .setPreparedStatementHandle(statement.handle())
-                        .setDatasetSchema(bytesOf(ArrowTypes.schemaOf(description.columns(), timesAsText(call))))
+                        .setDatasetSchema(bytesOf(preparedSchema(description.columns(), call)))
                         .setParameterSchema(bytesOf(
                                 Parameters.announce(description, Caller.of(call).client())))
                         .build())
@@ -106,14 +105,15 @@ final class QueryProducer extends MetadataProducer {
     public FlightInfo getFlightInfoPreparedStatement(
             CommandPreparedStatementQuery query, CallContext call, FlightDescriptor descriptor) {
         Statement statement = Statement.of(query.getPreparedStatementHandle());
-        return infoOf(statement, columnsOf(statement, call), timesAsText(call), descriptor);
+        List<ResultColumn> columns = columnsOf(statement, call);
+        return infoOf(preparedSchema(columns, call), statement.ticket(columns, timesAsText(call)), descriptor);
     }
 
     @Override
     public SchemaResult getSchemaPreparedStatement(
             CommandPreparedStatementQuery query, CallContext call, FlightDescriptor descriptor) {
-        return new SchemaResult(ArrowTypes.schemaOf(
-                columnsOf(Statement.of(query.getPreparedStatementHandle()), call), timesAsText(call)));
+        return new SchemaResult(
+                preparedSchema(columnsOf(Statement.of(query.getPreparedStatementHandle()), call), call));
     }
 
     private Description describe(CallContext call, String sql) {
@@ -135,14 +135,12 @@ final class QueryProducer extends MetadataProducer {
         return Caller.of(call).zoneBlind();
     }
 
-    private static FlightInfo infoOf(
-            Statement statement, List<ResultColumn> columns, boolean timesAsText, FlightDescriptor descriptor) {
-        return new FlightInfo(
-                ArrowTypes.schemaOf(columns, timesAsText),
-                descriptor,
-                List.of(new FlightEndpoint(statement.ticket(columns, timesAsText))),
-                -1,
-                -1);
+    private static Schema preparedSchema(List<ResultColumn> columns, CallContext call) {
+        return Caller.of(call).client().preparedColumns(ArrowTypes.schemaOf(columns, timesAsText(call)));
+    }
+
+    private static FlightInfo infoOf(Schema schema, Ticket ticket, FlightDescriptor descriptor) {
+        return new FlightInfo(schema, descriptor, List.of(new FlightEndpoint(ticket)), -1, -1);
     }
 
     private static ByteString bytesOf(Schema schema) {
