@@ -1,5 +1,6 @@
 package io.fedcat.server;
 
+import io.fedcat.server.audit.Corroboration;
 import static java.util.Map.entry;
 
 import io.fedcat.catalog.Catalog;
@@ -76,10 +77,13 @@ final class Server {
         DiskState disk = new DiskState(directory.founders(), gate);
 
         RaftNode raft = RaftNode.start(config, directory, disk, gate, peers);
+        Corroboration corroboration = new Corroboration(config.member(), peers, raft.machine(), raft.inbox()::learnCommitFrom);
+        corroboration.start();
         Auditor auditor = new Auditor(
                 config.member(),
                 peers,
                 raft.machine(),
+                corroboration,
                 disk::voters,
                 disk.position().index());
         ReadIndexProtocol readIndex = new ReadIndexProtocol(config.member(), peers, gate, disk, raft.machine());

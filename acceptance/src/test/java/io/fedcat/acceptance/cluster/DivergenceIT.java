@@ -1,5 +1,9 @@
 package io.fedcat.acceptance.cluster;
 
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.io.TempDir;
+import io.fedcat.model.request.Commit;
+import io.fedcat.model.request.RequestId;
 import static io.fedcat.acceptance.support.Checks.assertServesNothing;
 import static io.fedcat.acceptance.support.Checks.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -107,6 +111,39 @@ class DivergenceIT {
         third.start();
         assertStopsWithoutServing(leader, cut(), Call.post(new RenewClaims(List.of(Long.MAX_VALUE))));
         assertThat(List.of(schemaOn(second), schemaOn(third))).containsOnly(saved);
+    }
+
+    @Test
+    void aLeaderThatGoesWrongWhileItRunsTellsNobody(@TempDir Path directory) throws IOException {
+        LocalCluster cluster = testbed.cluster(builder -> builder.electionTimeout(Duration.ofSeconds(1)));
+        for (LocalNode voter : cluster.nodes()) {
+            voter.kill();
+            voter.runUnder(List.of(), PlantedBug.environment(directory, voter));
+        }
+        cluster.start();
+        Events events = Events.create(testbed.client(cluster), Events.NAME, 1);
+        long schema = events.now().schema().id();
+        LocalNode leader = cluster.leader();
+        List<LocalNode> followers = cluster.nodes().stream().filter(node -> !node.equals(leader)).toList();
+        testbed.mayStop(leader);
+        Http api = new Http(leader);
+        Call write = Call.post(Commit.of(PlantedBug.SAVED_ONLY_BY + leader.name(), events.addColumn("wrong")))
+                .under(RequestId.random(events.client().clock().join().clockMs()));
+
+        eventually(leader + " stops").pollInterval(Duration.ofMillis(1)).until(() -> {
+            CompletableFuture<Answer> outcome = api.send(write).exceptionally(down -> null);
+            do {
+                Answer cut = api.send(cut()).exceptionally(down -> null).join();
+                if (cut != null && cut.status() == 200) {
+                    assertThat(cut.text()).doesNotContain("wrong");
+                }
+            } while (!outcome.isDone());
+            assertThat(outcome.join()).matches(answer -> answer == null || answer.status() != 200);
+            return leader.exitCode().isPresent();
+        });
+
+        assertThat(leader.logFile()).content().contains("has diverged");
+        followers.forEach(follower -> assertThat(schemaOn(follower)).isEqualTo(schema));
     }
 
     private static void rollBack(List<LocalNode> voters, List<Path> disks) {

@@ -1,5 +1,8 @@
 package io.fedcat.acceptance.cluster;
 
+import java.util.HashMap;
+import io.fedcat.local.LocalNode;
+import io.fedcat.model.error.ErrorCode;
 import static net.bytebuddy.matcher.ElementMatchers.named;
 
 import io.fedcat.catalog.error.BrokenInvariant;
@@ -15,9 +18,15 @@ import java.util.jar.Manifest;
 import net.bytebuddy.agent.builder.AgentBuilder;
 import net.bytebuddy.asm.Advice;
 
-/** A Java agent that gives a node a bug: applying any commit by the author {@link #AUTHOR} breaks an invariant. */
+/**
+ * A Java agent that gives a node two bugs. Applying any commit by the author {@link #AUTHOR} breaks an invariant. And a commit
+ * whose author is {@link #SAVED_ONLY_BY} and a node's name is refused by all the other nodes.
+ */
 public final class PlantedBug {
     static final String AUTHOR = "unlucky";
+    static final String SAVED_ONLY_BY = "saved-only-by-";
+
+    private static final String NODE_VARIABLE = "PLANTED_BUG_NODE";
 
     private PlantedBug() {}
 
@@ -29,6 +38,12 @@ public final class PlantedBug {
         Path jar = directory.resolve("planted-bug.jar");
         new JarOutputStream(Files.newOutputStream(jar), manifest).close();
         return Map.of("JAVA_TOOL_OPTIONS", "\"-javaagent:" + jar + "\"");
+    }
+
+    static Map<String, String> environment(Path directory, LocalNode node) throws IOException {
+        Map<String, String> environment = new HashMap<>(environment(directory));
+        environment.put(NODE_VARIABLE, node.name());
+        return environment;
     }
 
     public static void premain(String unusedArguments, Instrumentation jvm) {
@@ -43,6 +58,10 @@ public final class PlantedBug {
     static void beforeDeciding(@Advice.Argument(0) Commit commit) {
         if (commit.author().equals(AUTHOR)) {
             throw new BrokenInvariant("a planted bug");
+        }
+        if (commit.author().startsWith(SAVED_ONLY_BY)
+                && !commit.author().substring(SAVED_ONLY_BY.length()).equals(System.getenv(NODE_VARIABLE))) {
+            throw ErrorCode.INTERNAL.exception("a planted bug");
         }
     }
 }

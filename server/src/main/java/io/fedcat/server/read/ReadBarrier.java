@@ -1,5 +1,7 @@
 package io.fedcat.server.read;
 
+import io.fedcat.server.state.Leadership;
+import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.sun.management.ThreadMXBean;
@@ -127,7 +129,7 @@ public final class ReadBarrier {
         while (!unapplied.isEmpty() && unapplied.getFirst().index <= recent.newestIndex()) {
             Confirmed oldest = unapplied.removeFirst();
             Applied kept = oldest.index < fresh.index() ? null : recent.advanceTo(oldest.index);
-            Applied confirmed = kept == null && oldest.index <= fresh.index() ? fresh : kept;
+            Applied confirmed = kept != null ? kept : revealedFrom(oldest.index);
             if (confirmed == null) {
                 // This node has only later catalogs. Another round will find one of them revealed.
                 ticket();
@@ -139,5 +141,16 @@ public final class ReadBarrier {
             }
         }
         return passed > before;
+    }
+
+    /** A catalog that is known to be revealed, at that entry or a later one. A leader always holds the newest. */
+    private @Nullable Applied revealedFrom(long index) {
+        if (index <= fresh.index()) {
+            return fresh;
+        }
+        Leadership leadership = machine.leadership();
+        return leadership != null && leadership.isEstablished() && leadership.revealed().index() >= index
+                ? leadership.revealed()
+                : null;
     }
 }
