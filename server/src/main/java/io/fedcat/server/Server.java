@@ -73,7 +73,7 @@ final class Server {
         DataDirectory directory = DataDirectory.open(config);
         Peers peers = new Peers(config);
         RejoinGate gate =
-                new RejoinGate(Witness.at(config.witnessFile()), GenerationStore.in(directory.subdirectory("gate")));
+                new RejoinGate(Witness.at(config.witnessFile(), config.member()), GenerationStore.in(directory.subdirectory("gate")));
         DiskState disk = new DiskState(directory.founders(), gate);
 
         RaftNode raft = RaftNode.start(config, directory, disk, gate, peers);

@@ -1,5 +1,7 @@
 package io.fedcat.server.rejoin;
 
+import io.fedcat.model.cluster.Member;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.server.runtime.Halt;
@@ -40,26 +42,30 @@ public final class Witness implements AutoCloseable {
     private final Path path;
     private final String boot;
 
+    /** The checksum of the member's name and address. A removed voter of the same name on this host uses the same file. */
+    private final int owner;
+
     /** Not a channel, which an interrupt would close. Null where there is no memory-backed storage. */
     private final @Nullable RandomAccessFile file;
 
     private Optional<Promises> promises = Optional.empty();
 
-    private Witness(Path path, String boot, @Nullable RandomAccessFile file) {
+    private Witness(Path path, String boot, Member member, @Nullable RandomAccessFile file) {
         this.path = path;
         this.boot = boot;
+        this.owner = checksum(ByteBuffer.wrap(member.toString().getBytes(UTF_8)));
         this.file = file;
     }
 
-    public static Witness at(Path path) throws IOException {
+    public static Witness at(Path path, Member member) throws IOException {
         if (!Files.isDirectory(path.toAbsolutePath().resolveSibling("")) || !Files.isReadable(BOOT_ID)) {
             LOG.warn(
                     "There is nowhere to keep {}, so after every restart this node will wait for all the other voters",
                     path);
-            return new Witness(path, "", null);
+            return new Witness(path, "", member, null);
         }
         Witness witness =
-                new Witness(path, Files.readString(BOOT_ID).strip(), new RandomAccessFile(path.toFile(), "rw"));
+                new Witness(path, Files.readString(BOOT_ID).strip(), member, new RandomAccessFile(path.toFile(), "rw"));
         witness.promises = witness.decode(Files.readAllBytes(path));
         return witness;
     }
@@ -97,7 +103,7 @@ public final class Witness implements AutoCloseable {
 
     private byte[] encode(Promises value) {
         ByteWriter out =
-                new ByteWriter(SIZE).text(boot).number(value.generation).number(value.term);
+                new ByteWriter(SIZE).text(boot).signed(owner).number(value.generation).number(value.term);
         value.floor.write(out);
         value.acknowledged.write(out);
         byte[] bytes = Arrays.copyOf(out.toArray(), SIZE);
@@ -112,14 +118,18 @@ public final class Witness implements AutoCloseable {
         }
         ByteReader in = new ByteReader(bytes);
         // The boot id guards against a directory that turns out not to be memory-backed.
-        return in.text().equals(boot)
+        return in.text().equals(boot) && in.signed() == owner
                 ? Optional.of(new Promises(in.number(), in.number(), Position.read(in), Position.read(in)))
                 : Optional.empty();
     }
 
     private static int checksum(byte[] bytes) {
+        return checksum(ByteBuffer.wrap(bytes, 0, SIZE - Integer.BYTES));
+    }
+
+    private static int checksum(ByteBuffer bytes) {
         CRC32C crc = new CRC32C();
-        crc.update(bytes, 0, SIZE - Integer.BYTES);
+        crc.update(bytes);
         return (int) crc.getValue();
     }
 }

@@ -38,7 +38,7 @@ class LeaderFailureDetectorTest implements Network, Candidacy {
 
     @Test
     void aLeaderThatDiesBeforeItsFirstLookIsNotWaitedFor(@TempDir Path directory) throws IOException {
-        try (Witness witness = Witness.at(directory.resolve("witness"))) {
+        try (Witness witness = Witness.at(directory.resolve("witness"), Member.parse("a@host:1:2"))) {
             DiskState disk =
                     new DiskState(List.of(DEAD, ALLY, SELF), new RejoinGate(witness, GenerationStore.in(directory)));
             disk.termStored(TERM);

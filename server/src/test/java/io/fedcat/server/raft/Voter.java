@@ -93,7 +93,7 @@ final class Voter {
     void start(long leastTerm, Position floor) throws IOException {
         directory = DataDirectory.open(config);
         peers = new Peers(config);
-        witness = Witness.at(config.witnessFile());
+        witness = Witness.at(config.witnessFile(), config.member());
         gate = new RejoinGate(witness, GenerationStore.in(directory.subdirectory("gate")));
         disk = new DiskState(directory.founders(), gate);
         raft = RaftNode.start(config, directory, disk, gate, peers);

@@ -1,5 +1,6 @@
 package io.fedcat.server.rejoin;
 
+import io.fedcat.model.cluster.Member;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.condition.OS.LINUX;
 
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 @EnabledOnOs(value = LINUX, disabledReason = "A witness needs the kernel's boot id.")
 class WitnessTest {
+    private static final Member SELF = Member.parse("n1@host:7400:7500");
     private static final Position HIGH = new Position(7, 90);
     private static final Position LOW = new Position(6, 95);
 
@@ -26,21 +28,21 @@ class WitnessTest {
     @BeforeEach
     void promise(@TempDir Path directory) throws IOException {
         file = directory.resolve("witness");
-        Witness.at(file).write(new Witness.Promises(2, 8, HIGH, HIGH));
+        Witness.at(file, SELF).write(new Witness.Promises(2, 8, HIGH, HIGH));
     }
 
     @Test
     void aWitnessHoldsWhatWasWrittenLast() throws IOException {
-        Witness.at(file).write(new Witness.Promises(2, 9, HIGH, LOW));
+        Witness.at(file, SELF).write(new Witness.Promises(2, 9, HIGH, LOW));
 
-        assertThat(Witness.at(file).read()).contains(new Witness.Promises(2, 9, HIGH, LOW));
+        assertThat(Witness.at(file, SELF).read()).contains(new Witness.Promises(2, 9, HIGH, LOW));
     }
 
     @Test
     void anOldDiskAndOlderAnswersLowerNothingInTheWitness() throws IOException {
         gateOn(3, LOW).open(5, 3, LOW);
 
-        assertThat(Witness.at(file).read()).contains(new Witness.Promises(5, 8, HIGH, HIGH));
+        assertThat(Witness.at(file, SELF).read()).contains(new Witness.Promises(5, 8, HIGH, HIGH));
     }
 
     @Test
@@ -50,7 +52,7 @@ class WitnessTest {
 
         gate.stored(8, LOW);
 
-        assertThat(Witness.at(file).read()).contains(new Witness.Promises(2, 8, LOW, LOW));
+        assertThat(Witness.at(file, SELF).read()).contains(new Witness.Promises(2, 8, LOW, LOW));
     }
 
     @Test
@@ -68,9 +70,16 @@ class WitnessTest {
 
     private RejoinGate gateOn(long diskTerm, Position diskPosition) throws IOException {
         RejoinGate gate =
-                new RejoinGate(Witness.at(file), new GenerationStore(Generations.NONE, unused -> {}, Runnable::run));
+                new RejoinGate(Witness.at(file, SELF), new GenerationStore(Generations.NONE, unused -> {}, Runnable::run));
         gate.start(diskTerm, diskPosition, false);
         return gate;
+    }
+
+    @Test
+    void whatARemovedVoterOfTheSameNameWroteIsNotBelieved() throws IOException {
+        Witness.at(file, Member.parse("n1@host:7401:7501")).write(new Witness.Promises(2, 3, LOW, LOW));
+
+        assertThat(Witness.at(file, SELF).read()).isEmpty();
     }
 
     @Test
@@ -80,7 +89,7 @@ class WitnessTest {
             byte[] damaged = whole.clone();
             damaged[i] ^= 1;
 
-            assertThat(Witness.at(Files.write(file, damaged)).read()).isEmpty();
+            assertThat(Witness.at(Files.write(file, damaged), SELF).read()).isEmpty();
         }
     }
 
@@ -93,6 +102,6 @@ class WitnessTest {
         checksum.update(bytes, 0, checksumAt);
         ByteBuffer.wrap(bytes).putInt(checksumAt, (int) checksum.getValue());
 
-        assertThat(Witness.at(Files.write(file, bytes)).read()).isEmpty();
+        assertThat(Witness.at(Files.write(file, bytes), SELF).read()).isEmpty();
     }
 }

@@ -76,7 +76,7 @@ final class Incarnation implements Network {
         this.wire = wire;
         this.ledger = ledger;
         loop.freezeTime();
-        witness = Witness.at(config.witnessFile());
+        witness = Witness.at(config.witnessFile(), config.member());
         gate = new RejoinGate(witness, Storage.generationsOn(disks));
         disk = new DiskState(disks.get(disks.size() - 1).founders(), gate);
         machine = new ReplicatedCatalog(config.member());
