@@ -630,6 +630,13 @@ paths:
       summary: Make a running node a voter, once it has caught up. Adding a voter again changes nothing.
       parameters:
         - {name: voter, in: path, required: true, schema: {$ref: "#/components/schemas/Member"}}
+        - &votersAsOf
+          name: as_of
+          in: query
+          description: >-
+            From a listing of the voters. The change gets 409 if they have changed since, so a copy that arrives late undoes
+            nothing. Without it, the node lists them itself, and drops the request if its connection has closed by then.
+          schema: {type: integer, format: int64, minimum: 1}
       responses: &voterChange
         "200": {$ref: "#/components/responses/Voters"}
         "400": {$ref: "#/components/responses/Malformed"}
@@ -641,6 +648,7 @@ paths:
       summary: Remove a voter, which may be down or be the leader. Removing it again changes nothing.
       parameters:
         - {name: voter, in: path, required: true, description: Its name., schema: {type: string, pattern: '^[\w-]{1,63}$'}}
+        - *votersAsOf
       responses: *voterChange
 
   /v1/nodes:
@@ -1826,6 +1834,7 @@ components:
       properties:
         leader: {$ref: "#/components/schemas/Member"}
         voters: {type: array, items: {$ref: "#/components/schemas/Member"}}
+        as_of: {type: integer, format: int64, description: "In a listing, what a change of the voters should name."}
     NodeList:
       type: object
       required: [nodes]

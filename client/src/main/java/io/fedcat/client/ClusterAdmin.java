@@ -77,10 +77,11 @@ public final class ClusterAdmin {
         return caller.get(new Query("/v1/restores").with("after", after), RestoreList.class);
     }
 
+    /** A copy may be left with a silent node. It names this listing, so that it cannot undo a later change. */
     private CompletableFuture<Voters> changeVoters(HttpMethod method, String voter) {
-        return caller.json(
-                Call.write(method, "/v1/voters/" + URLEncoder.encode(voter, UTF_8))
-                        .taking(SLOW),
-                Voters.class);
+        return voters().thenCompose(listing -> {
+            Query change = new Query("/v1/voters/" + URLEncoder.encode(voter, UTF_8)).with("as_of", listing.asOf());
+            return caller.json(Call.write(method, change.toString()).taking(SLOW), Voters.class);
+        });
     }
 }

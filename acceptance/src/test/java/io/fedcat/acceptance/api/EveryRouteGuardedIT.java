@@ -305,6 +305,6 @@ class EveryRouteGuardedIT {
                 operator.claims(TABLE).join().claims(),
                 operator.pins().join().pins(),
                 operator.access().join(),
-                operator.cluster().voters().join());
+                operator.cluster().voters().join().voters());
     }
 }

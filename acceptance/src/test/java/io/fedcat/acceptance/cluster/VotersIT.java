@@ -1,5 +1,9 @@
 package io.fedcat.acceptance.cluster;
 
+import java.io.IOException;
+import java.net.Socket;
+import io.fedcat.acceptance.support.Call;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static io.fedcat.acceptance.support.Checks.assertFails;
 import static io.fedcat.acceptance.support.Checks.assertServesNothing;
 import static io.fedcat.acceptance.support.Checks.eventually;
@@ -198,6 +202,33 @@ class VotersIT {
 
         traffic.awaitProgress(absent, fresh);
         traffic.finish();
+    }
+
+    @Test
+    void aLateCopyOfARemovalDoesNotUndoALaterAdd() throws IOException {
+        LocalCluster cluster = testbed.cluster(builder -> builder.replicas(1));
+        LocalNode paused = cluster.replicas().get(0);
+        LocalNode voter = cluster.node(2);
+        ClusterAdmin admin = testbed.client(cluster.node(0)).cluster();
+        String removal = "/v1/voters/" + voter.name();
+        long listed = admin.voters().join().asOf();
+        paused.freeze();
+        try (Socket givenUp = new Socket(paused.url().getHost(), paused.url().getPort())) {
+            givenUp.getOutputStream().write(("DELETE " + removal + " HTTP/1.1\r\nHost: node\r\n\r\n").getBytes(UTF_8));
+        }
+        admin.removeVoter(voter.name()).join();
+        admin.addVoter(voter.member()).join();
+
+        paused.thaw();
+        Http api = new Http(paused);
+        eventually("the copy that names its listing is refused")
+                .untilAsserted(() -> assertThat(api.ask(Call.of("DELETE", removal + "?as_of=" + listed)).text())
+                        .contains("no other change of the voters"));
+
+        // The abandoned copy was read first, and needs fewer entries of the log than these listings do.
+        for (int i = 0; i < 20; i++) {
+            assertVoters(admin.voters().join(), cluster.nodes().subList(0, 3));
+        }
     }
 
     private static void assertVoters(Voters voters, List<LocalNode> expected) {

@@ -166,7 +166,23 @@ final class WriteEndpoints {
     }
 
     private void changeVoters(HttpExchange exchange, VoterChange change) {
-        exchange.jsonLater(forwarder().change(change, exchange.requester().authorization()), loop);
+        String authorization = exchange.requester().authorization();
+        Long named = exchange.number("as_of", 1, Long.MAX_VALUE);
+        Future<Long> asOf = named != null ? Future.succeededFuture(named) : whileSenderWaits(exchange, authorization);
+        asOf.onFailure(exchange::fail)
+                .onSuccess(index ->
+                        exchange.jsonLater(forwarder().change(change.unlessChangedSince(index), authorization), loop));
+    }
+
+    /** A request may have lain in the socket of a frozen node. If its sender has hung up, that shows by the time of the listing. */
+    private Future<Long> whileSenderWaits(HttpExchange exchange, String authorization) {
+        return Future.fromCompletionStage(forwarder().change(VoterChange.NONE, authorization), loop)
+                .map(listing -> {
+                    if (exchange.isAbandoned()) {
+                        throw ErrorCode.UNAVAILABLE.exception("the sender no longer waits for this change");
+                    }
+                    return listing.asOf();
+                });
     }
 
     /** The leader checks a forwarded write too, but it may have been deposed, so its denial is confirmed here. */

@@ -1,5 +1,7 @@
 package io.fedcat.server.raft;
 
+import java.util.Set;
+import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Iterator;
 import com.alipay.sofa.jraft.Node;
@@ -64,6 +66,7 @@ final class StateMachineDriver extends StateMachineAdapter {
     private final Executor resultsThread =
             Executors.newSingleThreadExecutor(new DefaultThreadFactory("fedcat-results", true));
 
+    private Set<PeerId> committedVoters = Set.of();
     private long commandsSinceSnapshot;
     private long bytesSinceSnapshot;
     private volatile long snapshotBytes;
@@ -201,6 +204,11 @@ final class StateMachineDriver extends StateMachineAdapter {
 
     @Override
     public void onConfigurationCommitted(Configuration voters) {
+        // The library may also report the entry with which a leader begins its term.
+        if (!voters.getPeerSet().equals(committedVoters)) {
+            committedVoters = voters.getPeerSet();
+            machine.votersChanged();
+        }
         Leadership leadership = machine.leadership();
         if (leadership != null) {
             leadership.votersCommitted(PeerIds.members(voters.getPeers().stream()));

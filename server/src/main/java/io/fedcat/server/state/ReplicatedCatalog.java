@@ -51,6 +51,7 @@ public final class ReplicatedCatalog {
     private volatile Applied applied = Applied.NOTHING;
     private volatile @Nullable CatalogTag tag;
     private volatile boolean corroborated = true;
+    private volatile long votersChangedAfter;
     private volatile @Nullable Member leader;
     private volatile @Nullable Leadership leadership;
     private volatile CompletableFuture<Void> nextLeader = new CompletableFuture<>();
@@ -119,6 +120,16 @@ public final class ReplicatedCatalog {
     /** Called by the auditor, on the peer loop. */
     public void setCorroborated(boolean value) {
         corroborated = value;
+    }
+
+    /** Whether the voters may have changed after that entry. */
+    public boolean votersChangedSince(long index) {
+        return votersChangedAfter >= index;
+    }
+
+    /** Called on the apply thread, for a change that follows the last applied entry. */
+    public void votersChanged() {
+        votersChangedAfter = appliedIndex();
     }
 
     public @Nullable Member leader() {
@@ -221,6 +232,8 @@ public final class ReplicatedCatalog {
     public void restore(Applied restored) {
         checkpoints.clear();
         publish(restored.with(offloadHistory.apply(restored.catalog())));
+        // A snapshot does not say when its voters were chosen.
+        votersChanged();
         LOG.info(
                 "Loaded a snapshot of version {}, at entry {}",
                 restored.catalog().version(),

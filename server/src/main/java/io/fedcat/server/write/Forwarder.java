@@ -169,7 +169,12 @@ public final class Forwarder {
                 .stepAsideFor(change, self)
                 .thenCompose(handedOver -> handedOver
                         ? change(change)
-                        : membership.change(change).thenApply(voters -> new Voters(self, voters)));
+                        : membership.change(change).thenApply(voters -> new Voters(self, voters, asOf(change))));
+    }
+
+    /** A listing follows a tick, so every earlier change of the voters lies before the entry that it names. */
+    private long asOf(VoterChange change) {
+        return change.equals(VoterChange.NONE) ? machine.appliedIndex() : 0;
     }
 
     /** Begins a message to the leader with the tag that this node's clients were checked against. A read replica adds its caller's credential. */

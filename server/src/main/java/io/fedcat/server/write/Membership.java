@@ -91,11 +91,22 @@ public final class Membership {
                             }
                             List<Member> before = leadership.voters();
                             List<Member> after = change.applyTo(before);
-                            return after.equals(before)
-                                    ? CompletableFuture.completedFuture(before)
-                                    : replace(leadership, before, after);
+                            if (after.equals(before)) {
+                                return CompletableFuture.completedFuture(before);
+                            }
+                            requireNoChangeSince(change.asOf(), before);
+                            return replace(leadership, before, after);
                         },
                         raft.onceTheDeadAreKnownTo(leadership));
+    }
+
+    /** A copy of a request may arrive long after it was repeated, and must not undo what has been done since. */
+    private void requireNoChangeSince(long asOf, List<Member> voters) {
+        if (asOf > 0 && raft.machine().votersChangedSince(asOf)) {
+            throw ErrorCode.BAD_MEMBERSHIP.exception(
+                    "expected no other change of the voters since this one was asked for; found that there may have been one. They are now %s. Ask again if you still want it.",
+                    voters);
+        }
     }
 
     /** Only its configuration can tell a node that was restored to the days when it was alone that it no longer is. */

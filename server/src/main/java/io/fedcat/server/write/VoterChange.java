@@ -8,13 +8,25 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One voter to add or to remove. With neither, it only asks who the voters are. */
+/**
+ * One voter to add or to remove. With neither, it only asks who the voters are.
+ *
+ * @param asOf that of a listing of the voters which was made while the sender still wanted the change; 0 for no such condition
+ */
 public record VoterChange(
         @Omittable @Nullable Member add,
-        @Omittable @Nullable String remove) {
+        @Omittable @Nullable String remove, @Omittable long asOf) {
     public static final VoterChange NONE = new VoterChange(null, null);
 
     private static final int MAX_VOTERS = 7;
+
+    public VoterChange(@Nullable Member add, @Nullable String remove) {
+        this(add, remove, 0);
+    }
+
+    public VoterChange unlessChangedSince(long index) {
+        return new VoterChange(add, remove, index);
+    }
 
     /** The voters afterwards. They differ by one at most. */
     List<Member> applyTo(List<Member> voters) {
