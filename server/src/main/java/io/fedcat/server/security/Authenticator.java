@@ -24,7 +24,7 @@ public final class Authenticator {
 
     public Authenticator(SecurityConfig config) throws IOException {
         this.operatorKeys = ReloadingValue.from(List.of(config.operatorKeys()), files -> hashes(files.get(0)));
-        this.jwts = config.oidc() == null ? null : new JwtVerifier(config.oidc());
+        this.jwts = config.oidc() == null ? null : JwtVerifier.start(config.oidc());
     }
 
     /** It never blocks. A key's future is complete at once; whether the catalog knows the key is found out later. */
@@ -41,9 +41,7 @@ public final class Authenticator {
         }
         return jwts == null
                 ? refused("an access key, since no OIDC provider is configured; found something else")
-                : jwts.verify(credential)
-                        .thenApply(bearer ->
-                                Requester.with(header.group(), (access, operators) -> bearer, operatorKeys::get));
+                : jwts.verify(header.group(), credential);
     }
 
     private static CompletableFuture<Requester> refused(String expected) {

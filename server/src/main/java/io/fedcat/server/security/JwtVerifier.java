@@ -1,5 +1,10 @@
 package io.fedcat.server.security;
 
+import java.security.Key;
+import java.util.concurrent.Executors;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.JWSVerifier;
+import com.nimbusds.jose.crypto.factories.DefaultJWSVerifierFactory;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -34,13 +39,15 @@ import java.util.concurrent.ThreadPoolExecutor;
 final class JwtVerifier {
     private static final int THREADS = 2;
     private static final int MAX_WAITING = 4096;
+    private static final long REFRESH_CHECK_S = 15;
 
     /** They go into the log with each write. */
     private static final int MAX_GROUPS = 256;
 
     private final String userClaim;
     private final String groupsClaim;
-    private final DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
+    private final SecurityConfig.Oidc provider;
+    private final ProviderKeys keys;
     private final Executor threads = new ThreadPoolExecutor(
             THREADS,
             THREADS,
@@ -49,32 +56,70 @@ final class JwtVerifier {
             new ArrayBlockingQueue<>(MAX_WAITING),
             new DefaultThreadFactory("fedcat-jwt", true));
 
-    JwtVerifier(SecurityConfig.Oidc provider) throws IOException {
+    JwtVerifier(SecurityConfig.Oidc provider, ProviderKeys keys) {
+        this.provider = provider;
+        this.keys = keys;
         userClaim = requireNonNullElse(provider.userClaim(), "sub");
         groupsClaim = requireNonNullElse(provider.groupsClaim(), "groups");
-        Discovery discovery = new Discovery(provider.issuer());
-
-        // Never a shared secret, or "none": the JWT itself names its algorithm.
-        processor.setJWSKeySelector(new JWSVerificationKeySelector<>(
-                JWSAlgorithm.Family.SIGNATURE, new ProviderKeys(discovery::keys, System::nanoTime)));
-        processor.setJWSTypeVerifier(
-                new DefaultJOSEObjectTypeVerifier<>(JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
-        processor.setJWTClaimsSetVerifier(new DefaultJWTClaimsVerifier<>(
-                provider.audience(),
-                new JWTClaimsSet.Builder().issuer(provider.issuer().toString()).build(),
-                Set.of("exp", userClaim)));
     }
 
-    CompletableFuture<VerifiedCredential.Bearer> verify(String jwt) {
+    static JwtVerifier start(SecurityConfig.Oidc provider) throws IOException {
+        ProviderKeys keys = new ProviderKeys(new Discovery(provider.issuer())::keys, System::nanoTime);
+        Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("fedcat-jwt-keys", true))
+                .scheduleWithFixedDelay(keys::refresh, REFRESH_CHECK_S, REFRESH_CHECK_S, SECONDS);
+        return new JwtVerifier(provider, keys);
+    }
+
+    /** The requester has rights only for as long as the provider publishes the key that signed the JWT. */
+    CompletableFuture<Requester> verify(String authorization, String jwt) {
         try {
-            return CompletableFuture.supplyAsync(() -> bearerOf(jwt), threads);
+            return CompletableFuture.supplyAsync(() -> requesterOf(authorization, jwt), threads);
         } catch (RejectedExecutionException full) {
             return CompletableFuture.failedFuture(
                     ErrorCode.OVERLOADED.exception("too many JWTs are waiting to be checked"));
         }
     }
 
-    private VerifiedCredential.Bearer bearerOf(String jwt) {
+    private Requester requesterOf(String authorization, String jwt) {
+        LastKeyTried signer = new LastKeyTried();
+        VerifiedCredential.Bearer bearer = bearerOf(jwt, processorWith(signer));
+        String fingerprint = signer.fingerprint;
+        VerifiedCredential proof = (access, published) -> {
+            if (!published.contains(fingerprint)) {
+                throw ErrorCode.UNAUTHENTICATED.exception(
+                        "expected a JWT under one of the provider's keys; found one whose key it is no longer known to publish");
+            }
+            return bearer;
+        };
+        return Requester.with(authorization, proof, keys::trusted);
+    }
+
+    /** A JWT need not name its key. The library tries those that may fit, and stops at the one that does. */
+    private static final class LastKeyTried extends DefaultJWSVerifierFactory {
+        private String fingerprint = "";
+
+        @Override
+        public JWSVerifier createJWSVerifier(JWSHeader header, Key key) throws JOSEException {
+            fingerprint = ProviderKeys.fingerprint(key);
+            return super.createJWSVerifier(header, key);
+        }
+    }
+
+    private DefaultJWTProcessor<SecurityContext> processorWith(LastKeyTried signer) {
+        DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
+        processor.setJWSVerifierFactory(signer);
+        // Never a shared secret, or "none": the JWT itself names its algorithm.
+        processor.setJWSKeySelector(new JWSVerificationKeySelector<>(JWSAlgorithm.Family.SIGNATURE, keys));
+        processor.setJWSTypeVerifier(
+                new DefaultJOSEObjectTypeVerifier<>(JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
+        processor.setJWTClaimsSetVerifier(new DefaultJWTClaimsVerifier<>(
+                provider.audience(),
+                new JWTClaimsSet.Builder().issuer(provider.issuer().toString()).build(),
+                Set.of("exp", userClaim)));
+        return processor;
+    }
+
+    private VerifiedCredential.Bearer bearerOf(String jwt, DefaultJWTProcessor<SecurityContext> processor) {
         try {
             JWTClaimsSet claims = processor.process(jwt, null);
             String user = Limits.text("a user", requireNonNull(claims.getStringClaim(userClaim)));

@@ -1,5 +1,11 @@
 package io.fedcat.server.security;
 
+import java.util.Set;
+import java.util.Base64;
+import java.security.Key;
+import com.nimbusds.jose.jwk.KeyConverter;
+import com.nimbusds.jose.jwk.JWKMatcher;
+import static java.util.stream.Collectors.toUnmodifiableSet;
 import com.nimbusds.jose.KeySourceException;
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKSelector;
@@ -26,11 +32,13 @@ final class ProviderKeys implements JWKSource<SecurityContext> {
     /** A JWT under an unknown key causes a fetch, since the provider may have rotated. Anyone can send one. */
     static final Duration TWO_FETCHES_IN = Duration.ofSeconds(5);
 
+    private static final JWKSelector ANY_KEY = new JWKSelector(new JWKMatcher.Builder().build());
+
     interface Fetch {
         JWKSet keys() throws IOException, ParseException;
     }
 
-    private record Fetched(JWKSet keys, long atNanos) {}
+    private record Fetched(JWKSet keys, Set<String> fingerprints, long atNanos) {}
 
     private final Fetch fetch;
     private final LongSupplier nanos;
@@ -58,6 +66,23 @@ final class ProviderKeys implements JWKSource<SecurityContext> {
         return wanted.select(usable);
     }
 
+    /** The fingerprints of the keys that are trusted now. It never blocks, and gives the same instance until the next fetch. */
+    Set<String> trusted() {
+        Fetched known = latest;
+        return known != null && nanos.getAsLong() - known.atNanos < USABLE_FOR.toNanos() ? known.fingerprints : Set.of();
+    }
+
+    static String fingerprint(Key key) {
+        return Base64.getEncoder().encodeToString(key.getEncoded());
+    }
+
+    /** A connection shows its JWT only once, so the keys must also be fetched while nobody shows a new one. */
+    void refresh() {
+        if (latest != null) {
+            fetchFor(ANY_KEY);
+        }
+    }
+
     private boolean hasFresh(JWKSelector wanted) {
         JWKSet fresh = youngerThan(FRESH_FOR);
         return fresh != null && !wanted.select(fresh).isEmpty();
@@ -77,7 +102,11 @@ final class ProviderKeys implements JWKSource<SecurityContext> {
         tryBeforeNanos = lastTryNanos;
         lastTryNanos = now;
         try {
-            latest = new Fetched(fetch.keys(), now);
+            JWKSet keys = fetch.keys();
+            Set<String> fingerprints = KeyConverter.toJavaKeys(keys.getKeys()).stream()
+                    .map(ProviderKeys::fingerprint)
+                    .collect(toUnmodifiableSet());
+            latest = new Fetched(keys, fingerprints, now);
         } catch (IOException | ParseException e) {
             lastFailure = e.toString();
         }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The sender of a connection's requests. Its credential was checked once. What it may do is worked out again only when
- * the grants or the operator's keys have changed, so a cut pays for a few comparisons. One event loop uses it.
+ * the grants or the trusted keys have changed, so a cut pays for a few comparisons. One event loop uses it.
  */
 public final class Requester {
     /** Every client of a node without security. */
@@ -22,26 +22,27 @@ public final class Requester {
 
     private final String authorization;
     private final @Nullable VerifiedCredential proof;
-    private final Supplier<Set<String>> operatorKeys;
+    private final Supplier<Set<String>> trustedKeys;
 
     private @Nullable Access accessSeen;
-    private @Nullable Set<String> operatorKeysSeen;
+    private @Nullable Set<String> trustedKeysSeen;
     private Rights rights;
     private long expiresAtMs;
 
     private Requester(
             String authorization,
             @Nullable VerifiedCredential proof,
-            Supplier<Set<String>> operatorKeys,
+            Supplier<Set<String>> trustedKeys,
             Rights rights) {
         this.authorization = authorization;
         this.proof = proof;
-        this.operatorKeys = operatorKeys;
+        this.trustedKeys = trustedKeys;
         this.rights = rights;
     }
 
-    static Requester with(String authorization, VerifiedCredential proof, Supplier<Set<String>> operatorKeys) {
-        return new Requester(authorization, proof, operatorKeys, Rights.OF_STRANGER);
+    /** @param trustedKeys the operator's for an access key, and the provider's for a JWT */
+    static Requester with(String authorization, VerifiedCredential proof, Supplier<Set<String>> trustedKeys) {
+        return new Requester(authorization, proof, trustedKeys, Rights.OF_STRANGER);
     }
 
     /** The header that it showed, which is a secret. A read replica passes it on, since no voter takes a replica's word. */
@@ -56,13 +57,13 @@ public final class Requester {
             return rights;
         }
         Access access = catalog.access();
-        Set<String> operators = operatorKeys.get();
-        if (access != accessSeen || operators != operatorKeysSeen) {
-            VerifiedCredential.Bearer bearer = proof.bearer(access, operators);
+        Set<String> trusted = trustedKeys.get();
+        if (access != accessSeen || trusted != trustedKeysSeen) {
+            VerifiedCredential.Bearer bearer = proof.bearer(access, trusted);
             rights = access.rightsOf(bearer.identity());
             expiresAtMs = bearer.expiresAtMs();
             accessSeen = access;
-            operatorKeysSeen = operators;
+            trustedKeysSeen = trusted;
         }
         if (expiresAtMs != VerifiedCredential.NEVER && System.currentTimeMillis() >= expiresAtMs) {
             throw ErrorCode.UNAUTHENTICATED.exception(

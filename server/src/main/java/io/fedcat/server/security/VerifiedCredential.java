@@ -15,7 +15,7 @@ interface VerifiedCredential {
     record Bearer(Identity identity, long expiresAtMs) {}
 
     /** @throws CatalogException {@code unauthenticated} */
-    Bearer bearer(Access access, Set<String> operatorKeys);
+    Bearer bearer(Access access, Set<String> trustedKeys);
 
     /** Only hashes are compared, so the time that this takes says nothing of any secret. */
     static VerifiedCredential of(Secret secret) {
