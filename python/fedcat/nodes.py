@@ -20,6 +20,8 @@ from .errors import CatalogError, Restored, Unavailable
 FIRST_PATIENCE = 0.5
 LONGEST_PATIENCE = 8.0
 LONGEST_PAUSE = 0.1
+# A client cannot see its request arrive, so at first it allows for an uplink of half a megabit a second. This too is stretched with each round.
+SENT_BYTES_PER_SECOND = 64_000
 
 # After so many nodes have said `overloaded`, the call pauses for as long as they ask, or up to twice that.
 ENOUGH_REFUSALS = 2
@@ -77,6 +79,7 @@ class Nodes:
         named: dict[str, str | None] = {}
         others = set()
         patience = FIRST_PATIENCE
+        sending = len(body or b"") / SENT_BYTES_PER_SECOND
         failure = None
         addresses = list(self._addresses)
         hints = []
@@ -89,7 +92,7 @@ class Nodes:
                 status, reply_headers, answer = (
                     self._send_walk(address, path, sent, patience, deadline)
                     if is_walk
-                    else self._send(address, path, body, sent, min(patience, left))
+                    else self._send(address, path, body, sent, min(patience + sending * patience / FIRST_PATIENCE, left))
                 )
             except BROKEN_EXCHANGE as broken:
                 failure = f"{address}: {broken}"

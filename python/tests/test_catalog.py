@@ -5,6 +5,7 @@ import threading
 import time
 import unittest
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from unittest import mock
 
 from fedcat import CatalogError, Client, Saved, Unavailable, Unknown
 
@@ -68,6 +69,21 @@ class OwnCatalogTest(unittest.TestCase):
         client = self.client(other, Node(OWN, delay=0.6), Node(OWN, delay=0.6), timeout=30)
         self.assertIsInstance(client.commit(), Saved)
         self.assertEqual(other.commits, 0)
+
+    def test_a_commit_that_was_never_sent_gets_a_fresh_id_when_it_is_repeated(self):
+        node = Node(OWN)
+        node.has_majority = False
+        client = self.client(node, timeout=0.2)
+        self.assertIsNone(client.commit().request_id)
+        self.assertEqual(node.commits, 0)
+
+    def test_a_large_commit_is_given_time_to_arrive(self):
+        node = Node(OWN)
+        client = self.client(node, timeout=5)
+        request_id = client.new_request_id()
+        node.delay = 0.2
+        with mock.patch.multiple("fedcat.nodes", FIRST_PATIENCE=0.05, LONGEST_PATIENCE=0.05):
+            self.assertIsInstance(client.commit({"padding": "x" * 1_000_000}, request_id=request_id), Saved)
 
     def test_a_new_client_waits_for_its_own_nodes(self):
         other = Node(OTHER)
