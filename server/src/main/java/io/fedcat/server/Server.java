@@ -1,11 +1,11 @@
 package io.fedcat.server;
 
-import io.fedcat.server.audit.Corroboration;
 import static java.util.Map.entry;
 
 import io.fedcat.catalog.Catalog;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.server.audit.Auditor;
+import io.fedcat.server.audit.Corroboration;
 import io.fedcat.server.directory.NodeDirectory;
 import io.fedcat.server.election.ClassPreloader;
 import io.fedcat.server.election.LeaderFailureDetector;
@@ -72,12 +72,13 @@ final class Server {
     static Server start(NodeConfig config, Path configFile) throws IOException {
         DataDirectory directory = DataDirectory.open(config);
         Peers peers = new Peers(config);
-        RejoinGate gate =
-                new RejoinGate(Witness.at(config.witnessFile(), config.member()), GenerationStore.in(directory.subdirectory("gate")));
+        RejoinGate gate = new RejoinGate(
+                Witness.at(config.witnessFile(), config.member()), GenerationStore.in(directory.subdirectory("gate")));
         DiskState disk = new DiskState(directory.founders(), gate);
 
         RaftNode raft = RaftNode.start(config, directory, disk, gate, peers);
-        Corroboration corroboration = new Corroboration(config.member(), peers, raft.machine(), raft.inbox()::learnCommitFrom);
+        Corroboration corroboration =
+                new Corroboration(config.member(), peers, raft.machine(), raft.inbox()::learnCommitFrom);
         corroboration.start();
         Auditor auditor = new Auditor(
                 config.member(),

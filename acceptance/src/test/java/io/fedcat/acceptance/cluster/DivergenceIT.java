@@ -1,9 +1,5 @@
 package io.fedcat.acceptance.cluster;
 
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.io.TempDir;
-import io.fedcat.model.request.Commit;
-import io.fedcat.model.request.RequestId;
 import static io.fedcat.acceptance.support.Checks.assertServesNothing;
 import static io.fedcat.acceptance.support.Checks.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,16 +12,20 @@ import io.fedcat.acceptance.support.Testbed;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.local.LocalNode;
 import io.fedcat.model.cluster.NodeStatus;
+import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.RenewClaims;
+import io.fedcat.model.request.RequestId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Promise 9.10: a node whose catalog differs from the majority's stops, and serves nothing before it does. */
 class DivergenceIT {
@@ -124,7 +124,8 @@ class DivergenceIT {
         Events events = Events.create(testbed.client(cluster), Events.NAME, 1);
         long schema = events.now().schema().id();
         LocalNode leader = cluster.leader();
-        List<LocalNode> followers = cluster.nodes().stream().filter(node -> !node.equals(leader)).toList();
+        List<LocalNode> followers =
+                cluster.nodes().stream().filter(node -> !node.equals(leader)).toList();
         testbed.mayStop(leader);
         Http api = new Http(leader);
         Call write = Call.post(Commit.of(PlantedBug.SAVED_ONLY_BY + leader.name(), events.addColumn("wrong")))

@@ -1,16 +1,16 @@
 package io.fedcat.acceptance.cluster;
 
-import java.util.HashMap;
-import io.fedcat.local.LocalNode;
-import io.fedcat.model.error.ErrorCode;
 import static net.bytebuddy.matcher.ElementMatchers.named;
 
 import io.fedcat.catalog.error.BrokenInvariant;
+import io.fedcat.local.LocalNode;
+import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.Commit;
 import java.io.IOException;
 import java.lang.instrument.Instrumentation;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.jar.Attributes;
 import java.util.jar.JarOutputStream;

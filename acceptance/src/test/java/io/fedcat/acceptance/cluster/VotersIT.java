@@ -1,15 +1,13 @@
 package io.fedcat.acceptance.cluster;
 
-import java.io.IOException;
-import java.net.Socket;
-import io.fedcat.acceptance.support.Call;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static io.fedcat.acceptance.support.Checks.assertFails;
 import static io.fedcat.acceptance.support.Checks.assertServesNothing;
 import static io.fedcat.acceptance.support.Checks.eventually;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fedcat.acceptance.support.Call;
 import io.fedcat.acceptance.support.Events;
 import io.fedcat.acceptance.support.Http;
 import io.fedcat.acceptance.support.Testbed;
@@ -23,6 +21,8 @@ import io.fedcat.model.cluster.NodeStatus;
 import io.fedcat.model.cluster.Voters;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.table.Cut;
+import java.io.IOException;
+import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -222,7 +222,8 @@ class VotersIT {
         paused.thaw();
         Http api = new Http(paused);
         eventually("the copy that names its listing is refused")
-                .untilAsserted(() -> assertThat(api.ask(Call.of("DELETE", removal + "?as_of=" + listed)).text())
+                .untilAsserted(() -> assertThat(api.ask(Call.of("DELETE", removal + "?as_of=" + listed))
+                                .text())
                         .contains("no other change of the voters"));
 
         // The abandoned copy was read first, and needs fewer entries of the log than these listings do.

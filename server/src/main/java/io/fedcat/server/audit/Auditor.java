@@ -1,6 +1,5 @@
 package io.fedcat.server.audit;
 
-import io.fedcat.server.storage.Position;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -12,6 +11,7 @@ import io.fedcat.server.peer.Network;
 import io.fedcat.server.runtime.Halt;
 import io.fedcat.server.state.Checkpoint;
 import io.fedcat.server.state.ReplicatedCatalog;
+import io.fedcat.server.storage.Position;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -55,7 +55,12 @@ public final class Auditor {
 
     /** @param loadedIndex the last entry on this node's disk when it started; 0 if it has none */
     public Auditor(
-            Member self, Network peers, ReplicatedCatalog machine, Corroboration corroboration, Supplier<List<Member>> voters, long loadedIndex) {
+            Member self,
+            Network peers,
+            ReplicatedCatalog machine,
+            Corroboration corroboration,
+            Supplier<List<Member>> voters,
+            long loadedIndex) {
         this.corroboration = corroboration;
         this.self = self;
         this.peers = peers;
@@ -92,7 +97,8 @@ public final class Auditor {
             // voters.
             unmatchedIndex = Math.min(unmatchedIndex, machine.appliedIndex());
         }
-        byte[] question = new ByteWriter().number(machine.appliedIndex()).number(NO_TERM).toArray();
+        byte[] question =
+                new ByteWriter().number(machine.appliedIndex()).number(NO_TERM).toArray();
         for (Member voter : voters.get()) {
             if (!voter.equals(self) && asking.add(voter)) {
                 peers.call(voter, MessageType.AUDIT, question, TIMEOUT_MS).whenComplete((answer, failure) -> {

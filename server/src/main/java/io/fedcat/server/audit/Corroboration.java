@@ -76,8 +76,8 @@ public final class Corroboration {
     private CompletableFuture<Checkpoint> ask(Member voter, byte[] question) {
         owed.merge(voter, 1, Integer::sum);
         return peers.call(voter, MessageType.AUDIT, question, TIMEOUT_MS)
-                .whenComplete(
-                        (answer, failure) -> owed.computeIfPresent(voter, (same, count) -> count > 1 ? count - 1 : null))
+                .whenComplete((answer, failure) ->
+                        owed.computeIfPresent(voter, (same, count) -> count > 1 ? count - 1 : null))
                 .thenApply(answer -> Checkpoint.read(new ByteReader(answer)));
     }
 

@@ -1,7 +1,5 @@
 package io.fedcat.server.raft;
 
-import java.util.Set;
-import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Iterator;
 import com.alipay.sofa.jraft.Node;
@@ -10,6 +8,7 @@ import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.StateMachineAdapter;
 import com.alipay.sofa.jraft.entity.LeaderChangeContext;
+import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
@@ -33,6 +32,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -60,7 +60,6 @@ final class StateMachineDriver extends StateMachineAdapter {
     private final long snapshotEvery;
     private final Executor snapshotThread =
             Executors.newSingleThreadExecutor(new DefaultThreadFactory("fedcat-snapshot", true));
-
 
     /** Entries are revealed on the peer loop, which must not encode the next entry. */
     private final Executor resultsThread =

@@ -1,12 +1,11 @@
 package io.fedcat.server.read;
 
-import io.fedcat.server.state.Leadership;
-import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.sun.management.ThreadMXBean;
 import io.fedcat.server.state.Applied;
 import io.fedcat.server.state.Checkpoint;
+import io.fedcat.server.state.Leadership;
 import io.fedcat.server.state.ReplicatedCatalog;
 import io.netty.channel.EventLoop;
 import java.lang.management.ManagementFactory;
@@ -14,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shares rounds among all the requests that wait on this node, so that consensus costs the same at any read rate. A
@@ -149,7 +149,9 @@ public final class ReadBarrier {
             return fresh;
         }
         Leadership leadership = machine.leadership();
-        return leadership != null && leadership.isEstablished() && leadership.revealed().index() >= index
+        return leadership != null
+                        && leadership.isEstablished()
+                        && leadership.revealed().index() >= index
                 ? leadership.revealed()
                 : null;
     }

@@ -1,7 +1,8 @@
 package io.fedcat.server.rejoin;
 
-import io.fedcat.model.cluster.Member;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fedcat.model.cluster.Member;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.server.runtime.Halt;
@@ -102,8 +103,11 @@ public final class Witness implements AutoCloseable {
     }
 
     private byte[] encode(Promises value) {
-        ByteWriter out =
-                new ByteWriter(SIZE).text(boot).signed(owner).number(value.generation).number(value.term);
+        ByteWriter out = new ByteWriter(SIZE)
+                .text(boot)
+                .signed(owner)
+                .number(value.generation)
+                .number(value.term);
         value.floor.write(out);
         value.acknowledged.write(out);
         byte[] bytes = Arrays.copyOf(out.toArray(), SIZE);

@@ -1,21 +1,22 @@
 package io.fedcat.server.security;
 
-import java.util.Set;
-import java.util.Base64;
-import java.security.Key;
-import com.nimbusds.jose.jwk.KeyConverter;
-import com.nimbusds.jose.jwk.JWKMatcher;
 import static java.util.stream.Collectors.toUnmodifiableSet;
+
 import com.nimbusds.jose.KeySourceException;
 import com.nimbusds.jose.jwk.JWK;
+import com.nimbusds.jose.jwk.JWKMatcher;
 import com.nimbusds.jose.jwk.JWKSelector;
 import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.KeyConverter;
 import com.nimbusds.jose.jwk.source.JWKSource;
 import com.nimbusds.jose.proc.SecurityContext;
 import java.io.IOException;
+import java.security.Key;
 import java.text.ParseException;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -69,7 +70,9 @@ final class ProviderKeys implements JWKSource<SecurityContext> {
     /** The fingerprints of the keys that are trusted now. It never blocks, and gives the same instance until the next fetch. */
     Set<String> trusted() {
         Fetched known = latest;
-        return known != null && nanos.getAsLong() - known.atNanos < USABLE_FOR.toNanos() ? known.fingerprints : Set.of();
+        return known != null && nanos.getAsLong() - known.atNanos < USABLE_FOR.toNanos()
+                ? known.fingerprints
+                : Set.of();
     }
 
     static String fingerprint(Key key) {
@@ -107,7 +110,7 @@ final class ProviderKeys implements JWKSource<SecurityContext> {
                     .map(ProviderKeys::fingerprint)
                     .collect(toUnmodifiableSet());
             latest = new Fetched(keys, fingerprints, now);
-        } catch (IOException | ParseException e) {
+        } catch (IOException | ParseException | RuntimeException e) {
             lastFailure = e.toString();
         }
     }

@@ -1,11 +1,11 @@
 package io.fedcat.server.state;
 
+import java.util.Arrays;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.Arrays;
-import java.util.Optional;
 
 /** The checkpoints of the entries that this node applied last, so that nodes can compare though one of them is ahead. */
 public final class Checkpoints {

@@ -1,8 +1,5 @@
 package io.fedcat.server.state;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.concurrent.CompletableFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.fedcat.catalog.Catalog;
@@ -10,7 +7,10 @@ import io.fedcat.model.cluster.Member;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.server.admission.RecentRate;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** What a node knows as the leader of one term. */
 public final class Leadership {

@@ -1,6 +1,5 @@
 package io.fedcat.server.state;
 
-import java.util.function.ObjLongConsumer;
 import io.fedcat.catalog.Catalog;
 import io.fedcat.catalog.CatalogChanges;
 import io.fedcat.catalog.CatalogView;
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.ObjLongConsumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record VoterChange(
         @Omittable @Nullable Member add,
-        @Omittable @Nullable String remove, @Omittable long asOf) {
+        @Omittable @Nullable String remove,
+        @Omittable long asOf) {
     public static final VoterChange NONE = new VoterChange(null, null);
 
     private static final int MAX_VOTERS = 7;

@@ -62,7 +62,8 @@ class RecoveryTest {
                 return GlobalEventExecutor.INSTANCE;
             }
         };
-        RejoinGate gate = new RejoinGate(Witness.at(dir.resolve("witness"), Member.parse("a@host:1:2")), GenerationStore.in(dir));
+        RejoinGate gate =
+                new RejoinGate(Witness.at(dir.resolve("witness"), Member.parse("a@host:1:2")), GenerationStore.in(dir));
         DiskState disk = new DiskState(voters, gate);
         NodeConfig config = new NodeConfig(
                 "ours", LEADER, "", voters, null, null, Map.of(), 0, 0, 0, 0, 0, 0, false, null, null, false);

@@ -1,9 +1,9 @@
 package io.fedcat.server.rejoin;
 
-import io.fedcat.model.cluster.Member;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.condition.OS.LINUX;
 
+import io.fedcat.model.cluster.Member;
 import io.fedcat.server.storage.GenerationStore;
 import io.fedcat.server.storage.Generations;
 import io.fedcat.server.storage.Position;
@@ -69,8 +69,8 @@ class WitnessTest {
     }
 
     private RejoinGate gateOn(long diskTerm, Position diskPosition) throws IOException {
-        RejoinGate gate =
-                new RejoinGate(Witness.at(file, SELF), new GenerationStore(Generations.NONE, unused -> {}, Runnable::run));
+        RejoinGate gate = new RejoinGate(
+                Witness.at(file, SELF), new GenerationStore(Generations.NONE, unused -> {}, Runnable::run));
         gate.start(diskTerm, diskPosition, false);
         return gate;
     }

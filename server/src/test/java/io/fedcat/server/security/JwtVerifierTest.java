@@ -42,7 +42,7 @@ class JwtVerifierTest {
         user.rightsIn(Catalog.EMPTY);
 
         published = List.of(kept);
-        nanos += ProviderKeys.FRESH_FOR.toNanos();
+        nanos = ProviderKeys.FRESH_FOR.toNanos();
         keys.refresh();
 
         assertThatThrownBy(() -> thief.rightsIn(Catalog.EMPTY)).hasMessageContaining("no longer known to publish");

@@ -1,11 +1,11 @@
 package io.fedcat.server.simulation;
 
-import io.fedcat.server.audit.Auditor;
-import io.fedcat.server.audit.Corroboration;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeConfig;
+import io.fedcat.server.audit.Auditor;
+import io.fedcat.server.audit.Corroboration;
 import io.fedcat.server.peer.MessageType;
 import io.fedcat.server.peer.Network;
 import io.fedcat.server.read.Confirmation;
@@ -162,12 +162,11 @@ final class Incarnation implements Network {
     }
 
     private Optional<byte[]> answer(Member asker, MessageType verb, byte[] request) {
-        CompletableFuture<byte[]> answer =
-                switch (verb) {
-                    case REPORT -> recovery.answer(asker, request);
-                    case AUDIT -> auditor.answer(asker, request);
-                    default -> readIndex.answer(asker, request);
-                };
+        CompletableFuture<byte[]> answer = switch (verb) {
+            case REPORT -> recovery.answer(asker, request);
+            case AUDIT -> auditor.answer(asker, request);
+            default -> readIndex.answer(asker, request);
+        };
         return answer.isDone() && !answer.isCompletedExceptionally() ? Optional.of(answer.join()) : Optional.empty();
     }
 
