@@ -19,3 +19,5 @@ A follower sends a write on some twenty times while the leader changes.
 Before this fix we ran the scenario with the seeds 1 and 7301, at load averages of 60 and 88 on 32 cores. Both failed, with stalls of 5 and 15 s, and no wrong answer or lost commit.
 No leader warned of its heap, so that was not the cause there. The runs went through 49 and 42 terms: starved nodes miss the election timeout of 300 ms again and again.
 The scenario needs a quiet machine, and a crowded one needs a longer `election_timeout_ms`.
+
+A script now shows this on an idle machine, by pausing each of three voters for up to 0.6 s again and again. They went through 18 terms in 20 s, and through none with an election timeout of 10 s.
