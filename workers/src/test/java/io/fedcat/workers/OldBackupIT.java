@@ -37,6 +37,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -69,6 +70,7 @@ class OldBackupIT {
     private static Shipments changedItsLog;
     private static Shipments salvagedTwice;
     private static Shipments movedTwice;
+    private static Shipments narrowedTwice;
     private static Shipments unmarked;
 
     @BeforeAll
@@ -89,6 +91,7 @@ class OldBackupIT {
                 Shipments twoLogs = new Shipments(cluster, dir.resolve("two-logs"));
                 Shipments again = new Shipments(cluster, dir.resolve("salvaged-twice"));
                 Shipments toMoveTwice = new Shipments(cluster, dir.resolve("moved-twice"));
+                Shipments toNarrowTwice = new Shipments(cluster, dir.resolve("narrowed-twice"));
                 Shipments noMarker = new Shipments(cluster, dir.resolve("unmarked"));
                 Shipments slow = new Shipments(cluster, dir.resolve("shared"));
                 Shipments fast = new Shipments(cluster, dir.resolve("shared"))) {
@@ -126,6 +129,7 @@ class OldBackupIT {
             replaceTheLog(twoLogs);
             again.ingest(LOG, 20);
             toMoveTwice.ingest(LOG, 20);
+            toNarrowTwice.ingest(ROWS, 20);
             noMarker.ingest(LOG, 10);
             Files.write(backup, toFiles.client().cluster().backup().join());
 
@@ -157,6 +161,9 @@ class OldBackupIT {
             toMoveTwice.alter(new SchemaEdit.Drop("weight"));
             toMoveTwice.move(LOG, FILES);
             toMoveTwice.fold();
+            toNarrowTwice.alter(new SchemaEdit.Drop("weight"));
+            toNarrowTwice.move(ROWS, FILES);
+            toNarrowTwice.fold();
 
             toFiles.alter(new SchemaEdit.Add("port", ColumnType.parse("string"), false));
             Map<String, Object> withLostColumn =
@@ -195,6 +202,7 @@ class OldBackupIT {
             unmarked = new Shipments(restored, noMarker);
             salvagedTwice = new Shipments(restored, again);
             movedTwice = new Shipments(restored, toMoveTwice);
+            narrowedTwice = new Shipments(restored, toNarrowTwice);
         }
     }
 
@@ -212,6 +220,7 @@ class OldBackupIT {
                         changedItsLog,
                         salvagedTwice,
                         movedTwice,
+                        narrowedTwice,
                         unmarked)
                 .forEach(Shipments::close);
         restored.close();
@@ -362,6 +371,30 @@ class OldBackupIT {
         try (LocalCluster cluster =
                         oneNode("once-more").restoring(dir.resolve("backup")).start();
                 Shipments shipments = new Shipments(cluster, movedTwice)) {
+            accept(shipments);
+
+            salvage(shipments);
+
+            shipments.assertExact();
+        }
+    }
+
+    @Test
+    void twoLostCatalogsThatEachDroppedAColumnMakeUpForEachOther() {
+        Quarantine quarantine = Quarantine.of(narrowedTwice.client()).orElseThrow();
+        assertThat(quarantine.checkAndLift(narrowedTwice.name()).passed()).isTrue();
+        narrowedTwice.alter(new SchemaEdit.Drop("status"));
+        narrowedTwice.move(ROWS, FILES);
+        narrowedTwice.fold();
+        // The lanes are collected only once they have been written to.
+        new Ingester(narrowedTwice.context("ingest"), ROWS)
+                .write(LongStream.range(100, 120)
+                        .mapToObj(id -> Map.<String, Object>of("id", id))
+                        .toList());
+        collect(narrowedTwice);
+        try (LocalCluster cluster =
+                        oneNode("after-both").restoring(dir.resolve("backup")).start();
+                Shipments shipments = new Shipments(cluster, narrowedTwice)) {
             accept(shipments);
 
             salvage(shipments);

@@ -9,6 +9,7 @@ import io.fedcat.stores.row.RowReader;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * A store of rows that can be corrected. It keeps old revisions for pinned cuts, and adds and drops its physical columns
@@ -132,6 +133,9 @@ public interface RowStore extends LaneStore {
      * the lanes that were added since, but only those that are still as a restore found them.
      */
     List<LaneRange> writtenAfterBackup(LaneBounds shown);
+
+    /** The names of the fields whose values a collector has freed in a lane that exists. Reading one fails. */
+    Set<String> collectedFields(int lane);
 
     /**
      * The last staging that reached a lane which has lost its committed revision, if only the catalog can tell whether that

@@ -61,6 +61,12 @@ public final class Origins {
         return true;
     }
 
+    public boolean contains(Origin origin) {
+        NavigableMap<Long, Long> ends = runs.get(new Lane(origin.source(), origin.lane()));
+        Map.Entry<Long, Long> run = ends == null ? null : ends.floorEntry(origin.position());
+        return run != null && origin.position() < run.getValue();
+    }
+
     public boolean isEmpty() {
         return runs.isEmpty();
     }

@@ -89,11 +89,16 @@ final class Recovery {
     RowReader rowsFor(Source files) {
         List<LongPredicate> catalogs = catalogsThatWentOn(stores.files(table, files));
         List<Supplier<RowReader>> parts = new ArrayList<>();
-        catalogs.stream()
+        List<SpareSnapshot> spares = catalogs.stream()
                 .flatMap(catalog -> fullestOf(files, catalog).stream())
                 // A row's first copy is taken, and only some of the catalogs may have dropped a column.
                 .sorted(Comparator.comparingInt(spare -> spare.absentColumns().size()))
-                .forEach(spare -> parts.addAll(partsOf(files, spare)));
+                .toList();
+        spares.forEach(this::requireFit);
+        for (SpareSnapshot spare : spares) {
+            List<Supplier<RowReader>> own = partsOf(files, spare);
+            parts.add(() -> droppedFrom(spare, files, spares).fill(RowReader.concat(own, Supplier::get)));
+        }
         // A row's copy in any file store is its latest, and may have been corrected.
         if (++fileStoresAsked == losses.files().size()) {
             parts.addAll(partsOfLanes(token -> catalogs.stream().anyMatch(catalog -> catalog.test(token))));
@@ -129,7 +134,6 @@ final class Recovery {
     private List<Supplier<RowReader>> partsOf(Source files, SpareSnapshot spare) {
         FileStore store = stores.files(table, files);
         Projection columns = columnsKnownTo(Snapshot.tokenIn(spare.metadata()), files);
-        requireFit(spare);
         Set<String> shown = Objects.requireNonNull(losses.files().get(files.name())).files().stream()
                 .map(DataFile::path)
                 .collect(Collectors.toSet());
@@ -139,6 +143,21 @@ final class Recovery {
                 .toList();
     }
 
+    private DroppedValues droppedFrom(SpareSnapshot spare, Source files, List<SpareSnapshot> spares) {
+        List<DroppedValues.Donor> donors = new ArrayList<>();
+        for (SpareSnapshot other : spares) {
+            List<Column> wanted = columnsKnownTo(Snapshot.tokenIn(other.metadata()), files).columns().stream()
+                    .filter(column -> spare.absentColumns().contains(column.name())
+                            && !other.absentColumns().contains(column.name()))
+                    .toList();
+            if (!wanted.isEmpty()) {
+                Projection columns = Projection.of(table, files, wanted);
+                other.remains().files().forEach(file -> donors.add(new DroppedValues.Donor(file, columns)));
+            }
+        }
+        return new DroppedValues(stores.files(table, files), table.schema().columns(), donors);
+    }
+
     private List<Supplier<RowReader>> partsOfLanes(LongPredicate wentOnFromTheBackup) {
         List<Supplier<RowReader>> parts = new ArrayList<>();
         for (Source source : rowStores()) {
@@ -146,7 +165,8 @@ final class Recovery {
             rows.writtenAfterBackup(source.lanes()).stream()
                     .filter(range -> wentOnFromTheBackup.test(range.revision()))
                     .forEach(range -> {
-                        Projection old = columnsKnownTo(range.revision(), source);
+                        Projection old = without(
+                                rows.collectedFields(range.lane()), columnsKnownTo(range.revision(), source), source);
                         parts.add(() -> lacking(rows.read(range, old), old));
                     });
         }
@@ -159,6 +179,20 @@ final class Recovery {
                             parts.add(() -> lacking(stores.log(table, source).read(range, old), old)));
         }
         return parts;
+    }
+
+    /** To fail on a column that was dropped after the backup would leave only the way of dropping it again, with all its other values. */
+    private Projection without(Set<String> collectedFields, Projection columns, Source source) {
+        List<Column> left = new ArrayList<>();
+        for (int i = 0; i < columns.size(); i++) {
+            Column column = columns.columns().get(i);
+            if (collectedFields.contains(columns.fields().get(i).name()) && !column.key()) {
+                noteDropped(column.name());
+            } else {
+                left.add(column);
+            }
+        }
+        return Projection.of(table, source, left);
     }
 
     long recovered() {
@@ -176,10 +210,12 @@ final class Recovery {
                     "expected the table's columns to hold the values of %s; found that it has %s. Run fedcat schema widen-column first"
                             .formatted(spare.metadata(), String.join(", ", spare.misfitColumns())));
         }
-        spare.absentColumns()
-                .forEach(column -> remarks.add(
-                        "the column '%s' was dropped after the backup, so rows that were brought back may lack its values"
-                                .formatted(column)));
+        spare.absentColumns().forEach(this::noteDropped);
+    }
+
+    private void noteDropped(String column) {
+        remarks.add("the column '%s' was dropped after the backup, so rows that were brought back may lack its values"
+                .formatted(column));
     }
 
     private Projection oldColumns(Source source) {

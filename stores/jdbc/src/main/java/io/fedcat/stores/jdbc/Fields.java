@@ -133,8 +133,12 @@ final class Fields {
                 .collect(Collectors.toCollection(HashSet::new));
     }
 
+    Set<String> dropped() {
+        return named(State.DROPPED);
+    }
+
     Set<Long> numbersOfDropped() {
-        return named(State.DROPPED).stream()
+        return dropped().stream()
                 .map(name -> (long) Objects.requireNonNull(entries.get(name)).number())
                 .collect(Collectors.toSet());
     }

@@ -227,6 +227,11 @@ final class JdbcRowStore implements RowStore {
     }
 
     @Override
+    public Set<String> collectedFields(int lane) {
+        return database.read(lane, connection -> lane(lane, connection).fields().dropped());
+    }
+
+    @Override
     public void requireRevision(int lane, long revision) {
         if (revision > 0) {
             requireLane(lane, revision);
