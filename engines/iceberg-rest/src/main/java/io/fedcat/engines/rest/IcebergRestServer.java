@@ -37,8 +37,10 @@ public final class IcebergRestServer implements AutoCloseable {
                 .setMaxEventLoopExecuteTime(TimeUnit.HOURS.toNanos(1))
                 .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
         callers = new Callers(catalog, catalogIsSecured);
-        snapshots = new Snapshots(stores);
-        Routes routes = new Routes(callers, snapshots, !catalogIsSecured && !listener.unsecured());
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        snapshots = new Snapshots(stores, heapBytes);
+        Routes routes = new Routes(
+                callers, snapshots, new RequestMemory(heapBytes), !catalogIsSecured && !listener.unsecured());
         try {
             HttpServer server = vertx.createHttpServer(httpOptions(listener))
                     .requestHandler(routes)

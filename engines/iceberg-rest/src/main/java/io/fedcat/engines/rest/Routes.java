@@ -51,30 +51,42 @@ final class Routes implements Handler<HttpServerRequest> {
 
     private final Callers callers;
     private final Snapshots snapshots;
+    private final RequestMemory memory;
     private final boolean guardsAgainstBrowsers;
 
     /** @param guardsAgainstBrowsers whether only loopback protects this front, which a web page can reach through a browser */
-    Routes(Callers callers, Snapshots snapshots, boolean guardsAgainstBrowsers) {
+    Routes(Callers callers, Snapshots snapshots, RequestMemory memory, boolean guardsAgainstBrowsers) {
         this.callers = callers;
         this.snapshots = snapshots;
+        this.memory = memory;
         this.guardsAgainstBrowsers = guardsAgainstBrowsers;
     }
 
     @Override
     public void handle(HttpServerRequest request) {
+        if (request.response().writeQueueFull()) {
+            // This caller sends requests ahead and reads no reply, so even refusals would pile up.
+            request.connection().close();
+            return;
+        }
+        RequestMemory.Account account = memory.open(String.valueOf(request.getHeader(HttpHeaders.AUTHORIZATION)));
         CompletableFuture<Reply> reply;
         try {
-            reply = route(request);
+            reply = route(request, account).thenApply(ready -> {
+                account.raiseTo(ready.body().length);
+                return ready;
+            });
         } catch (RuntimeException e) {
             reply = CompletableFuture.failedFuture(e);
         }
         Future.fromCompletionStage(
                         reply.orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS).exceptionally(Reply::of),
                         Vertx.currentContext())
-                .onSuccess(ready -> send(ready, request.response()));
+                .compose(ready -> send(ready, request.response()))
+                .onComplete(sent -> account.close());
     }
 
-    private CompletableFuture<Reply> route(HttpServerRequest request) {
+    private CompletableFuture<Reply> route(HttpServerRequest request, RequestMemory.Account account) {
         if (guardsAgainstBrowsers) {
             requireNotFromAWebPage(request);
         }
@@ -103,7 +115,7 @@ final class Routes implements Handler<HttpServerRequest> {
                 TableReference reference = TableReference.parse(namespace, table);
                 return head
                         ? caller.cut(reference).thenApply(found -> Reply.NO_CONTENT)
-                        : loadTable(caller, reference, allowsNegativeZero);
+                        : loadTable(caller, reference, allowsNegativeZero, account);
             }
             if (names.group("tables") != null) {
                 return listTables(caller, namespace);
@@ -113,9 +125,13 @@ final class Routes implements Handler<HttpServerRequest> {
     }
 
     /** Every request takes a cut of its own, even if the reply is at hand. The cut checks the grant and the quorum, and is the pin. */
-    private CompletableFuture<Reply> loadTable(Caller caller, TableReference reference, boolean allowsNegativeZero) {
+    private CompletableFuture<Reply> loadTable(
+            Caller caller, TableReference reference, boolean allowsNegativeZero, RequestMemory.Account account) {
         return caller.cut(reference)
-                .thenCompose(table -> snapshots.load(table, reference.version() != null))
+                .thenCompose(table -> {
+                    account.raiseTo(Footprint.ofRequest(table));
+                    return snapshots.load(table, reference.version() != null);
+                })
                 .thenApply(bodies -> new Reply(
                         200, allowsNegativeZero ? bodies.allowingNegativeZero().get() : bodies.usual()));
     }
@@ -188,14 +204,15 @@ final class Routes implements Handler<HttpServerRequest> {
         }
     }
 
-    private static void send(Reply reply, HttpServerResponse response) {
+    /** Completes once the reply has left this process, or never will. */
+    private static Future<Void> send(Reply reply, HttpServerResponse response) {
         if (response.closed()) {
-            return;
+            return Future.succeededFuture();
         }
         if (reply.status() == ErrorCode.UNAVAILABLE.httpStatus()) {
             response.putHeader(HttpHeaders.RETRY_AFTER, "1");
         }
-        response.setStatusCode(reply.status())
+        return response.setStatusCode(reply.status())
                 .putHeader(HttpHeaders.CONTENT_TYPE, "application/json")
                 // A proxy that kept a reply would serve a stale cut.
                 .putHeader(HttpHeaders.CACHE_CONTROL, "no-store")

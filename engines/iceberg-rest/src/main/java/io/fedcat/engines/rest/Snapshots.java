@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the tables of cuts into replies to {@code loadTable}. All callers share it, each after taking a cut of their own. */
 final class Snapshots implements AutoCloseable {
-    private static final int MAX_QUEUES = 10_000;
     private static final Duration FORGET_WHEN_IDLE_FOR = Duration.ofHours(1);
 
     /**
@@ -34,6 +33,8 @@ final class Snapshots implements AutoCloseable {
     @SuppressWarnings("ArrayRecordComponent") // Many requests share one body, and nothing changes or compares it.
     record Replies(byte[] usual, Supplier<byte[]> allowingNegativeZero) {}
 
+    private record Kept(ExportQueue<Replies> queue, long heapBytes) {}
+
     private final Stores stores;
 
     /** Each busy table has a thread, so a table whose store hangs delays no other. */
@@ -43,13 +44,16 @@ final class Snapshots implements AutoCloseable {
         return thread;
     });
 
-    private final Cache<Key, ExportQueue<Replies>> queues = Caffeine.newBuilder()
-            .maximumSize(MAX_QUEUES)
-            .expireAfterAccess(FORGET_WHEN_IDLE_FOR)
-            .build();
+    private final Cache<Key, Kept> queues;
 
-    Snapshots(Stores stores) {
+    Snapshots(Stores stores, long heapBytes) {
         this.stores = stores;
+        this.queues = Caffeine.newBuilder()
+                .maximumWeight(heapBytes / 6)
+                .<Key, Kept>weigher((key, kept) -> (int) Math.min(Integer.MAX_VALUE, kept.heapBytes()))
+                .expireAfterAccess(FORGET_WHEN_IDLE_FOR)
+                .executor(Runnable::run)
+                .build();
     }
 
     /**
@@ -59,7 +63,12 @@ final class Snapshots implements AutoCloseable {
     CompletableFuture<Replies> load(Table table, boolean exactly) {
         stores.allowedLocations().admit(table);
         Key key = new Key(table.catalogId(), table.restoredAt(), table.id(), exactly ? table.changedAt() : null);
-        return queues.get(key, unused -> newQueue()).request(table);
+        // It is weighed again at each load, since a table may have grown.
+        long heapBytes = Footprint.ofExports(table);
+        return queues.asMap()
+                .compute(key, (unused, kept) -> new Kept(kept == null ? newQueue() : kept.queue(), heapBytes))
+                .queue()
+                .request(table);
     }
 
     @Override
