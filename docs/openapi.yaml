@@ -990,6 +990,13 @@ components:
         name: {type: string, description: "A key in a log's records, a row store's SQL column, or an Iceberg field id."}
         since: {$ref: "#/components/schemas/SchemaId", description: The schema that last set this field.}
         exposed: {type: boolean, description: Whether setting it may have changed what existing rows read as.}
+        kept_from:
+          description: Absent unless the field was last set by a widening, or by attaching its log again. It has `since` and `exposed` as they were when the name was chosen.
+          type: object
+          required: [since, exposed]
+          properties:
+            since: {$ref: "#/components/schemas/SchemaId"}
+            exposed: {type: boolean}
         float_below:
           description: |
             Only in a log, for a column that was widened from float to double: each lane's `end` at that moment. A number

@@ -13,4 +13,4 @@ ids of lost columns again.
 **Test.** `LogStoreContract.aColumnThatGetsALostColumnsIdAfterARestoreDoesNotShowItsValues`.
 
 **Cost.** Each ingested record is up to 17 bytes longer. To show the old values on purpose, remap the column. Other producers' records have
-no stamp. Widening such a column from float to double counts as a remap.
+no stamp.

@@ -145,6 +145,11 @@ class LogSourceTest {
                 .containsExactly(
                         tuple(idOf("first"), LaneVector.of(4, 0, 0, 0)),
                         tuple(idOf("second"), LaneVector.of(9, 0, 0, 0)));
+        assertThat(log.mapping())
+                .as("the fields whose names nobody has chosen on purpose")
+                .filteredOn(field -> !field.choice().exposed())
+                .extracting(Field::column)
+                .containsExactly(idOf("first"), idOf("second"), idOf("early"), idOf("late"));
         f.publish("log", 1, 1);
         f.save(f.alter(Fixture.add("last")));
         assertThat(f.table().source("log").marks().firstPositions(1)).containsEntry(idOf("last"), 1L);

@@ -112,7 +112,7 @@ final class MappingEditor {
                             + " the records from before the other widenings have left that log",
                     Limits.FLOAT_MARKS_PER_LOG, source.name(), column.name());
         }
-        byColumn.put(new Field(field.column(), field.name(), version, true, floatBelow));
+        byColumn.put(field.keptIn(version).withFloatBelow(floatBelow));
     }
 
     void drop(Column column) {
@@ -156,7 +156,7 @@ final class MappingEditor {
 
     private void keepFloatMarkIfNeeded(Field field) {
         if (source.lanes().start().hasReached(field.floatBelow())) {
-            byColumn.put(new Field(field.column(), field.name(), field.since(), field.exposed()));
+            byColumn.put(field.withFloatBelow(LaneVector.EMPTY));
         } else {
             floatMarks += field.floatBelow().size();
         }

@@ -43,18 +43,20 @@ record Resumption(FormerLog former, Source fresh, LaneSet truncated) {
             Integer index = formerIndexes.remove(field.column());
             if (index == null) {
                 added.add(field.column());
+                // The records that the table has yet to publish may be older than the column too.
+                field = new Field(field.column(), field.name(), field.since(), false).keptIn(field.since());
             } else if (!former.log().mapping().get(index).name().equals(field.name())) {
                 // Another key is a remap, which shows whatever the records hold.
                 unmarked.add(field.column());
             } else {
+                Field before = former.log().mapping().get(index);
+                field = before.keptIn(field.since()).withFloatBelow(LaneVector.EMPTY);
                 boolean widened = isFloat(formerColumns.get(index)) && !isFloat(columns.get(i));
-                LaneVector floatBelow = widened
-                        ? published
-                        : withoutTruncated(former.log().mapping().get(index).floatBelow());
+                LaneVector floatBelow = widened ? published : withoutTruncated(before.floatBelow());
                 if (!bounds.start().hasReached(floatBelow)) {
                     floatMarks += floatBelow.size();
                     Limits.atMost("lanes times widened float columns", floatMarks, Limits.FLOAT_MARKS_PER_LOG);
-                    field = new Field(field.column(), field.name(), field.since(), field.exposed(), floatBelow);
+                    field = field.withFloatBelow(floatBelow);
                 }
             }
             mapping.add(field);

@@ -2,6 +2,7 @@ package io.fedcat.model.table;
 
 import io.fedcat.model.codec.Omittable;
 import io.fedcat.model.codec.Packing;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where one source keeps one column. A source's fields, one for each column in the schema's order, are its mapping.
@@ -15,18 +16,37 @@ import io.fedcat.model.codec.Packing;
  * @param floatBelow empty, except in a log whose column was widened from float to double. There it is each lane's
  *     {@code end} at that moment. Queries have seen the records below it as floats, and movers may have copied them as
  *     floats, so readers go on rounding them. It is removed by an alter once those records have left the log.
+ * @param keptFrom absent unless the field was last set by a widening, or by attaching its log again. Neither chooses a name, so
+ *     this tells when and how the name was chosen.
  */
 public record Field(
         int column,
         String name,
         long since,
         boolean exposed,
-        @Omittable LaneVector floatBelow) {
+        @Omittable LaneVector floatBelow,
+        @Omittable @Nullable Choice keptFrom) {
     public static final Packing<Field> PACKING = new FieldPacking();
+
+    /** The {@code since} and {@code exposed} that a field had when it got its name. */
+    public record Choice(long since, boolean exposed) {}
 
     /** A field whose records are all read as their column's type. */
     public Field(int column, String name, long since, boolean exposed) {
-        this(column, name, since, exposed, LaneVector.EMPTY);
+        this(column, name, since, exposed, LaneVector.EMPTY, null);
+    }
+
+    public Choice choice() {
+        return keptFrom == null ? new Choice(since, exposed) : keptFrom;
+    }
+
+    /** The field as a later schema sets it, with no new choice of its name. */
+    public Field keptIn(long schemaId) {
+        return new Field(column, name, schemaId, true, floatBelow, choice());
+    }
+
+    public Field withFloatBelow(LaneVector mark) {
+        return new Field(column, name, since, exposed, mark, keptFrom);
     }
 
     /** Whether the record at a position of a log was published while the column was a float. */

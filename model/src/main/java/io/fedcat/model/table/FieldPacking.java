@@ -7,15 +7,22 @@ import io.fedcat.model.codec.Packing;
 final class FieldPacking implements Packing<Field> {
     private static final int EXPOSED = 1;
     private static final int HAS_FLOAT_MARK = 2;
-    private static final int ALL_FLAGS = EXPOSED | HAS_FLOAT_MARK;
+    private static final int WAS_KEPT = 4;
+    private static final int KEPT_FROM_EXPOSED = 8;
+    private static final int ALL_FLAGS = EXPOSED | HAS_FLOAT_MARK | WAS_KEPT | KEPT_FROM_EXPOSED;
 
     @Override
     public void write(ByteWriter out, Field field) {
         boolean marked = field.floatBelow().size() > 0;
         out.number(field.column()).text(field.name()).number(field.since());
-        out.number((field.exposed() ? EXPOSED : 0) | (marked ? HAS_FLOAT_MARK : 0));
+        Field.Choice keptFrom = field.keptFrom();
+        int kept = keptFrom == null ? 0 : WAS_KEPT | (keptFrom.exposed() ? KEPT_FROM_EXPOSED : 0);
+        out.number((field.exposed() ? EXPOSED : 0) | (marked ? HAS_FLOAT_MARK : 0) | kept);
         if (marked) {
             VectorDelta.write(out, LaneVector.EMPTY, field.floatBelow());
+        }
+        if (keptFrom != null) {
+            out.number(keptFrom.since());
         }
     }
 
@@ -27,7 +34,9 @@ final class FieldPacking implements Packing<Field> {
         int flags = in.upTo(ALL_FLAGS);
         LaneVector floatBelow =
                 (flags & HAS_FLOAT_MARK) == 0 ? LaneVector.EMPTY : VectorDelta.read(in, LaneVector.EMPTY);
-        return new Field(column, name, since, (flags & EXPOSED) != 0, floatBelow);
+        Field.Choice keptFrom =
+                (flags & WAS_KEPT) == 0 ? null : new Field.Choice(in.number(), (flags & KEPT_FROM_EXPOSED) != 0);
+        return new Field(column, name, since, (flags & EXPOSED) != 0, floatBelow, keptFrom);
     }
 
     @Override
@@ -35,8 +44,12 @@ final class FieldPacking implements Packing<Field> {
         in.upTo(Integer.MAX_VALUE);
         in.skipText();
         in.number();
-        if ((in.upTo(ALL_FLAGS) & HAS_FLOAT_MARK) != 0) {
+        int flags = in.upTo(ALL_FLAGS);
+        if ((flags & HAS_FLOAT_MARK) != 0) {
             VectorDelta.check(in);
+        }
+        if ((flags & WAS_KEPT) != 0) {
+            in.number();
         }
     }
 }

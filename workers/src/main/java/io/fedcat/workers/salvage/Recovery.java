@@ -236,8 +236,8 @@ final class Recovery {
                 table,
                 source,
                 IntStream.range(0, columns.size())
-                        .filter(i -> source.mapping().get(i).since() < end
-                                || source.mapping().get(i).exposed())
+                        .filter(i -> source.mapping().get(i).choice().since() < end
+                                || source.mapping().get(i).choice().exposed())
                         .mapToObj(columns::get)
                         .toList());
     }

@@ -112,8 +112,8 @@ public final class Projection {
 
     /**
      * Empties the columns that were added after a record was written. A mark does that only for what had been published by
-     * then. A field that was set on purpose, by a remap or an attachment, is read all the same, but widening a float is no
-     * such purpose. It also empties those that had been dropped by then, and that a restore has brought back.
+     * then. A field whose name was chosen on purpose, by a remap or a first attachment, is read all the same.
+     * It also empties those that had been dropped by then, and that a restore has brought back.
      */
     void hideLaterColumns(Stamp stamp, int lane, long position, @Nullable Object[] values) {
         long highest = stamp.highestColumn(stampPrefix);
@@ -121,13 +121,13 @@ public final class Projection {
         IntPredicate wasDropped = stamp.droppedColumns(stampPrefix);
         for (int i = 0; i < values.length; i++) {
             Field field = fields.get(i);
-            boolean hasLaterId = field.column() > highest;
-            if (field.exposed()
-                    ? hasLaterId && field.wasFloatAt(lane, position)
-                    : hasLaterId || field.since() > writtenUnder) {
-                values[i] = null;
-            } else if (wasDropped.test(field.column())
-                    && (field.since() <= writtenUnder || field.wasFloatAt(lane, position))) {
+            Field.Choice choice = field.choice();
+            // A float that an earlier release widened has only its mark to say so.
+            boolean wasWidened = field.keptFrom() == null && field.wasFloatAt(lane, position);
+            boolean isLater = field.column() > highest
+                    ? !choice.exposed() || wasWidened
+                    : !choice.exposed() && choice.since() > writtenUnder;
+            if (isLater || (wasDropped.test(field.column()) && (choice.since() <= writtenUnder || wasWidened))) {
                 values[i] = null;
             }
         }

@@ -101,6 +101,13 @@ public record Fixture(Table table) {
         return with(table.schema().columns(), mapping);
     }
 
+    /** Sets a column's field anew under the same name, as widening a float does, and attaching a log again. */
+    public Fixture keep(String name) {
+        List<Field> mapping = new ArrayList<>(source().mapping());
+        mapping.set(indexOf(name), mapping.get(indexOf(name)).keptIn(nextSchemaId()));
+        return with(table.schema().columns(), mapping);
+    }
+
     /** Gives a log's newest column its mark. */
     public Fixture marked(String name, LaneVector end) {
         MarkChain marks =

@@ -299,6 +299,31 @@ public abstract class LogStoreContract extends StoreContract {
     }
 
     @Test
+    void onlyARemapShowsWhatAnIngestSentForAnotherColumn() {
+        Fixture backedUp = events.add(3, "size", "double");
+        Fixture lost = backedUp.drop("size").add(4, "size", "long");
+        Stamp stamp = Stamp.of(lost.table(), UUID.randomUUID());
+        log.append(0, records("{'id':1,'size':7,'%s':'%s'}".formatted(Stamp.KEY, stamp.text())));
+        LaneRange record = LaneRange.of(0, 0, 1);
+        Fixture restored = backedUp.atSchema(1000);
+        Fixture withALaterId = lost.drop("size").add(5, "size", "double");
+        Fixture withTheLostId = restored.drop("size").add(4, "size", "double");
+
+        for (Fixture table : List.of(restored, withALaterId, withTheLostId)) {
+            assertThat(column(
+                            0, log.read(record, table.keep("size").keep("size").only("size"))))
+                    .singleElement()
+                    .isNull();
+            assertThat(column(
+                            0,
+                            log.read(
+                                    record,
+                                    table.map("size", "size").keep("size").only("size"))))
+                    .containsExactly(7.0);
+        }
+    }
+
+    @Test
     void aTableThatJoinsIsToldWhatWasLetGo() {
         Fixture audit = events.as("test.audit", 2);
         log.append(0, ids(0, 10));
