@@ -8,8 +8,8 @@ had no answer after 90 s, since its cache lay on a silent S3.
 **Cause.** Hung calls kept the threads that all tables share: ours for the cache, and Iceberg's for a fold. The cache's index was awaited without a limit.
 
 **Fix.** A caller waits for `SharedThreads` only while they make progress, and after two seconds without any it runs its job itself. A fold does Iceberg's work on a thread of its own.
-A query waits five seconds for the index, and later queries do not wait while that request is unanswered. A store that falls silent only after it has given the index is still awaited for as long as its client retries.
+A query waits five seconds for the index, and later queries do not wait while that request is unanswered. At first, a store that fell silent after it had given the index was still awaited. Now every check, copy or opening of a cached file goes through the same `CacheRequests`, and after ten seconds the query reads those rows from their own store.
 
-**Test.** `HungStoreTest`, and `IcebergStoreTest.aFoldNeedsNoneOfTheThreadsThatIcebergSharesAmongTables`.
+**Test.** `HungStoreTest`, `CacheIT.aQueryGoesOnWithoutACachedFileThatIsNeverDelivered`, and `IcebergStoreTest.aFoldNeedsNoneOfTheThreadsThatIcebergSharesAmongTables`.
 
-**Cost.** While a store hangs, each other table may have one job beyond the usual limit. A fold reads its manifests one at a time. Not measured.
+**Cost.** While a store hangs, each other table may have one job beyond the usual limit. A fold reads its manifests one at a time. Each cached file is fetched on another thread, and a slow link may send a query to the log. Not measured.

@@ -12,3 +12,7 @@ A snapshot that an engine had loaded before the deletion still fails, with an er
 **Test.** `CacheIT.aRunningQueryOutlivesTheCache`, `theNextCompleteCoverAfterTheCacheWasDeletedHasNewFiles`, and `IcebergRestIT.theFirstLoadAfterTheCacheWasDeletedCanBeRead`.
 
 **Cost.** A process copies each local cached column that it reads, once. Each export makes up to two more requests to the store. Not measured.
+
+**Why the rest stays open.** After the load, a stock engine opens the files in the store by itself, and never calls the front again. The front cannot learn of that read, nor answer it.
+Keeping a snapshot's files outside `cache` would only rename the directory whose deletion fails the query. Writing deleted files again under their old names would race with the
+engine's read, and a front keeps no record of the snapshots that it gave out. The failure is an error, never fewer rows, and the next load works.

@@ -17,6 +17,10 @@ looks every 5 s whether the SQLite files that it has open were deleted.
 **Cost.** A snapshot's manifest is read once more before it is deleted; not measured. The metadata at a former location stays, and so do its data files
 after a later restore, or if it cannot be reached at that moment.
 
-**Still open.** A replaced file of the cache stays under a collector that is restarted every two minutes or sooner, under an older named pin, and
-in a catalog that has no further commit. No fix was built. Deleting by age alone could fail a long job that reads the file under a named pin, and
-a collector that may only read cannot see others' pins.
+**A collector that was restarted often** never freed a replaced file of the cache, since it kept its notes in memory. It now leaves them in `cache/notes` after each round.
+They hold for how long a collector has seen each file out of use, and the last version that may have it, so they rely on no wall clock. Lost or damaged notes only delay a deletion.
+The test is `CacheIT.aCollectorGoesOnFromTheNotesOfTheLast`. It costs a listing, a write and a deletion in each round in which replaced files wait.
+
+**Still open.** A replaced file of the cache stays under an older named pin, and in a catalog that has no further commit. In both, the horizon never passes the last version
+that may have the file. Deleting by age alone could fail a long job that reads the file under a named pin, and a collector that may only read cannot see others' pins.
+A fix needs the table's retention to name the pinned versions and the retention time, and the collector to know which of those versions show a row of the file. It was not built.

@@ -24,6 +24,7 @@ import io.fedcat.model.request.ReleasePin;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.cache.CacheCollector;
+import io.fedcat.stores.cache.CacheDirectory;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.ingest.Ingester;
 import java.io.IOException;
@@ -231,6 +232,26 @@ class IcebergRestIT {
     }
 
     @Test
+    void aRecordOfWhichNoColumnFitsFailsOnlyTheQueriesThatNeedAColumn() throws IOException {
+        create("worse.calls", "");
+        ingest("worse.calls", 1);
+        io.fedcat.model.table.Table producer = cut("worse.calls");
+        Path definition = Files.writeString(
+                dir.resolve("reader.yaml"), """
+                table: worse.reader
+                columns: [{name: port, type: long}]
+                sources: [{name: log, kind: log, lanes: 2, location: "%s"}, {name: files, kind: files, location: files}]
+                """.formatted(producer.source("log").location()));
+        run("table create -f", definition, "--store-dir", dir.resolve("reader")).text();
+        run("publisher worse.reader --once --locations *").text();
+
+        Table table = load("worse.reader");
+        assertThat(table.currentSnapshot().summary()).containsEntry("total-records", "1");
+        assertThat(table.properties().get("fedcat.misfit")).contains("does not fit the schema");
+        assertThatThrownBy(() -> rows(table)).hasCauseInstanceOf(SQLException.class);
+    }
+
+    @Test
     void aColumnThatIsAddedLaterMeetsNoFieldThatOnlyTheAttachedFilesHave() throws IOException, SQLException {
         // The next column's id is 2, which in the attached files is the field that this table leaves out.
         String theirs = IcebergTables.partitionedByPort(dir.resolve("wider"));
@@ -257,6 +278,62 @@ class IcebergRestIT {
         move("attached.narrow", "log", "cold");
 
         assertThat(rows("attached.narrow")).as("with a later file store").contains("Busan new", "Tema cold");
+    }
+
+    @Test
+    void theFirstOwnFileStoreMayComeAfterAColumnWasAddedBesideHistory() throws IOException, SQLException {
+        Path definition = Files.writeString(dir.resolve("bare.yaml"), """
+                table: attached.bare
+                columns: [{name: port, type: string}]
+                sources: [{name: log, kind: log, lanes: 1, location: log}]
+                """);
+        run("table create -f", definition, "--store-dir", dir.resolve("bare")).text();
+        run("table attach-iceberg attached.bare", IcebergTables.partitionedByPort(dir.resolve("older")))
+                .text();
+        run("schema add-column attached.bare note string").text();
+        Path files = Files.writeString(dir.resolve("first.yaml"), "{name: files, kind: files, location: files}");
+        run("table attach attached.bare -f", files, "--store-dir", dir.resolve("bare"))
+                .text();
+
+        assertThat(rows("attached.bare")).containsExactly("Durban null", "Santos null");
+    }
+
+    @Test
+    void aColumnThatTheOwnerAddedTooHasTheValuesOfBoth() throws IOException, SQLException {
+        Path warehouse = dir.resolve("growing");
+        create("attached.both", ", field_offset: 2, mapping: {id: '2', port: '1'}");
+        run("table attach-iceberg attached.both", IcebergTables.partitionedByPort(warehouse))
+                .text();
+        run("schema add-column attached.both status string").text();
+        Ingester log = new Ingester(WorkerContext.of(client, STORES, TableName.parse("attached.both"), "test"), "log");
+        log.write(List.of(Map.of("id", 4, "port", "Busan", "status", "moved")));
+        move("attached.both", "log", "files");
+        log.write(List.of(Map.of("id", 5, "port", "Busan", "status", "new")));
+        run(
+                        "table attach-iceberg attached.both --replace --map status=status --accept-other-rows",
+                        IcebergTables.addLateCallAtTema(warehouse))
+                .text();
+
+        List<String> all = List.of("1 Santos null", "2 Durban null", "3 Tema late", "4 Busan moved", "5 Busan new");
+        assertThat(rows("attached.both")).isEqualTo(all);
+        List<Path> copies = files(load("attached.both").newScan().filter(Expressions.equal("status", "late"))).stream()
+                .filter(file -> file.toString().contains("/renumbered/"))
+                .toList();
+        assertThat(copies).hasSize(1);
+
+        Files.write(copies.get(0), new byte[(int) Files.size(copies.get(0))]);
+        assertThat(rows("attached.both")).as("after damage to the copy").isEqualTo(all);
+
+        run("schema add-column attached.both note string").text();
+        io.fedcat.model.table.Table table = cut("attached.both");
+        CacheDirectory cache = STORES.files(table, table.source("files")).cache();
+        long altered = table.schema().id();
+        assertThat(altered).isEqualTo(table.changedAt());
+        assertThat(cache.deleteOfEndedSchemas(altered, altered - 1)).isZero();
+        Table later = load("attached.both");
+        assertThat(cache.deleteOfEndedSchemas(altered, altered)).isPositive();
+        assertThat(copies.get(0)).doesNotExist();
+        assertThat(rows(later)).contains("3 Tema late null");
     }
 
     @Test

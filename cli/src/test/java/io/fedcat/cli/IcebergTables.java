@@ -56,6 +56,16 @@ final class IcebergTables {
         }
     }
 
+    /** Adds the column {@code status} to that table, and a row that has it. Returns the current metadata file. */
+    static String addLateCallAtTema(Path warehouse) throws IOException, SQLException {
+        try (JdbcCatalog catalog = catalog(warehouse)) {
+            Table table = catalog.loadTable(NAME);
+            table.updateSchema().addColumn("status", Types.StringType.get()).commit();
+            append(warehouse, table, "Tema", "3 AS number, 'late' AS status", "number: 2, status: 3");
+            return ((HasTableOperations) table).operations().current().metadataFileLocation();
+        }
+    }
+
     /** The owner's catalog, for a test that goes on to maintain the table. */
     static JdbcCatalog catalog(Path warehouse) {
         return catalog(warehouse, warehouse.toString(), new Disk());
@@ -77,11 +87,16 @@ final class IcebergTables {
 
     /** Iceberg's own Parquet writer would bring in Hadoop. */
     static void append(Path dir, Table table, int number, String port) throws IOException, SQLException {
+        append(dir, table, port, number + " AS number", "number: 2");
+    }
+
+    private static void append(Path dir, Table table, String port, String otherValues, String otherIds)
+            throws IOException, SQLException {
         Path file = dir.resolve(port + ".parquet");
         try (Connection duckdb = DriverManager.getConnection("jdbc:duckdb:");
                 Statement statement = duckdb.createStatement()) {
-            statement.execute("COPY (SELECT '%s' AS port, %d AS number) TO '%s' (FIELD_IDS {port: 1, number: 2})"
-                    .formatted(port, number, file));
+            statement.execute("COPY (SELECT '%s' AS port, %s) TO '%s' (FIELD_IDS {port: 1, %s})"
+                    .formatted(port, otherValues, file, otherIds));
         }
         String location = table.location() + "/data/port=" + port + "/0.parquet";
         try (OutputStream out = table.io().newOutputFile(location).create()) {

@@ -7,7 +7,6 @@ import io.fedcat.model.claim.FileToken;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Column;
-import io.fedcat.model.table.Field;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
@@ -62,12 +61,15 @@ final class Sources {
                 : Source.freshField(source.kind(), source.fieldOffset(), column);
     }
 
+    /** The table's first own file store has no other to follow. It lifts the columns that the attached files lack. */
     private static Set<String> idsBesideAttached(Table table) {
+        boolean isFirst = table.sources().stream()
+                .noneMatch(source -> source.kind() == SourceKind.FILES && !source.showsAttachedTable());
         return table.sources().stream()
-                .filter(source -> source.kind() == SourceKind.FILES && !source.showsAttachedTable())
+                .filter(source -> source.kind() == SourceKind.FILES && (isFirst || !source.showsAttachedTable()))
                 .flatMap(source -> source.mapping().stream())
-                .map(Field::name)
-                .filter(id -> Long.parseLong(id) > Source.LAST_OWNER_FIELD)
+                .filter(field -> Long.parseLong(field.name()) > Source.LAST_OWNER_FIELD)
+                .map(field -> isFirst ? Integer.toString(Source.LAST_OWNER_FIELD + field.column()) : field.name())
                 .collect(Collectors.toSet());
     }
 

@@ -99,9 +99,13 @@ public final class Collector extends Worker {
         return false;
     }
 
-    private void collectCache(Table table, Source home) {
+    private void collectCache(Table table, Source home, long horizon) {
         try {
-            long bytes = cacheCollector(table, home).collect(catalog::retention);
+            long bytes = cacheCollector(table, home).collect(catalog::retention)
+                    + context.stores()
+                            .files(table, home)
+                            .cache()
+                            .deleteOfEndedSchemas(table.schema().id(), horizon);
             if (bytes > 0) {
                 context.report(Step.COLLECTED, home.name(), bytes, "freed %d bytes of the cache".formatted(bytes));
             }
@@ -145,7 +149,7 @@ public final class Collector extends Worker {
                 collectEach(table, retention, source -> source.kind() == kind);
             }
         }
-        TableCache.homeOf(table).ifPresent(home -> collectCache(table, home));
+        TableCache.homeOf(table).ifPresent(home -> collectCache(table, home, retention.horizon()));
         table.sources().forEach(source -> context.stores().keepRoomToCollect(table, source));
     }
 

@@ -53,9 +53,9 @@ record CachedFiles(Map<Split.OfCache, LocalFile> files) {
 
     private static boolean isSound(LocalFile file, Stores stores, TableScan scan) {
         try {
-            file.prepare(stores, scan);
+            stores.cache(scan.table()).fetch(() -> file.prepare(stores, scan));
             return true;
-        } catch (StoreException goneOrDamaged) {
+        } catch (StoreException goneDamagedOrSilent) {
             return false;
         }
     }

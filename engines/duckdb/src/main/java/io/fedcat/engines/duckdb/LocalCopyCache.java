@@ -2,6 +2,7 @@ package io.fedcat.engines.duckdb;
 
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.disk.Disk;
+import io.fedcat.stores.disk.TemporaryDirectories;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -68,7 +69,7 @@ final class LocalCopyCache {
     static synchronized LocalCopyCache ofThisProcess() {
         if (ofProcess == null) {
             try {
-                Path directory = Files.createTempDirectory("fedcat-copies-");
+                Path directory = TemporaryDirectories.create("copies");
                 long usual = Math.min(
                         DEFAULT_MAX_BYTES, Files.getFileStore(directory).getUsableSpace() / 4);
                 long room = Long.getLong(SIZE_PROPERTY, usual >> 20) << 20;

@@ -1,6 +1,7 @@
 package io.fedcat.engines.duckdb;
 
 import io.fedcat.stores.disk.Disk;
+import io.fedcat.stores.disk.TemporaryDirectories;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -20,7 +21,7 @@ final class SpillDirectory {
         try {
             // A cleaner of the temporary directory may have removed it.
             if (parent == null || !Files.isDirectory(parent, LinkOption.NOFOLLOW_LINKS)) {
-                parent = Files.createTempDirectory("fedcat-sql-");
+                parent = TemporaryDirectories.create("sql");
             }
             return parent.resolve(UUID.randomUUID().toString());
         } catch (IOException e) {

@@ -32,6 +32,7 @@ import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.RowReader;
 import io.fedcat.workers.correct.Correction;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,6 +44,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** What the cache saves, by counted work, and how long its files stay. {@link CacheModelIT} checks its answers. */
@@ -406,6 +408,49 @@ class CacheIT {
                         new Retention.Departed(
                                 cut.changedAt() + 1, 0, cut.id(), FILES, files.kind(), files.location()));
         assertThat(table.cacheFiles("files")).isEmpty();
+    }
+
+    @Test
+    void aCollectorGoesOnFromTheNotesOfTheLast() throws IOException {
+        TestTable table = CATALOG.create("t.restarted", "note string");
+        table.put(ROWS, 0, 10, id -> Map.of());
+        render(table);
+        Path replaced = table.cacheFiles("files").get(0);
+        table.correct(Correction.update(Map.of("id", 7), Map.of("note", "corrected")));
+        render(table);
+        Table cut = table.cut().table();
+        CacheDirectory directory =
+                CATALOG.stores().files(cut, cut.source(FILES)).cache();
+
+        new CacheCollector(directory, Duration.ZERO).collect(() -> retention(1000, 900));
+        new CacheCollector(directory, Duration.ofHours(1)).collect(() -> retention(990, 990));
+        new CacheCollector(directory, Duration.ZERO).collect(() -> retention(1000, 900));
+        new CacheCollector(directory, Duration.ZERO).collect(() -> retention(1100, 1000));
+        assertThat(replaced).as("while version 1000 is pinned").exists();
+
+        new CacheCollector(directory, Duration.ZERO).collect(() -> retention(1100, 1001));
+        assertThat(replaced).doesNotExist();
+        assertThat(table.cacheFiles("files")).hasSize(1);
+        assertThat(table.cacheFiles("notes")).hasSize(1);
+    }
+
+    /** Whoever opens a pipe waits for a writer, as for a store that has fallen silent. */
+    @Test
+    @Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aQueryGoesOnWithoutACachedFileThatIsNeverDelivered() throws IOException, InterruptedException {
+        TestTable table = CATALOG.create("t.silent");
+        table.put(LOG, 0, 10, id -> Map.of());
+        render(table);
+        Path cached = table.cacheFiles("files").get(0);
+        Files.delete(cached);
+        assertThat(new ProcessBuilder("mkfifo", cached.toString()).start().waitFor())
+                .isZero();
+
+        assertThat(CATALOG.query("SELECT max(id) FROM t.silent")).containsExactly(row(9L));
+
+        RandomAccessFile writer = new RandomAccessFile(cached.toFile(), "rw");
+        Files.delete(cached);
+        writer.close();
     }
 
     private static void flipABitOfTheFirstColumn(Path file) {

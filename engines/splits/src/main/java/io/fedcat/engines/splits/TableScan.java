@@ -138,7 +138,7 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
         if (split instanceof Split.OfCache cached && cached.whole()) {
             Split.OfFile file = fileOf(cached);
             try {
-                check(stores, file);
+                stores.cache(table).fetch(() -> check(stores, file));
                 return file;
             } catch (StoreException goneOrDamaged) {
                 return split;
@@ -199,16 +199,22 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
 
     /** Falls back on the store up to the first row. The file has been checked and opened by then. */
     private RowReader readCached(Stores stores, Split.OfCache split) {
-        RowReader rest = RowReader.of(List.of());
         try {
-            rest = stores.files(table, cacheHome())
-                    .cache()
-                    .read(split.file(), split.ranges(), Projection.of(table, cacheHome(), columns));
-            Row first = rest.next();
-            return new Resumed(first, rest);
-        } catch (StoreException goneOrDamaged) {
-            rest.close();
+            return stores.cache(table).fetch(() -> openCached(stores, split), RowReader::close);
+        } catch (StoreException goneDamagedOrSilent) {
             return RowReader.concat(split.ranges(), range -> read(stores, new Split.OfLane(split.source(), range)));
+        }
+    }
+
+    private RowReader openCached(Stores stores, Split.OfCache split) {
+        RowReader rows = stores.files(table, cacheHome())
+                .cache()
+                .read(split.file(), split.ranges(), Projection.of(table, cacheHome(), columns));
+        try {
+            return new Resumed(rows.next(), rows);
+        } catch (RuntimeException e) {
+            rows.close();
+            throw e;
         }
     }
 

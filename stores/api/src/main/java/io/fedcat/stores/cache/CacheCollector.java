@@ -1,6 +1,7 @@
 package io.fedcat.stores.cache;
 
 import io.fedcat.model.retention.Retention;
+import io.fedcat.stores.error.StoreException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,16 +17,19 @@ import java.util.function.Supplier;
  * for at most {@link KnownChunks#LEASE} after that. So once a file has been out of use for longer, every cut that has it is at or
  * below the catalog's present version, and the file can go when the horizon has passed that version.
  *
- * <p>All of this is kept in memory. A collector that starts takes every file for new, which only delays its deletion.
+ * <p>A collector leaves notes of this in the cache, from which the next one goes on. They count only time during which a collector
+ * ran, so they rely on no wall clock. Without them it takes every file for new, which only delays its deletion.
  */
 public final class CacheCollector {
     /** The lease, with room for a slow render. */
     public static final Duration DEFAULT_GRACE = KnownChunks.LEASE.multipliedBy(4);
 
+    private static final System.Logger LOG = System.getLogger(CacheCollector.class.getName());
+
     private static final long UNKNOWN = Long.MAX_VALUE;
 
     private static final class Use {
-        final long nanoTime = System.nanoTime();
+        long nanoTime = System.nanoTime();
         long lastVersion = UNKNOWN;
     }
 
@@ -34,6 +38,9 @@ public final class CacheCollector {
     private final Map<String, Use> uses = new HashMap<>();
     private final Set<String> indexesRead = new HashSet<>();
     private Index newest = Index.NONE;
+    private long surveyedAt;
+    private boolean resumed;
+    private boolean hasNotes;
 
     public CacheCollector(CacheDirectory directory, Duration grace) {
         this.directory = directory;
@@ -45,7 +52,50 @@ public final class CacheCollector {
      * @return how many bytes of cached files were freed
      */
     public long collect(Supplier<Retention> retention) {
-        long surveyedAt = System.nanoTime();
+        if (!resumed) {
+            resume();
+        }
+        long freed = deleteUnused(retention);
+        leaveNotes();
+        return freed;
+    }
+
+    private void resume() {
+        for (UnusedFile noted : UnusedFile.decode(directory.readCollectorsNotes())) {
+            Use use = new Use();
+            use.nanoTime -= noted.unusedNanos();
+            use.lastVersion = noted.lastVersion();
+            uses.put(noted.name(), use);
+            if (noted.isReadIndex()) {
+                indexesRead.add(noted.name());
+            }
+            hasNotes = true;
+        }
+        resumed = true;
+    }
+
+    private void leaveNotes() {
+        Set<String> inUse = newest.fileNames();
+        List<UnusedFile> notes = uses.entrySet().stream()
+                .filter(use -> !use.getKey().equals(newest.name()) && !inUse.contains(use.getKey()))
+                .map(use -> new UnusedFile(
+                        use.getKey(),
+                        Math.max(0, surveyedAt - use.getValue().nanoTime),
+                        use.getValue().lastVersion,
+                        indexesRead.contains(use.getKey())))
+                .toList();
+        try {
+            if (hasNotes || !notes.isEmpty()) {
+                directory.replaceCollectorsNotes(UnusedFile.encode(notes));
+                hasNotes = !notes.isEmpty();
+            }
+        } catch (StoreException fullOrForbidden) {
+            LOG.log(System.Logger.Level.DEBUG, "Could not leave notes for the next collector", fullOrForbidden);
+        }
+    }
+
+    private long deleteUnused(Supplier<Retention> retention) {
+        surveyedAt = System.nanoTime();
         Map<String, Long> files = directory.listFiles();
         List<String> indexes = directory.listIndexes();
         Set<String> present = new HashSet<>(files.keySet());

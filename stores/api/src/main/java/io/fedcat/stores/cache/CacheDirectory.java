@@ -62,4 +62,17 @@ public interface CacheDirectory {
     String writeIndex(long version, byte[] content);
 
     void deleteIndex(String name);
+
+    /** What a {@link CacheCollector} has left for the next. It is empty if there is nothing. */
+    byte[] readCollectorsNotes();
+
+    void replaceCollectorsNotes(byte[] content);
+
+    /**
+     * Deletes the copies of attached files that a front has made for schemas which no version from the horizon on has.
+     *
+     * @param schemaId that of the table's present schema
+     * @return how many bytes were freed
+     */
+    long deleteOfEndedSchemas(long schemaId, long horizon);
 }

@@ -36,20 +36,31 @@ record Index(String name, List<Chunk> chunks) {
 
     /** Empty if the index is unfinished, damaged or of another format. */
     static Optional<Index> read(CacheDirectory directory, String name) {
-        byte[] bytes = directory.readIndex(name);
+        return opened(directory.readIndex(name), FORMAT).map(in -> {
+            List<ChunkSchema> schemas = in.list(Index::readSchema);
+            return new Index(
+                    name,
+                    in.list(same ->
+                            new Chunk(readFile(same, directory), same.oneOf(schemas), same.list(Index::readRange))));
+        });
+    }
+
+    /** What follows the number of the format, if that is this one and the checksum is right. */
+    static Optional<ByteReader> opened(byte[] bytes, int format) {
         int length = bytes.length - Integer.BYTES;
         if (length <= 0 || ByteBuffer.wrap(bytes).getInt(length) != checksum(bytes, length)) {
             return Optional.empty();
         }
         ByteReader in = new ByteReader(bytes, 0, length);
-        if (in.number() != FORMAT) {
-            return Optional.empty();
-        }
-        List<ChunkSchema> schemas = in.list(Index::readSchema);
-        return Optional.of(new Index(
-                name,
-                in.list(same ->
-                        new Chunk(readFile(same, directory), same.oneOf(schemas), same.list(Index::readRange)))));
+        return in.number() == format ? Optional.of(in) : Optional.empty();
+    }
+
+    /** The bytes, and then their checksum. */
+    static byte[] sealed(ByteWriter out) {
+        out.raw(ByteBuffer.allocate(Integer.BYTES)
+                .putInt(checksum(out.array(), out.size()))
+                .array());
+        return out.toArray();
     }
 
     static Index write(CacheDirectory directory, long version, List<Chunk> chunks) {
@@ -60,10 +71,7 @@ record Index(String name, List<Chunk> chunks) {
             writeFile(same, chunk.file());
             same.number(schemas.indexOf(chunk.schema())).list(chunk.ranges(), Index::writeRange);
         });
-        out.raw(ByteBuffer.allocate(Integer.BYTES)
-                .putInt(checksum(out.array(), out.size()))
-                .array());
-        return new Index(directory.writeIndex(version, out.toArray()), chunks);
+        return new Index(directory.writeIndex(version, sealed(out)), chunks);
     }
 
     Set<String> fileNames() {

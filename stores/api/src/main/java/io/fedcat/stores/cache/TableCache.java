@@ -8,6 +8,7 @@ import io.fedcat.stores.Stores;
 import io.fedcat.stores.error.MisfitException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Projection;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +17,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +36,9 @@ public final class TableCache {
 
     /** A renderer that is far behind publishes its progress after this many files. */
     private static final int MAX_JOBS_PER_ROUND = 32;
+
+    private static final Duration PATIENCE_FOR_INDEX = Duration.ofSeconds(5);
+    private static final Duration PATIENCE_FOR_FILE = Duration.ofSeconds(10);
 
     private static final Executor UPKEEP = Executors.newCachedThreadPool(task -> {
         Thread thread = new Thread(task, "cache-upkeep");
@@ -52,9 +58,10 @@ public final class TableCache {
 
     private final Stores stores;
     private final LongSupplier nanoClock;
-    private final IndexReader indexes = new IndexReader(UPKEEP);
+    private final CacheRequests requests = new CacheRequests(UPKEEP);
     private final Scrubber scrubberOfRounds = Scrubber.slow();
     private final Scrubber scrubberOfCovers = Scrubber.quick();
+    private volatile Index lastRead = Index.NONE;
     private @Nullable KnownChunks known;
     private CompletableFuture<Void> merging = CompletableFuture.completedFuture(null);
     private CompletableFuture<Void> checking = CompletableFuture.completedFuture(null);
@@ -80,13 +87,33 @@ public final class TableCache {
     public Cover available(Table table) {
         if (homeOf(table).isPresent() && hasLaneRows(table)) {
             try {
-                Index index = indexes.newest(() -> directory(table));
+                Index index = requests.await(() -> readNewestIndex(table), PATIENCE_FOR_INDEX, late -> {});
                 return SourceCover.join(choose(table, index.chunks()));
             } catch (StoreException e) {
                 LOG.log(System.Logger.Level.DEBUG, () -> "Reading " + table.name() + " without its cache", e);
             }
         }
         return SourceCover.join(laneSources(table).map(SourceCover::none).toList());
+    }
+
+    /**
+     * Checks, copies or opens a cached file for a query, which can read the same rows from their own store instead.
+     *
+     * @param discard is given a result that comes too late
+     * @throws StoreException if the work does, or if the cache's store is silent
+     */
+    public <T> T fetch(Supplier<T> work, Consumer<T> discard) {
+        return requests.await(work, PATIENCE_FOR_FILE, discard);
+    }
+
+    /** As the other {@code fetch}, for work that has no result. */
+    public void fetch(Runnable work) {
+        fetch(
+                () -> {
+                    work.run();
+                    return true;
+                },
+                late -> {});
     }
 
     /**
@@ -147,6 +174,12 @@ public final class TableCache {
             running = CompletableFuture.allOf(merging, checking);
         }
         running.join();
+    }
+
+    private Index readNewestIndex(Table table) {
+        Index index = Index.newest(directory(table), lastRead);
+        lastRead = index;
+        return index;
     }
 
     /** Another writer's files end at other positions than ours, so taking them in costs copies. That pays only if much is missing. */

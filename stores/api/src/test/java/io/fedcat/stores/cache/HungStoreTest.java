@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fedcat.stores.error.StoreException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -32,13 +33,14 @@ class HungStoreTest {
     @Test
     void queriesWaitOnlyOnceForASilentCache() {
         AtomicInteger reads = new AtomicInteger();
-        IndexReader reader = new IndexReader(read -> {
+        CacheRequests requests = new CacheRequests(read -> {
             reads.incrementAndGet();
             new Thread(read).start();
         });
 
         for (int query = 0; query < 3; query++) {
-            assertThatThrownBy(() -> reader.newest(silent::join)).isInstanceOf(StoreException.class);
+            assertThatThrownBy(() -> requests.await(silent::join, Duration.ofMillis(10), late -> {}))
+                    .isInstanceOf(StoreException.class);
         }
         assertThat(reads).hasValue(1);
     }

@@ -2,6 +2,7 @@ package io.fedcat.stores.iceberg;
 
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.Snapshot;
+import io.fedcat.model.table.Source;
 import io.fedcat.stores.error.NotExportableException;
 import io.fedcat.stores.iceberg.parquet.FileField;
 import io.fedcat.stores.iceberg.parquet.Footer;
@@ -34,21 +35,26 @@ final class ExportedSource {
 
     /**
      * @param manifests those that are listed as they are
-     * @param rewritten what is listed in place of the others
+     * @param rewritten what is listed in place of those whose bounds leave out a NaN
+     * @param renumbered those that are listed with copies of some of their files
      * @param misread values of the files that only some engines get wrong
      */
     record Export(
             List<ExportedManifest> manifests,
             List<ManifestWithoutNaNBounds> rewritten,
+            List<RenumberedManifest> renumbered,
             List<MisreadValueFinder.Misread> misread) {}
 
     private record Rewrite(String manifest, List<FileField> floating) {}
+
+    private record Renumbering(Rewrite rewrite, Map<Integer, Integer> ids) {}
 
     private final SupportsPrefixOperations io;
     private final Layout layout;
     private final Map<String, Checked> checked = new ConcurrentHashMap<>();
     private final Map<String, Set<Integer>> fieldsByManifest = new ConcurrentHashMap<>();
     private final Map<Rewrite, Optional<ManifestWithoutNaNBounds>> rewrites = new HashMap<>();
+    private final Map<Renumbering, RenumberedManifest> renumberings = new HashMap<>();
     private final FooterScrubber footers;
     private final MisreadFiles misread;
     private final MisreadValueFinder values = new MisreadValueFinder();
@@ -89,9 +95,12 @@ final class ExportedSource {
                         snapshotSchemas.stream(), manifests.stream().map(Checked::written))
                 .toList();
         List<FileField> own = FileField.of(columns);
+        Map<Integer, Integer> newIds = new HashMap<>();
         for (int i = 0; i < columns.size(); i++) {
             requireSameType(columns.source(), own.get(i), written);
-            if (own.get(i).id() != exported.get(i).id()) {
+            if (wasAddedByBoth(own.get(i), exported.get(i), manifests)) {
+                newIds.put(own.get(i).id(), exported.get(i).id());
+            } else if (own.get(i).id() != exported.get(i).id()) {
                 requireNullEitherWay(columns.source(), own.get(i), exported.get(i), manifests);
             }
         }
@@ -109,13 +118,35 @@ final class ExportedSource {
                         !paths.contains(known.manifest()) || !known.floating().equals(floating));
         List<ExportedManifest> unchanged = new ArrayList<>();
         List<ManifestWithoutNaNBounds> rewritten = new ArrayList<>();
+        List<RenumberedManifest> renumbered = new ArrayList<>();
+        renumberings
+                .keySet()
+                .removeIf(known ->
+                        !rewrites.containsKey(known.rewrite()) || !known.ids().equals(newIds));
         for (Checked manifest : manifests) {
-            rewrites.computeIfAbsent(
-                            new Rewrite(pathOf(manifest), floating),
-                            unknown -> ManifestWithoutNaNBounds.of(manifest.listing(), layout, floating))
-                    .ifPresentOrElse(rewritten::add, () -> unchanged.add(manifest.entry()));
+            Rewrite rewrite = new Rewrite(pathOf(manifest), floating);
+            Optional<ManifestWithoutNaNBounds> withoutBounds = rewrites.computeIfAbsent(
+                    rewrite, unknown -> ManifestWithoutNaNBounds.of(manifest.listing(), layout, floating));
+            if (newIds.keySet().stream().anyMatch(id -> fieldsOf(manifest).contains(id))) {
+                renumbered.add(renumberings.computeIfAbsent(
+                        new Renumbering(rewrite, newIds),
+                        unknown -> RenumberedManifest.of(manifest.listing(), layout, newIds, floating)));
+            } else {
+                withoutBounds.ifPresentOrElse(rewritten::add, () -> unchanged.add(manifest.entry()));
+            }
         }
-        return new Export(unchanged, rewritten, misreadValues);
+        return new Export(unchanged, rewritten, renumbered, misreadValues);
+    }
+
+    /**
+     * A column that was added beside attached history has an id that no owner uses, so nobody could have made the two agree. Other
+     * columns' ids can be chosen when the table is created, which spares a copy of all the history.
+     */
+    private boolean wasAddedByBoth(FileField own, FileField exported, List<Checked> manifests) {
+        return isAttached()
+                && own.id() <= Source.LAST_OWNER_FIELD
+                && exported.id() > Source.LAST_OWNER_FIELD
+                && manifests.stream().noneMatch(manifest -> fieldsOf(manifest).contains(exported.id()));
     }
 
     private boolean isAttached() {

@@ -31,6 +31,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -56,6 +58,8 @@ final class IcebergCache implements CacheDirectory {
     private final boolean isLocal;
     private final String files;
     private final String indexes;
+    private final String renumbered;
+    private final String notes;
     private final String ownPrefix;
 
     IcebergCache(SupportsPrefixOperations io, Layout layout, long restoredAt) {
@@ -63,6 +67,8 @@ final class IcebergCache implements CacheDirectory {
         this.isLocal = new Location(layout.home()).isLocal();
         this.files = layout.home() + "/cache/files/";
         this.indexes = layout.home() + "/cache/indexes/";
+        this.renumbered = layout.home() + "/cache/renumbered/";
+        this.notes = layout.home() + "/cache/notes/";
         this.ownPrefix = restoredAt == 0 ? "v" : "r" + restoredAt + "-v";
     }
 
@@ -189,18 +195,45 @@ final class IcebergCache implements CacheDirectory {
 
     @Override
     public byte[] readIndex(String name) {
-        try (InputStream in = io.newInputFile(indexes + name).newStream()) {
+        return readIfPresent(indexes + name);
+    }
+
+    @Override
+    public byte[] readCollectorsNotes() {
+        return list(notes).keySet().stream()
+                .max(Comparator.naturalOrder())
+                .map(name -> readIfPresent(notes + name))
+                .orElse(new byte[0]);
+    }
+
+    @Override
+    public void replaceCollectorsNotes(byte[] content) {
+        Set<String> earlier = list(notes).keySet();
+        try {
+            write(newPath(notes, 0, ".notes"), content);
+        } finally {
+            // On a full disk, each attempt would otherwise leave an empty file.
+            earlier.forEach(name -> delete(notes + name));
+        }
+    }
+
+    private byte[] readIfPresent(String path) {
+        try (InputStream in = io.newInputFile(path).newStream()) {
             return in.readAllBytes();
         } catch (NotFoundException collected) {
             return new byte[0];
         } catch (IOException | RuntimeException e) {
-            throw new StoreException("could not read " + indexes + name, e);
+            throw new StoreException("could not read " + path, e);
         }
     }
 
     @Override
     public String writeIndex(long version, byte[] content) {
-        String path = newPath(indexes, version, ".index");
+        return write(newPath(indexes, version, ".index"), content);
+    }
+
+    /** Returns the file's name. */
+    private String write(String path, byte[] content) {
         try (OutputStream out = io.newOutputFile(path).createOrOverwrite()) {
             out.write(content);
         } catch (IOException | RuntimeException e) {
@@ -219,6 +252,36 @@ final class IcebergCache implements CacheDirectory {
         return newPath(files, version, suffix);
     }
 
+    /** A new path for one of the {@link RenumberedCopies} that serve the cuts of one schema. */
+    String newRenumbered(long schemaId, String suffix) {
+        return newPath(renumbered, schemaId, suffix);
+    }
+
+    /** Their lengths, by their paths and in the order of those. */
+    Map<String, Long> listRenumbered(long schemaId) {
+        Map<String, Long> lengths = new TreeMap<>();
+        list(renumbered).forEach((name, bytes) -> {
+            if (name.startsWith(prefix(schemaId))) {
+                lengths.put(renumbered + name, bytes);
+            }
+        });
+        return lengths;
+    }
+
+    @Override
+    public long deleteOfEndedSchemas(long schemaId, long horizon) {
+        Map<String, Long> copies = list(renumbered);
+        // A schema's id is the version at which it began, and at which the one before it ended.
+        String oldestRetained = Stream.concat(Stream.of(prefix(schemaId)), copies.keySet().stream())
+                .map(name -> name.substring(0, prefix(schemaId).length()))
+                .filter(began -> began.compareTo(prefix(horizon)) <= 0)
+                .max(Comparator.naturalOrder())
+                .orElse("");
+        copies.keySet().removeIf(name -> name.compareTo(oldestRetained) >= 0);
+        copies.keySet().forEach(name -> delete(renumbered + name));
+        return copies.values().stream().mapToLong(Long::longValue).sum();
+    }
+
     /** Deletes all that was written for versions below this one, and returns its size. A later restore's cache stays. */
     long deleteBelow(long version) {
         return deleteIf(name -> restoreOf(name) <= version && Long.parseLong(name.group(2)) < version);
@@ -231,7 +294,7 @@ final class IcebergCache implements CacheDirectory {
 
     private long deleteIf(Predicate<Matcher> obsolete) {
         long freed = 0;
-        for (String directory : List.of(indexes, files)) {
+        for (String directory : List.of(indexes, files, renumbered, notes)) {
             for (Map.Entry<String, Long> file : listAll(directory).entrySet()) {
                 Matcher name = NAME.matcher(file.getKey());
                 if (name.matches() && obsolete.test(name)) {

@@ -415,9 +415,8 @@ final class IcebergStore implements FileStore {
         return layout;
     }
 
-    /** See {@link IcebergCache#newFile}. */
-    String newCachedFile(long version, String suffix) {
-        return cache.newFile(version, suffix);
+    IcebergCache icebergCache() {
+        return cache;
     }
 
     @Override

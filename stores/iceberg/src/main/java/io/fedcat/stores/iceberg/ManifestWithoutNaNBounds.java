@@ -67,7 +67,7 @@ record ManifestWithoutNaNBounds(byte[] bytes, int files, long rows) {
         return found;
     }
 
-    private static ManifestWithoutNaNBounds write(Listing listing, List<DataFile> files, List<FileField> floating) {
+    static ManifestWithoutNaNBounds write(Listing listing, List<DataFile> files, List<FileField> floating) {
         InMemoryOutputFile file = new InMemoryOutputFile("manifest.avro");
         try (ManifestWriter<DataFile> manifest = ManifestFiles.write(
                 NextSnapshot.FORMAT_VERSION,

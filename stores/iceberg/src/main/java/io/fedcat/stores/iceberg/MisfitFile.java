@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 record MisfitFile(CachedFile file, MisfitException misfit) {
     /**
      * @param ranges of the source, among which a row does not fit
-     * @throws MisfitException if no column can be read, or the rows are too many for one file
+     * @throws MisfitException if the rows are too many for one file
      */
     static MisfitFile write(
             Stores stores, Table table, Source source, List<LaneRange> ranges, Source home, IcebergStore store) {
@@ -58,14 +58,11 @@ record MisfitFile(CachedFile file, MisfitException misfit) {
         if (misfits.isEmpty()) {
             throw new StoreException("expected a row that does not fit the schema in %s; found none".formatted(ranges));
         }
-        if (fitting.isEmpty()) {
-            throw misfits.get(0);
-        }
         Projection readable = Projection.of(table, source, fitting);
         int[] places = fitting.stream().mapToInt(columns::indexOf).toArray();
         CachedFile file = new QuickWriter(store.io(), fields, unreadable)
                 .tryWrite(
-                        store.newCachedFile(table.changedAt(), ".rows-that-do-not-fit-the-schema.parquet"),
+                        store.icebergCache().newFile(table.changedAt(), ".rows-that-do-not-fit-the-schema.parquet"),
                         List.of(),
                         ranges,
                         range -> padded(lanes.read(range, readable), places, columns.size()))

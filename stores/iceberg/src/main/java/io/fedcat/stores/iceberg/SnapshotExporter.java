@@ -18,6 +18,7 @@ import io.fedcat.stores.error.NotExportableException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.iceberg.MisreadValueFinder.Misread;
 import io.fedcat.stores.iceberg.parquet.FileField;
+import io.fedcat.stores.iceberg.parquet.RenumberedFile;
 import io.fedcat.stores.row.Projection;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -92,11 +93,17 @@ public final class SnapshotExporter {
     /** An engine's own error says only that it could not decompress a page, so this property says why. */
     private static final String MISFIT_PROPERTY = "fedcat.misfit";
 
-    private record Last(long changedAt, long beganAtNanos, Set<CachedFile> fitting, TableMetadata metadata) {}
+    private record Last(
+            long changedAt,
+            long beganAtNanos,
+            Set<CachedFile> fitting,
+            Map<RenumberedFile, String> copies,
+            TableMetadata metadata) {}
 
     private final Stores stores;
     private final MisreadValueFinder cachedValues = new MisreadValueFinder();
     private final Map<IcebergStore, ExportedSource> sources = new HashMap<>();
+    private final RenumberedCopies renumberedCopies = new RenumberedCopies();
     private @Nullable Last last;
 
     public SnapshotExporter(Stores stores) {
@@ -123,15 +130,23 @@ public final class SnapshotExporter {
 
         List<ExportedManifest> manifests = new ArrayList<>();
         List<ManifestWithoutNaNBounds> rewritten = new ArrayList<>();
+        List<RenumberedManifest> renumbered = new ArrayList<>();
         List<Misread> misread = new ArrayList<>();
         for (ExportedSource.Export stored : exportFileStores(table, FileField.of(columns))) {
             manifests.addAll(stored.manifests());
             rewritten.addAll(stored.rewritten());
+            renumbered.addAll(stored.renumbered());
             misread.addAll(stored.misread());
         }
+        Map<RenumberedFile, String> copies = renumberedCopies.of(
+                renumbered.stream()
+                        .flatMap(manifest -> manifest.renumbered().values().stream())
+                        .toList(),
+                store,
+                table.schema().id());
         Cover cover = stores.cache(table).completeButForMisfits(table);
         List<CachedFile> fitting = new Cover(cover.pieces(), List.of()).files();
-        if (last != null && isReusable(last, table, fitting, store)) {
+        if (last != null && last.copies().equals(copies) && isReusable(last, table, fitting, store)) {
             return last.metadata();
         }
         List<MisfitFile> misfits = writeMisfits(table, cover, home);
@@ -143,6 +158,7 @@ public final class SnapshotExporter {
         misread.addAll(cachedValues.in(store.io(), cachedFiles, FileField.of(columns)));
         try {
             List<InMemoryOutputFile> files = new ArrayList<>();
+            renumbered.forEach(manifest -> rewritten.add(manifest.listing(copies)));
             for (ManifestWithoutNaNBounds manifest : rewritten) {
                 OutputFile copy = newFile(store, table, ".avro", files);
                 write(copy, manifest.bytes());
@@ -162,7 +178,7 @@ public final class SnapshotExporter {
             // round trip.
             files.parallelStream()
                     .forEach(each -> write(store.io().newOutputFile(each.location()), each.toByteArray()));
-            last = new Last(table.changedAt(), began, Set.copyOf(fitting), metadata);
+            last = new Last(table.changedAt(), began, Set.copyOf(fitting), copies, metadata);
             return metadata;
         } catch (IOException | RuntimeException e) {
             // Each FileIO has exceptions of its own.
@@ -225,7 +241,7 @@ public final class SnapshotExporter {
 
     /** Adds a file in memory to {@code files}, under the location that it will have in the store. */
     private static OutputFile newFile(IcebergStore store, Table table, String suffix, List<InMemoryOutputFile> files) {
-        InMemoryOutputFile file = new InMemoryOutputFile(store.newCachedFile(table.changedAt(), suffix));
+        InMemoryOutputFile file = new InMemoryOutputFile(store.icebergCache().newFile(table.changedAt(), suffix));
         files.add(file);
         return file;
     }

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.fedcat.engines.flight.link.Ending;
 import io.fedcat.engines.flight.link.Link;
 import io.fedcat.stores.disk.Disk;
+import io.fedcat.stores.disk.TemporaryDirectories;
 import io.grpc.Status;
 import java.io.IOException;
 import java.net.StandardProtocolFamily;
@@ -41,7 +42,7 @@ final class Runner {
     /** Returns as soon as the process exists. */
     Runner(RunnerCommand command) throws IOException {
         maxResidentMib = command.maxResidentMib();
-        directory = Files.createTempDirectory("fedcat-runner-").toAbsolutePath();
+        directory = TemporaryDirectories.create("runner").toAbsolutePath();
         socketDirectory = directory.toString().getBytes(UTF_8).length <= MAX_SOCKET_DIRECTORY_BYTES
                 ? directory
                 : Files.createTempDirectory(Path.of("/tmp"), "fedcat-socket-");

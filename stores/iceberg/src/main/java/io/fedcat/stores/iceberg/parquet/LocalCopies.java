@@ -2,6 +2,7 @@ package io.fedcat.stores.iceberg.parquet;
 
 import io.fedcat.stores.Location;
 import io.fedcat.stores.disk.Disk;
+import io.fedcat.stores.disk.TemporaryDirectories;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
 import java.io.IOException;
@@ -148,7 +149,7 @@ public final class LocalCopies implements AutoCloseable {
 
     private Path directory() throws IOException {
         if (directory == null) {
-            directory = Files.createTempDirectory("fedcat-parquet-");
+            directory = TemporaryDirectories.create("parquet");
         }
         return directory;
     }

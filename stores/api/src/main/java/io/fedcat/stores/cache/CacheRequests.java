@@ -1,0 +1,49 @@
+package io.fedcat.stores.cache;
+
+import io.fedcat.stores.error.StoreException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Makes the requests of queries to one cache. They can do without it, and so do not wait long for a store that is silent. */
+final class CacheRequests {
+    private final Executor threads;
+
+    /** While a request is overdue no other is begun, so a silent store costs one wait, and does not gather threads. */
+    private volatile CompletableFuture<?> overdue = CompletableFuture.completedFuture(null);
+
+    CacheRequests(Executor threads) {
+        this.threads = threads;
+    }
+
+    /**
+     * @param discard is given a result that comes too late
+     * @throws StoreException if the store fails, or does not answer in time
+     */
+    <T> T await(Supplier<T> request, Duration patience, Consumer<T> discard) {
+        if (!overdue.isDone()) {
+            throw new StoreException("the cache's store has still not answered");
+        }
+        CompletableFuture<T> reply = CompletableFuture.supplyAsync(request, threads);
+        try {
+            return reply.get(patience.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (TimeoutException e) {
+            overdue = reply.thenAccept(discard);
+            throw new StoreException("the cache's store did not answer in time", e);
+        } catch (InterruptedException e) {
+            var unused = reply.thenAccept(discard);
+            Thread.currentThread().interrupt();
+            throw new StoreException("interrupted while reading the cache", e);
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof Error error) {
+                throw error;
+            }
+            throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e.getCause());
+        }
+    }
+}
