@@ -34,6 +34,8 @@ import org.apache.iceberg.types.Types.NestedField;
 
 /** Checks that someone else's Iceberg table reads the same through fedcat as it does through Iceberg. */
 final class Inspection {
+    private static final int MAX_HINT_BYTES = 1024;
+
     private final SupportsPrefixOperations io;
     private final Set<Integer> fieldsInEveryFile = new HashSet<>();
 
@@ -166,7 +168,7 @@ final class Inspection {
     private long hintedVersion(String directory) {
         try (InputStream hint =
                 io.newInputFile(directory + "/metadata/version-hint.text").newStream()) {
-            return Long.parseLong(new String(hint.readAllBytes(), UTF_8).strip());
+            return Long.parseLong(new String(hint.readNBytes(MAX_HINT_BYTES), UTF_8).strip());
         } catch (IOException | RuntimeException e) {
             throw new StoreException(
                     "%s does not say which metadata file is current; name the one that its catalog does"

@@ -37,14 +37,8 @@ record StoredSnapshot(FileIO io, TableMetadata table, Snapshot snapshot) {
 
     /** Reads a snapshot that fedcat wrote. */
     static StoredSnapshot load(FileIO io, String path, long id) {
-        byte[] json = MetadataChecksum.read(io, path);
-        TableMetadata table;
-        try {
-            table = TableMetadataParser.fromJson(path, new String(json, UTF_8));
-        } catch (RuntimeException e) {
-            throw new MissingDataException("could not read " + path, e);
-        }
-        StoredSnapshot stored = of(io, table, id);
+        byte[] json = MetadataJson.read(io, path);
+        StoredSnapshot stored = of(io, MetadataJson.parse(path, json), id);
         if (path.matches(".*\\.crc32c-[^/]*") && !path.endsWith(suffix(io, json, stored.snapshot))) {
             throw new MissingDataException(
                     "expected %s and its manifest list to match their checksum; found them damaged. Restore them from a copy"
@@ -63,11 +57,7 @@ record StoredSnapshot(FileIO io, TableMetadata table, Snapshot snapshot) {
     }
 
     static TableMetadata readMetadata(FileIO io, String path) {
-        try {
-            return TableMetadataParser.read(io, path);
-        } catch (RuntimeException e) {
-            throw new MissingDataException("could not read " + path, e);
-        }
+        return MetadataJson.parse(path, MetadataJson.read(io, path));
     }
 
     List<Listing> listings() {
