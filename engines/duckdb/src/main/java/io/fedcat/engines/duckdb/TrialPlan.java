@@ -47,7 +47,9 @@ final class TrialPlan {
                     "CREATE TABLE %s AS %s".formatted(query.schemas().nameOf(table.name()), TableView.noRows(table)));
         }
         // It stays off for the query itself too.
-        String unsound = DateTruncation.misleadsRewriter(database, query) ? "expression_rewriter" : "";
+        String unsound = MovedOperands.misleadRewriter(query) || DateTruncation.misleadsRewriter(database, query)
+                ? "expression_rewriter"
+                : "";
         database.execute("SET disabled_optimizers = " + Sql.string(otherOptimizers(database) + "," + unsound));
         JsonNode plan = Trees.parse(database.text("SELECT json_serialize_plan(%s, optimize := true, skip_null := true)"
                 .formatted(Sql.string(query.select()))));

@@ -79,6 +79,26 @@ class PruningIT {
     }
 
     @Test
+    void aNegationOrATriedCastKeepsItsMeaningInAComparison() {
+        TestTable table = CATALOG.create("t.rare", "weight double", "sent timestamp");
+        table.put(
+                FILES,
+                0,
+                2,
+                id -> Map.of(
+                        "weight",
+                        1.5 - 3 * id,
+                        "sent",
+                        LocalDate.of(id == 0 ? 2026 : 9999, 1, 1).atStartOfDay()));
+
+        assertThat(CATALOG.query("SELECT count(*) FROM t.rare WHERE -weight < 'NaN'::double"))
+                .containsExactly(TestCatalog.row(2L));
+        assertThat(CATALOG.query(
+                        "SELECT count(*) FROM t.rare WHERE try_cast(sent AS timestamp_ns) IS NOT DISTINCT FROM NULL"))
+                .containsExactly(TestCatalog.row(1L));
+    }
+
+    @Test
     void aStringKeepsItsUnicodeSpacesOrTheQueryIsRefused() {
         String select = "SELECT unicode('\u3000') AS code";
         for (String misleading : List.of("/* it's */ " + select, "/* /* */ it's */ " + select, select + ", e'\\''")) {
