@@ -1371,9 +1371,13 @@ components:
           type: object
           additionalProperties: {$ref: "#/components/schemas/Number"}
         skipped:
-          description: By log, how many of its positions hand-offs found without a record, or lie below its lanes' first positions. The largest number says that an earlier release or a salvage did not count them.
+          description: By log, how many of its positions hand-offs found without a record, or lie below its lanes' first positions. The largest number says that nobody knows.
           type: object
           additionalProperties: {$ref: "#/components/schemas/Number"}
+        counted_from:
+          description: For a log whose earlier records an earlier release moved or a salvage brought back, the position of each lane at which the count of `skipped` begins. Left out if there is none.
+          type: object
+          additionalProperties: {type: array, items: {$ref: "#/components/schemas/Number"}}
         former_sources:
           description: The logs and row stores that were detached, and that rows of the table may have entered by. Left out if there are none.
           type: array

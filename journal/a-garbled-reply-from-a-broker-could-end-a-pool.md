@@ -10,4 +10,4 @@ The rest of [bug E10](a-kafka-location-at-another-port-ended-pools.md). Found by
 
 **Test.** `ReplyLimitTest`, for each kind of client. It fails if an upgrade of the library moves those fields.
 
-**Cost.** A batch of records above the limit needs a higher `fetch.max.bytes`. Consumers always use the classic protocol. Replies during a SASL login are still not limited, nor is what a batch expands to.
+**Cost.** A batch of records above the limit needs a higher `fetch.max.bytes`. Consumers always use the classic protocol. Logins and compressed batches needed [a further fix](a-login-or-a-compressed-batch-could-fill-the-heap.md).

@@ -10,7 +10,8 @@ Within one catalog, the same happened to a table that had joined the log but pub
 **Fix.** Each table also enters a roster, in a second topic or directory, before it posts a hold, and leaves it after its hold has ended. Nothing is trimmed while a table on the roster has no hold.
 
 **What is left.** If both boards are lost at once, or Kafka is put back to a time before a table joined, Kafka is exactly as if that table had never come, and a catalog knows nothing of another.
-No collector can tell those two cases apart, so only the catalog's own list protects then.
+No collector can tell those two cases apart, so only the catalog's own list protects then. Nor would it help if a catalog remembered that a log had a roster: the one that trims may have met the log only after the loss.
+A local log could say in its identity that it has had holds, since that cannot be lost unnoticed. That has not been tried, and a topic has no such place.
 
 **Test.** `LogStoreContract.nothingIsTrimmedWhileATableOfAnotherCatalogHasLostItsHold`, and the two tests of `BrokenStoresIT` that end in `KeepsItsRecordsWhenItsHoldIsLost`.
 

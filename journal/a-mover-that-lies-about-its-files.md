@@ -17,3 +17,4 @@ process reads the source and the copy before the commit. That process does all o
 for as long as an operator wants to compare it.
 
 The collector [keeps the source's copy](the-collector-freed-rows-that-a-mover-had-not-copied.md) of every row that is missing.
+It does not put them back by itself. It cannot always tell a lost row from one that was deleted or given up, and queries would be wrong until it ran in any case.

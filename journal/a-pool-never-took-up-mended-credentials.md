@@ -11,5 +11,4 @@ workers, the SQL server, the front and the engines' plugins.
 
 **Test.** `PostgresLongIT.aPasswordThatWasMendedIsTakenUp` and `StoreSettingsTest.whatWasOpenedIsOpenedAnewOnceItsOwnSettingsChange`.
 
-**Cost.** A busy process reads the file once a second. A store that was replaced stays open until its `Stores` is closed, since a query may still
-be reading it, so each change of credentials leaves a client behind.
+**Cost.** A busy process reads the file once a second. A store that was replaced stays open [for an hour](changed-credentials-left-a-client-open.md), since a query may still be reading it.

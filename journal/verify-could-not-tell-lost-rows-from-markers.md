@@ -13,4 +13,4 @@ beyond that count are a gap, unless deletions explain them. The count is not inf
 **Test.** `TopicChangesLongIT.verifyTellsMarkersFromLostRowsOnceTheTopicIsTrimmedToo`.
 
 **Cost.** `hand_off` and `row-counts` gain `skipped`, the call stream a form, and snapshots a number for each log. A mover of one's own that does not give the count gets a gap once markers
-are trimmed. Rows that were discarded with a log are now a gap for good in Kafka too, if the log is attached again under its name. Logs whose records an earlier release has moved, or a salvage has brought back, have no count, and their trimmed holes stay `skipped`.
+are trimmed. Rows that were discarded with a log are now a gap for good in Kafka too, if the log is attached again under its name. Logs whose records an earlier release has moved, or a salvage has brought back, are [counted only from then on](verify-never-counted-a-topic-again.md).

@@ -255,6 +255,7 @@ public final class Catalog implements CatalogView {
                 found.tally().deleted(),
                 found.tally().notIngested(),
                 found.tally().skipped(),
+                found.tally().countedFrom(),
                 found.formerSources());
     }
 

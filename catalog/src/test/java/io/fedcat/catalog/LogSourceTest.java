@@ -20,7 +20,9 @@ import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.claim.LaneSet;
+import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.report.RowCounts;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Field;
@@ -212,6 +214,25 @@ class LogSourceTest {
         f.save(attach(SourceSpec.log("topic", TOPIC, 2).startingAt(LaneVector.of(3, 25))));
 
         assertThat(f.catalog.rowCounts(EVENTS).skipped()).containsEntry("topic", 18L);
+    }
+
+    @Test
+    void aLogIsCountedAnewAfterAHandOffThatCouldNotCount() {
+        f.save(publication("log", 0, 20, "one", 7));
+        handOffSkipping(5, 2);
+        handOffSkipping(10, RowCounts.UNCOUNTED);
+        handOffSkipping(20, 3);
+        f.catalog = Snapshots.restore(Snapshots.of(f.catalog));
+
+        RowCounts counts = Json.read(Json.write(f.catalog.rowCounts(EVENTS)), RowCounts.class);
+        assertThat(counts.skipped()).containsEntry("log", 3L);
+        assertThat(counts.firstCounted("log", 0)).isEqualTo(10);
+        assertThat(counts.firstCounted("log", 1)).isZero();
+    }
+
+    private void handOffSkipping(long to, long skipped) {
+        HandOff copy = f.copy("log", 0, to);
+        f.save(new HandOff(EVENTS, "log", copy.token(), copy.schemaId(), copy.ranges(), copy.into(), skipped));
     }
 
     @Test

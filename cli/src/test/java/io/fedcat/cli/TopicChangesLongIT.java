@@ -7,6 +7,7 @@ import io.fedcat.cli.support.ExitCode;
 import io.fedcat.client.FedcatClient;
 import io.fedcat.local.stores.KafkaBroker;
 import io.fedcat.local.stores.KafkaCluster;
+import io.fedcat.model.report.RowCounts;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
 import io.fedcat.workers.WorkerContext;
@@ -287,6 +288,22 @@ class TopicChangesLongIT extends OnALog {
     }
 
     @Test
+    void verifyMissesNoRowThatIsLostAfterAHandOffThatCouldNotCount() throws Exception {
+        kafka.topics().create(name, 1, Map.of());
+        create(topic + "?trim=true", "lanes: 1");
+        produce(0, 20);
+        run("publisher @ --once").text();
+        handOffToNowhere(0, 11, RowCounts.UNCOUNTED);
+        loseOffsets11To15();
+        admin.deleteRecords(Map.of(new TopicPartition(name, 0), RecordsToDelete.beforeOffset(15)))
+                .all()
+                .get();
+
+        assertThat(run("verify @").assertFailed(ExitCode.FAILED, "faults").out())
+                .contains("gap: 4 rows", "has trimmed", "[0, 11)");
+    }
+
+    @Test
     void aRecordFromTheFutureDoesNotStopItsLane() {
         kafka.topics().create(name, 1, Map.of("message.timestamp.after.max.ms", String.valueOf(Long.MAX_VALUE)));
         create(topic, "lanes: 1");
@@ -417,15 +434,22 @@ class TopicChangesLongIT extends OnALog {
     }
 
     private void loseOffsets11To15() throws IOException {
+        handOffToNowhere(11, 15, 0);
+    }
+
+    private void handOffToNowhere(long from, long to, long skipped) throws IOException {
+        String token = run("claim acquire @ log move --json")
+                .json()
+                .at("/receipt/claim/token")
+                .asText();
         Path lie = Files.writeString(dir.resolve(name + "-lie.yaml"), """
                 author: a faulty mover
                 changes:
-                  - {type: hand_off, table: %s, source: log, token: %s, schema_id: %s,
-                     ranges: [{lane: 0, from: 11, to: 15}], into: {type: nowhere}}
+                  - {type: hand_off, table: %s, source: log, token: %s, schema_id: %s, skipped: %s,
+                     ranges: [{lane: 0, from: %s, to: %s}], into: {type: nowhere}}
                 """.formatted(
-                        table,
-                        run("claim acquire @ log move --json").json().at("/receipt/claim/token"),
-                        run("table show @ --json").json().at("/schema/id")));
+                        table, token, run("table show @ --json").json().at("/schema/id"), skipped, from, to));
         run("commit -f", lie).text();
+        run("claim release " + token).text();
     }
 }

@@ -12,6 +12,7 @@ import io.fedcat.model.claim.Claim;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.report.History;
+import io.fedcat.model.report.RowCounts;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
@@ -34,7 +35,16 @@ final class HandOffs {
         state = leave(draft.claims(), state, source, handOff);
         if (handOff.skipped() > 0) {
             Continuity.requireKind(source, SourceKind.LOG);
-            state = state.with(state.tally().plusSkipped(source.name(), LongStream.of(handOff.skipped())));
+            state = state.with(
+                    handOff.skipped() == RowCounts.UNCOUNTED
+                            ? state.tally()
+                                    .countingAnew(
+                                            source.name(),
+                                            state.table()
+                                                    .source(source.name())
+                                                    .lanes()
+                                                    .start())
+                            : state.tally().plusSkipped(source.name(), LongStream.of(handOff.skipped())));
         }
         Note.Stretch left = Note.Stretch.of(source.name(), handOff.ranges());
         if (handOff.into() instanceof Destination.ToFiles files) {

@@ -246,6 +246,9 @@ public record TableState(
         state = in.isFormat8()
                 ? state.with(Tally.atMost(state))
                 : state.with(Progress.read(in)).with(Tally.read(in));
+        if (in.isBeforeFormat(10)) {
+            state = state.with(state.tally().countingAnewWhatIsUncounted(state));
+        }
         for (Source source : state.table().sources()) {
             // An earlier release did not record it. No field of a source is older than the source.
             long schemaId = in.isFormat8() ? Fields.oldest(source.mapping()) : in.number();

@@ -3,29 +3,64 @@ package io.fedcat.catalog.tables;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.report.RowCounts;
+import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.VectorDelta;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.pcollections.TreePMap;
 
 /** A table's {@link RowCounts}. They are in no cut, since only {@code verify} needs them. */
-public record Tally(long deleted, TreePMap<String, Long> notIngested, TreePMap<String, Long> skipped) {
-    static final Tally NONE = new Tally(0, TreePMap.empty(), TreePMap.empty());
+public record Tally(
+        long deleted,
+        TreePMap<String, Long> notIngested,
+        TreePMap<String, Long> skipped,
+        TreePMap<String, LaneVector> countedFrom) {
+    static final Tally NONE = new Tally(0, TreePMap.empty(), TreePMap.empty(), TreePMap.empty());
 
     public Tally plusDeleted(long rows) {
-        return new Tally(add(deleted, rows), notIngested, skipped);
+        return new Tally(add(deleted, rows), notIngested, skipped, countedFrom);
     }
 
     public Tally plusNotIngested(String rowStore, LongStream positions) {
-        return new Tally(deleted, plus(notIngested, rowStore, positions), skipped);
+        return new Tally(deleted, plus(notIngested, rowStore, positions), skipped, countedFrom);
     }
 
     public Tally plusSkipped(String log, LongStream positions) {
-        return new Tally(deleted, notIngested, plus(skipped, log, positions));
+        return new Tally(deleted, notIngested, plus(skipped, log, positions), countedFrom);
+    }
+
+    /** Gives up the count of a log's earlier positions, so that the later ones can still be accounted for. */
+    public Tally countingAnew(String log, LaneVector from) {
+        return new Tally(deleted, notIngested, skipped.minus(log), countedFrom.plus(log, from));
+    }
+
+    /** For a backup of an earlier release, which stopped counting a log for good. */
+    Tally countingAnewWhatIsUncounted(TableState state) {
+        Map<String, LaneVector> starts = new HashMap<>();
+        for (LogIntake.DetachedLog log : state.intake().detached()) {
+            starts.put(
+                    log.source(),
+                    log.former() == null
+                            ? log.takenBelow()
+                            : log.former().log().lanes().start());
+        }
+        state.table().sources().stream()
+                .filter(source -> source.kind() == SourceKind.LOG)
+                .forEach(log -> starts.put(log.name(), log.lanes().start()));
+        Tally tally = this;
+        for (Map.Entry<String, LaneVector> log : starts.entrySet()) {
+            if (skipped.getOrDefault(log.getKey(), 0L) == RowCounts.UNCOUNTED) {
+                tally = tally.countingAnew(log.getKey(), log.getValue());
+            }
+        }
+        return tally;
     }
 
     public Tally without(String source) {
-        return new Tally(deleted, notIngested.minus(source), skipped.minus(source));
+        return new Tally(deleted, notIngested.minus(source), skipped.minus(source), countedFrom.minus(source));
     }
 
     /** For a table from a backup that has no counts. They are as high as they can have been, so that no sound table fails. */
@@ -53,6 +88,8 @@ public record Tally(long deleted, TreePMap<String, Long> notIngested, TreePMap<S
         notIngested.forEach((rowStore, positions) -> out.text(rowStore).number(positions));
         out.number(skipped.size());
         skipped.forEach((log, positions) -> out.text(log).number(positions));
+        out.number(countedFrom.size());
+        countedFrom.forEach((log, from) -> VectorDelta.write(out.text(log), LaneVector.EMPTY, from));
     }
 
     static Tally read(ByteReader in) {
@@ -63,7 +100,11 @@ public record Tally(long deleted, TreePMap<String, Long> notIngested, TreePMap<S
         for (long left = in.number(); left > 0; left--) {
             tally = tally.plusSkipped(in.text(), LongStream.of(in.number()));
         }
-        return tally;
+        TreePMap<String, LaneVector> countedFrom = TreePMap.empty();
+        for (long left = in.isBeforeFormat(10) ? 0 : in.number(); left > 0; left--) {
+            countedFrom = countedFrom.plus(in.text(), VectorDelta.read(in, LaneVector.EMPTY));
+        }
+        return new Tally(tally.deleted, tally.notIngested, tally.skipped, countedFrom);
     }
 
     private static boolean startsAboveZero(Source log) {

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  *     into it, and those below its lanes' first positions. One that has none has no entry.
  * @param skipped by log, how many of its positions never held a row of the table: those in which hand-offs found no record, and
  *     those below its lanes' first positions. One that has none has no entry.
+ * @param countedFrom for a log whose earlier positions nobody counted, where the count of {@code skipped} begins in each lane. An
+ *     earlier release moved those records, or a salvage brought them back.
  * @param formerSources the logs and row stores that were detached, and that rows of the table may have entered by
  */
 public record RowCounts(
@@ -22,14 +24,25 @@ public record RowCounts(
         long deleted,
         Map<String, Long> notIngested,
         Map<String, Long> skipped,
+        @Omittable Map<String, LaneVector> countedFrom,
         @Omittable List<FormerSource> formerSources) {
-    /** In place of a log's count, if an earlier release moved its records, or a salvage brought them back. */
+    /** In place of a count that nobody knows. After a hand-off that gives it, the log is counted anew from its lanes' starts. */
     public static final long UNCOUNTED = Long.MAX_VALUE;
 
     public RowCounts {
         notIngested = Map.copyOf(notIngested);
         skipped = Map.copyOf(skipped);
+        countedFrom = Map.copyOf(countedFrom);
         formerSources = List.copyOf(formerSources);
+    }
+
+    /** The first position of a lane of a log that {@code skipped} covers. */
+    public long firstCounted(String log, int lane) {
+        if (skipped.getOrDefault(log, 0L) == UNCOUNTED) {
+            return Long.MAX_VALUE;
+        }
+        LaneVector from = countedFrom.getOrDefault(log, LaneVector.EMPTY);
+        return lane < from.size() ? from.get(lane) : 0;
     }
 
     /**

@@ -5,6 +5,8 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -16,11 +18,17 @@ final class Opened<T> {
     private final StoreSettings settings;
     private final Map<Tenancy, Entry<T>> entries = new ConcurrentHashMap<>();
 
-    /** A query may still be reading through one of these, so they stay open. */
+    /** A query may still be reading through one of these, so they stay open for a while. */
     private final Queue<T> replaced = new ConcurrentLinkedQueue<>();
 
-    Opened(StoreSettings settings) {
+    private final Consumer<T> close;
+    private final Executor later;
+
+    /** @param later closes what was replaced, once the work that had it can be taken to have ended */
+    Opened(StoreSettings settings, Consumer<T> close, Executor later) {
         this.settings = settings;
+        this.close = close;
+        this.later = later;
     }
 
     @SuppressWarnings("ReferenceEquality") // It only spares the comparison of the settings themselves.
@@ -37,14 +45,23 @@ final class Opened<T> {
                     }
                     Entry<T> fresh = new Entry<>(open.apply(key), own, all);
                     if (old != null) {
-                        replaced.add(old.value());
+                        retire(old.value());
                     }
                     return fresh;
                 })
                 .value();
     }
 
-    /** With those that were replaced. */
+    private void retire(T old) {
+        replaced.add(old);
+        later.execute(() -> {
+            if (replaced.remove(old)) {
+                close.accept(old);
+            }
+        });
+    }
+
+    /** With those that were replaced and are still open. */
     List<T> all() {
         return Stream.concat(replaced.stream(), entries.values().stream().map(Entry::value))
                 .toList();

@@ -16,13 +16,18 @@ import io.fedcat.stores.disk.Reserve;
 import io.fedcat.stores.error.StoreException;
 import java.util.Optional;
 import java.util.ServiceLoader;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Opens the stores behind sources, through the providers on the class path, and keeps each open until it is closed
- * itself. Ask for a store again for each piece of work, since new credentials open it anew. A process needs one of these. It is safe for any number of threads.
+ * itself. Ask for a store again for each piece of work, since new credentials open it anew, and the old one is closed an hour later.
+ * A process needs one of these. It is safe for any number of threads.
  */
 public final class Stores implements AutoCloseable {
+    private static final Executor AN_HOUR_LATER = CompletableFuture.delayedExecutor(1, TimeUnit.HOURS);
+
     private final Opened<Store> opened;
     private final Opened<TableCache> caches;
     private final StoreSettings settings;
@@ -42,8 +47,8 @@ public final class Stores implements AutoCloseable {
         // The environment's list is read once, so that a malformed one fails here.
         this.settings = settings.confinedTo(settings.locations());
         this.settings.locations().fixedParts().forEach(Disk::followNoLinksBelow);
-        this.opened = new Opened<>(this.settings);
-        this.caches = new Opened<>(this.settings);
+        this.opened = new Opened<>(this.settings, Store::close, AN_HOUR_LATER);
+        this.caches = new Opened<>(this.settings, TableCache::awaitUpkeep, AN_HOUR_LATER);
         this.ownLocations = new OwnLocations(location -> find(FileStore.Provider.class, location), this.settings);
     }
 

@@ -11,7 +11,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,19 +40,25 @@ class StoreSettingsTest {
     void whatWasOpenedIsOpenedAnewOnceItsOwnSettingsChange(@TempDir Path dir) throws IOException {
         Path file = Files.writeString(dir.resolve("stores.json"), "{\"postgresql://a\": {\"password\": \"old\"}}");
         StoreSettings read = StoreSettings.read(file).confinedTo(AllowedLocations.ANY);
-        Opened<StringBuilder> opened = new Opened<>(read);
+        List<Runnable> later = new CopyOnWriteArrayList<>();
+        Opened<StringBuilder> opened = new Opened<>(read, store -> store.append("closed"), later::add);
         Function<String, StringBuilder> open = location -> opened.get(
                 new Tenancy(
                         new CatalogId(1), TableName.parse("a.b"), 1, "rows", SourceKind.ROWS, new Location(location)),
                 tenancy -> new StringBuilder(read.at(tenancy.location()).toString()));
         StringBuilder other = open.apply("postgresql://b/x");
-        assertThat(open.apply("postgresql://a/x")).contains("old");
+        StringBuilder old = open.apply("postgresql://a/x");
+        assertThat(old).contains("old");
 
         Files.writeString(file, "{\"postgresql://a\": {\"password\": \"new\"}}");
 
         await().atMost(Duration.ofMinutes(1))
                 .untilAsserted(() -> assertThat(open.apply("postgresql://a/x")).contains("new"));
         assertThat(open.apply("postgresql://b/x")).isSameAs(other);
+        assertThat(old).as("a query may still be reading it").doesNotContain("closed");
+        later.forEach(Runnable::run);
+        assertThat(old).contains("closed");
+        assertThat(opened.all()).hasSize(2).noneMatch(store -> store.indexOf("closed") >= 0);
     }
 
     @Test

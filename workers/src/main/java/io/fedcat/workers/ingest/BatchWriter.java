@@ -28,7 +28,7 @@ final class BatchWriter implements AutoCloseable {
     private @Nullable Opened opened;
     private boolean changedTable;
 
-    private record Opened(UUID name, String location, LogWriter writer) {}
+    private record Opened(UUID name, LogStore store, LogWriter writer) {}
 
     /** @param held a note that is settled */
     BatchWriter(WorkerContext context, String source, HeldNote held) {
@@ -102,7 +102,7 @@ final class BatchWriter implements AutoCloseable {
 
         // The writer is opened before the note names it. One that opened after its fence could still append.
         Opened before = opened;
-        Opened writer = writerOf(log.checked(table), target);
+        Opened writer = writerOf(log.checked(table));
         Map<Integer, Long> from = new TreeMap<>();
         // The published ends, because a log's own could be past the positions that the batch gets in a copy of it.
         records.keySet().forEach(lane -> from.put(lane, target.lanes().end().get(lane)));
@@ -127,11 +127,12 @@ final class BatchWriter implements AutoCloseable {
         return batch.rows().size() - rows;
     }
 
-    private Opened writerOf(LogStore store, Source target) {
-        if (opened == null || !opened.location().equals(target.location())) {
+    /** The store is another one after a relocation, or a change of its credentials. */
+    private Opened writerOf(LogStore store) {
+        if (opened == null || !opened.store().equals(store)) {
             close();
             UUID name = UUID.randomUUID();
-            opened = new Opened(name, target.location(), store.open(name));
+            opened = new Opened(name, store, store.open(name));
         }
         return opened;
     }

@@ -88,8 +88,8 @@ final class Census {
     /** The rows that entered the table by a source and are in none, as descriptions with their counts. */
     private Map<String, Long> absentFrom(Source source, Stores stores, RowCounts counts) {
         Map<String, Long> absent = new LinkedHashMap<>();
-        Map<String, Long> trimmed = new LinkedHashMap<>();
-        long belowStart = 0;
+        long trimmed = 0;
+        long unexplained = 0;
         for (int number = 0; number < source.lanes().count(); number++) {
             Lane lane = new Lane(source.name(), number);
             List<Run> rowless = runsOf(lane).holesBelow(source.lanes().end().get(number)).stream()
@@ -97,23 +97,27 @@ final class Census {
                     .toList();
             Holes holes = Holes.explain(stores, table, source, number, rowless);
             holes.absent().forEach(hole -> absent.put(lane.describe(hole) + " have no row", hole.to() - hole.from()));
-            holes.unknown().forEach(hole -> trimmed.put(lane.describe(hole) + " have no row", hole.to() - hole.from()));
-            belowStart += runsOf(lane).holesBelow(source.lanes().start().get(number)).stream()
-                    .mapToLong(hole -> hole.to() - hole.from())
-                    .sum();
-        }
-        long skipped = counts.skipped().getOrDefault(source.name(), 0L);
-        if (skipped == RowCounts.UNCOUNTED) {
-            trimmed.forEach((detail, count) -> report(Kind.SKIPPED, count, detail));
-        } else {
-            // The log cannot say what it has trimmed, but the hand-offs have counted the positions without a record.
-            long lost = Math.min(sum(trimmed), belowStart - skipped - sum(absent));
-            if (lost > 0) {
-                absent.put(
-                        "%d of the positions that '%s' has trimmed held a record, and have no row"
-                                .formatted(lost, source.name()),
-                        lost);
+            long counted = counts.firstCounted(source.name(), number);
+            for (Run hole : holes.unknown()) {
+                Run uncounted = new Run(hole.from(), Math.min(hole.to(), counted));
+                if (uncounted.from() < uncounted.to()) {
+                    report(Kind.SKIPPED, uncounted.to() - uncounted.from(), lane.describe(uncounted) + " have no row");
+                }
             }
+            trimmed += positionsFrom(counted, holes.unknown());
+            unexplained += positionsFrom(
+                            counted,
+                            runsOf(lane).holesBelow(source.lanes().start().get(number)))
+                    - positionsFrom(counted, holes.absent());
+        }
+        // The log cannot say what it has trimmed, but the hand-offs have counted the positions without a record.
+        long lost =
+                Math.min(trimmed, Math.max(0, unexplained) - counts.skipped().getOrDefault(source.name(), 0L));
+        if (lost > 0) {
+            absent.put(
+                    "%d of the positions that '%s' has trimmed held a record, and have no row"
+                            .formatted(lost, source.name()),
+                    lost);
         }
         // Rows that are handed into a row store keep the origins that they had, so its positions have none.
         long notIngested = counts.notIngested().getOrDefault(source.name(), 0L);
@@ -127,6 +131,12 @@ final class Census {
                         "%d of the rows that were ingested into '%s' are in no source"
                                 .formatted(ingested, source.name()),
                         ingested);
+    }
+
+    private static long positionsFrom(long first, List<Run> runs) {
+        return runs.stream()
+                .mapToLong(run -> Math.max(0, run.to() - Math.max(run.from(), first)))
+                .sum();
     }
 
     private static long sum(Map<String, Long> counts) {

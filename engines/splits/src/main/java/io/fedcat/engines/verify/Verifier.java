@@ -81,7 +81,7 @@ public final class Verifier {
                 stores,
                 table,
                 lanesBegin,
-                new RowCounts(table.id(), all, hasLog ? positions : Map.of(), skipped, List.of()));
+                new RowCounts(table.id(), all, hasLog ? positions : Map.of(), skipped, Map.of(), List.of()));
     }
 
     /** For a table whose lanes began at 0, as they do unless told otherwise. */

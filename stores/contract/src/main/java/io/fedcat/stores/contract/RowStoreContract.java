@@ -22,6 +22,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.stream.LongStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
@@ -559,6 +560,25 @@ public abstract class RowStoreContract extends StoreContract {
         assertThat(read(0, 3, 2)).isEqualTo(rows(0, 3, "production"));
         open(staging).vacate(staging.departed(9));
         assertThat(read(0, 3, 2)).isEqualTo(rows(0, 3, "production"));
+    }
+
+    @Test
+    void collectorsThatVacateAtOnceDoNotFailEachOther() throws Exception {
+        for (int lane = 0; lane < 12; lane++) {
+            store.stage(new Revision(1, lane, 0, 0, rows(0, 1, "dropped"), List.of()), events.all());
+        }
+        Callable<Void> collector = () -> {
+            RowStore own = open(events);
+            assertThat(own.isSalvaged()).isFalse();
+            assertThat(own.confirmedRevisions(2)).hasSizeLessThanOrEqualTo(12);
+            own.vacate(events.departed(2));
+            assertThat(own.kept()).isEmpty();
+            return null;
+        };
+
+        atOnce(List.of(collector, collector, collector));
+
+        assertThat(store.confirmedRevisions(2)).isEmpty();
     }
 
     @Test

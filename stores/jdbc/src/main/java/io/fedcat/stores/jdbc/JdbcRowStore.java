@@ -34,6 +34,7 @@ import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -94,13 +95,12 @@ final class JdbcRowStore implements RowStore {
     @Override
     public Map<Integer, Long> confirmedRevisions(long version) {
         Map<Integer, Long> confirmed = new TreeMap<>();
-        for (int lane : database.lanes()) {
-            LaneState state = database.read(lane, connection -> lane(lane, connection));
+        statesOfLanes().forEach((lane, state) -> {
             if (state.restored() <= version
                     && state.knownCommitted() >= Math.max(state.restored(), tenancy.restoredAt())) {
                 confirmed.put(lane, state.knownCommitted());
             }
-        }
+        });
         return confirmed;
     }
 
@@ -130,8 +130,7 @@ final class JdbcRowStore implements RowStore {
     public List<String> kept() {
         List<String> kept = new ArrayList<>();
         List<Integer> pending = new ArrayList<>();
-        for (int lane : database.lanes()) {
-            LaneState state = database.read(lane, connection -> lane(lane, connection));
+        statesOfLanes().forEach((lane, state) -> {
             if (state.isPending()) {
                 pending.add(lane);
             }
@@ -140,7 +139,7 @@ final class JdbcRowStore implements RowStore {
                         + database.read(
                                 lane, connection -> kept(lane, connection).describe()));
             }
-        }
+        });
         if (!pending.isEmpty()) {
             kept.add("the lanes %s are kept as a restore found them, with any rows that were saved after the backup"
                     .formatted(pending));
@@ -150,9 +149,8 @@ final class JdbcRowStore implements RowStore {
 
     @Override
     public boolean isSalvaged() {
-        return database.lanes().stream()
-                .anyMatch(lane ->
-                        database.read(lane, connection -> kept(lane, connection).marksSalvage()));
+        return readEachLane(lane -> connection -> kept(lane, connection).marksSalvage())
+                .containsValue(true);
     }
 
     @Override
@@ -184,9 +182,9 @@ final class JdbcRowStore implements RowStore {
     @Override
     public Traces traces(long restoredAt) {
         Traces traces = Traces.NONE;
-        for (int lane : database.lanes()) {
-            LaneState state = database.read(lane, connection -> lane(lane, connection));
-            Instant written = Instant.ofEpochMilli(Math.max(state.stagedAtMs(), database.modifiedAtMs(lane)));
+        for (Map.Entry<Integer, LaneState> lane : statesOfLanes().entrySet()) {
+            LaneState state = lane.getValue();
+            Instant written = Instant.ofEpochMilli(Math.max(state.stagedAtMs(), database.modifiedAtMs(lane.getKey())));
             traces = traces.plus(
                     new Traces(Optional.of(written).filter(time -> state.token() < restoredAt), state.token()));
         }
@@ -419,6 +417,25 @@ final class JdbcRowStore implements RowStore {
             state.takeOver(restoredAt, shown);
             state.save();
         }
+    }
+
+    private Map<Integer, LaneState> statesOfLanes() {
+        return readEachLane(lane -> connection -> lane(lane, connection));
+    }
+
+    /** A lane that another collector vacates meanwhile is left out, as it would be a moment later. */
+    private <T> Map<Integer, T> readEachLane(IntFunction<Database.Query<T>> query) {
+        Map<Integer, T> results = new TreeMap<>();
+        for (int lane : database.lanes()) {
+            try {
+                results.put(lane, database.read(lane, query.apply(lane)));
+            } catch (MissingDataException e) {
+                if (database.exists(lane)) {
+                    throw e;
+                }
+            }
+        }
+        return results;
     }
 
     private void requireLane(int lane, long revision) {

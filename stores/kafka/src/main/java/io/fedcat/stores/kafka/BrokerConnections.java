@@ -48,7 +48,7 @@ import org.apache.kafka.common.utils.internals.LogContext;
 
 /**
  * Sends requests of Kafka's protocol that its public clients make for themselves but do not offer: where a leader epoch ends,
- * which offsets the stored batches cover, and a fetch that holds only under a given leader epoch. Only it, {@link BrokerProbe} and {@link ReplyLimit} use the client library's internals, so they
+ * which offsets the stored batches cover, and a fetch that holds only under a given leader epoch. Only it, {@link BrokerProbe} and the users of {@link Internals} use the client library's internals, so they
  * are the ones to look at when that library is upgraded. One thread at a time may use it.
  */
 final class BrokerConnections implements AutoCloseable {
@@ -64,6 +64,7 @@ final class BrokerConnections implements AutoCloseable {
 
     private final Metrics metrics = new Metrics();
     private final NetworkClient client;
+    private final ExpansionLimit expansion;
 
     /** A partition's leader. A broker refuses a request once the epoch has ended, so all answers are about one log. */
     record Leader(Node node, Uuid topicId, TopicPartition partition, Optional<Integer> epoch) {}
@@ -81,6 +82,7 @@ final class BrokerConnections implements AutoCloseable {
 
     BrokerConnections(AdminClientConfig config) {
         client = newClient(config, metrics, ReplyLimit.of(config.originals()).bytes());
+        expansion = ExpansionLimit.of(config.originals());
     }
 
     /** It drops a connection on which a reply announces more than the given size. */
@@ -95,7 +97,8 @@ final class BrokerConnections implements AutoCloseable {
                         "fedcat",
                         Map.of(),
                         false,
-                        ClientUtils.createChannelBuilder(config, Time.SYSTEM, log),
+                        new LoginLimit(maxReplyBytes)
+                                .imposedOn(ClientUtils.createChannelBuilder(config, Time.SYSTEM, log)),
                         log),
                 new ManualMetadataUpdater(),
                 "fedcat-check",
@@ -211,6 +214,7 @@ final class BrokerConnections implements AutoCloseable {
                         .isolationLevel(IsolationLevel.READ_COMMITTED)
                         .setMaxBytes(MAX_RESPONSE_BYTES));
         response.error().maybeThrow();
+        expansion.cut(response);
         Map<Integer, FetchResponseData.PartitionData> found = new HashMap<>();
         // A broker that is too old to know topics by their ids answers without one.
         response.data().responses().stream()

@@ -178,8 +178,10 @@ final class Clients implements AutoCloseable {
                 return lend(idle.pop());
             }
         }
-        return lend(make(() -> limited(
-                new KafkaConsumer<>(config(CONSUMER), new ByteArrayDeserializer(), new ByteArrayDeserializer()))));
+        Consumer<byte[], byte[]> consumer = make(() -> limited(
+                new KafkaConsumer<>(config(CONSUMER), new ByteArrayDeserializer(), new ByteArrayDeserializer())));
+        ExpansionLimit.of(settings).imposeOn(consumer);
+        return lend(consumer);
     }
 
     private synchronized Consumer<byte[], byte[]> lend(Consumer<byte[], byte[]> consumer) {

@@ -1,6 +1,7 @@
 package io.fedcat.stores.kafka;
 
 import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.error.UnreadableRecordException;
 import java.time.Duration;
 import java.util.Collections;
@@ -60,7 +61,7 @@ final class Cursor implements AutoCloseable {
             // A consumer remembers a batch that it could not decode, even after the broker's copy has been mended.
             discardConsumer();
             throw isDamage(e)
-                    ? new UnreadableRecordException(partition.partition(), position, e)
+                    ? new UnreadableRecordException(partition.partition(), position, explained(e))
                     : topic.clients().failure("read " + partition, e);
         }
         ConsumerRecord<byte[], byte[]> record = fetched.hasNext() ? fetched.next() : null;
@@ -80,6 +81,17 @@ final class Cursor implements AutoCloseable {
             topic.clients().discard(consumer);
             consumer = null;
         }
+    }
+
+    /** A consumer can only be told of a batch beyond the {@link ExpansionLimit} as of a corrupt one. */
+    private Throwable explained(KafkaException damage) {
+        return String.valueOf(damage.getMessage()).startsWith("Encountered corrupt message")
+                ? new StoreException(
+                        "its batch is corrupt, or expands to more than %d bytes. A higher fetch.max.bytes in the stores' settings allows more"
+                                .formatted(ExpansionLimit.of(topic.clients().settings())
+                                        .bytes()),
+                        damage)
+                : damage;
     }
 
     /** Kafka gives a batch that fails its CRC no exception of its own. */

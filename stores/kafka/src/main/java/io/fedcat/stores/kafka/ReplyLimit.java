@@ -1,13 +1,14 @@
 package io.fedcat.stores.kafka;
 
+import static io.fedcat.stores.kafka.Internals.field;
+
 import java.lang.reflect.Field;
-import java.util.Arrays;
 import java.util.ConcurrentModificationException;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.common.network.ChannelBuilder;
+import org.apache.kafka.common.network.KafkaChannel;
 import org.apache.kafka.common.network.Selector;
 
 /**
@@ -19,17 +20,20 @@ record ReplyLimit(int bytes) {
     private static final long MOST_UNLESS_CONFIGURED = 256 << 20;
 
     /** The fields that lead from an admin client, a consumer or a producer to its selector. */
-    private static final List<String> TOWARDS_SELECTOR = List.of("selector", "client", "delegate", "sender");
+    private static final String[] TOWARDS_SELECTOR = {"selector", "client", "delegate", "sender"};
 
     /** A broker exceeds {@code fetch.max.bytes} for one large batch, so a large heap allows more than that. */
     static ReplyLimit of(Map<String, ?> settings) {
-        long fetched = Optional.ofNullable(settings.get(ConsumerConfig.FETCH_MAX_BYTES_CONFIG))
-                .map(value -> value.toString().strip())
-                .filter(value -> value.matches("\\d{1,10}"))
-                .map(Long::valueOf)
-                .orElse((long) ConsumerConfig.DEFAULT_FETCH_MAX_BYTES);
+        long fetched = configuredFetch(settings).orElse((long) ConsumerConfig.DEFAULT_FETCH_MAX_BYTES);
         long affordable = Math.min(Runtime.getRuntime().maxMemory() / 8, MOST_UNLESS_CONFIGURED);
         return new ReplyLimit((int) Math.min(Integer.MAX_VALUE, Math.max(fetched + HEADERS_BYTES, affordable)));
+    }
+
+    static Optional<Long> configuredFetch(Map<String, ?> settings) {
+        return Optional.ofNullable(settings.get(ConsumerConfig.FETCH_MAX_BYTES_CONFIG))
+                .map(value -> value.toString().strip())
+                .filter(value -> value.matches("\\d{1,10}"))
+                .map(Long::valueOf);
     }
 
     /** A client of another version of the library, as an engine may bring, is left as it is if its fields differ. */
@@ -40,7 +44,9 @@ record ReplyLimit(int bytes) {
                 part = field(part, TOWARDS_SELECTOR).get(part);
             }
             limit(part);
-            limitOpenConnections((Map<?, ?>) field(part, List.of("channels")).get(part));
+            Field builder = field(part, "channelBuilder");
+            builder.set(part, new LoginLimit(bytes).imposedOn((ChannelBuilder) builder.get(part)));
+            limitOpenConnections((Map<?, ?>) field(part, "channels").get(part));
         } catch (ReflectiveOperationException otherVersion) {
             // The probe has at least shown that its hosts are brokers.
         }
@@ -51,6 +57,7 @@ record ReplyLimit(int bytes) {
         try {
             for (Object channel : channels.values()) {
                 limit(channel);
+                new LoginLimit(bytes).imposeOn((KafkaChannel) channel);
             }
         } catch (ConcurrentModificationException e) {
             limitOpenConnections(channels);
@@ -58,20 +65,6 @@ record ReplyLimit(int bytes) {
     }
 
     private void limit(Object receiver) throws ReflectiveOperationException {
-        field(receiver, List.of("maxReceiveSize")).setInt(receiver, bytes);
-    }
-
-    private static Field field(Object owner, List<String> names) throws NoSuchFieldException {
-        Field found = names.stream()
-                .flatMap(name -> declared(owner, name))
-                .findFirst()
-                .orElseThrow(() -> new NoSuchFieldException(names.toString()));
-        found.setAccessible(true);
-        return found;
-    }
-
-    private static Stream<Field> declared(Object owner, String name) {
-        return Arrays.stream(owner.getClass().getDeclaredFields())
-                .filter(field -> field.getName().equals(name));
+        field(receiver, "maxReceiveSize").setInt(receiver, bytes);
     }
 }

@@ -30,6 +30,7 @@ import io.fedcat.stores.row.RowReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -61,6 +62,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The contract, and what only Kafka can do, on a real broker. Each test has a topic of its own. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -223,6 +226,43 @@ class KafkaLongIT extends LogStoreContract {
             assertThatExceptionOfType(StoreException.class)
                     .isThrownBy(rows::next)
                     .matches(failure -> failure instanceof RecordFailure at && at.position() == 3);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 70})
+    void aBatchThatExpandsBeyondTheLimitFailsAtItsPosition(int records) {
+        log.append(0, ids(0, 3));
+        sendCompressed(records, 70 / records, 100 << 20);
+        LaneRange all = new LaneRange(0, 0, 3 + records, publish().revisionOf(0));
+
+        try (RowReader rows = log.prefetch(List.of(all), events.all()).apply(all)) {
+            assertThat(Stream.generate(rows::next).limit(3)).doesNotContainNull();
+            assertThatExceptionOfType(StoreException.class)
+                    .isThrownBy(rows::next)
+                    .withStackTraceContaining("fetch.max.bytes")
+                    .matches(failure -> failure instanceof RecordFailure at && at.position() == 3);
+        }
+    }
+
+    @Test
+    void batchesThatOnlyTogetherExpandBeyondTheLimitAreAllRead() {
+        sendCompressed(70, 1, 1);
+
+        assertThat(log.read(LaneRange.of(0, 0, 70), events.all()).toList()).hasSize(70);
+    }
+
+    private void sendCompressed(int records, int mebibytesEach, int batchBytes) {
+        byte[] record = ("{\"id\": 1" + " ".repeat(mebibytesEach << 20) + "}").getBytes(StandardCharsets.UTF_8);
+        try (Producer<byte[], byte[]> producer = producer(Map.of(
+                "compression.type", "zstd",
+                "linger.ms", "30000",
+                "batch.size", Integer.toString(batchBytes),
+                "buffer.memory", Integer.toString(200 << 20),
+                "max.request.size", Integer.toString(200 << 20)))) {
+            for (int i = 0; i < records; i++) {
+                producer.send(new ProducerRecord<>(topic, 0, null, record));
+            }
         }
     }
 

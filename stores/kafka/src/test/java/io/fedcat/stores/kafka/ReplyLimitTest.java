@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.Node;
@@ -31,26 +32,35 @@ import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.requests.ResponseHeader;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The host tells its versions as a broker does, and answers any other request with 300 MiB of garbage. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ReplyLimitTest {
     private static final int GARBAGE_MEBIBYTES = 300;
+    private static final Map<String, String> SASL = Map.of(
+            "security.protocol", "SASL_PLAINTEXT",
+            "sasl.mechanism", "PLAIN",
+            "sasl.jaas.config",
+                    "org.apache.kafka.common.security.plain.PlainLoginModule required username=a password=b;");
 
     /** The garbage waits for it, since a client's thread starts a moment before its limit is set. */
     private final CompletableFuture<Boolean> clientIsMade = new CompletableFuture<>();
 
     private final CompletableFuture<Boolean> hungUp = new CompletableFuture<>();
+    private final AtomicBoolean hadAConnection = new AtomicBoolean();
 
     @ParameterizedTest
-    @ValueSource(strings = {"admin", "producer", "consumer", "connections"})
-    void aClientHangsUpOnAReplyThatIsTooLarge(String kind) throws IOException {
+    @CsvSource({
+        "admin,false", "producer,false", "consumer,false", "connections,false",
+        "admin,true", "producer,true", "consumer,true", "connections,true"
+    })
+    void aClientHangsUpOnAReplyThatIsTooLarge(String kind, boolean duringALogin) throws IOException {
         try (ServerSocket host = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
                 Clients clients = new Clients(
                         Address.of(new Location("kafka://127.0.0.1:" + host.getLocalPort() + "/t"), TopicOptions.NAMES),
-                        Map.of())) {
-            new Thread(() -> accept(host)).start();
+                        duringALogin ? SASL : Map.of())) {
+            new Thread(() -> accept(host, duringALogin)).start();
             TopicPartition partition = new TopicPartition("t", 0);
 
             switch (kind) {
@@ -95,18 +105,18 @@ class ReplyLimitTest {
         });
     }
 
-    private void accept(ServerSocket host) {
+    private void accept(ServerSocket host, boolean logsIn) {
         try {
             while (true) {
                 Socket client = host.accept();
-                new Thread(() -> answer(client)).start();
+                new Thread(() -> answer(client, logsIn)).start();
             }
         } catch (IOException closed) {
             // The test is over.
         }
     }
 
-    private void answer(Socket client) {
+    private void answer(Socket client, boolean logsIn) {
         try (client) {
             DataInputStream in = new DataInputStream(client.getInputStream());
             DataOutputStream out = new DataOutputStream(client.getOutputStream());
@@ -114,7 +124,10 @@ class ReplyLimitTest {
             tellVersions(request, out);
             in.readInt();
             clientIsMade.join();
-            sendGarbage(out);
+            // A client's thread may have been in the middle of making its first connection when the limit was set.
+            if (!logsIn || hadAConnection.getAndSet(true)) {
+                sendGarbage(out);
+            }
         } catch (IOException gone) {
             // The probe asks for nothing but the versions.
         }

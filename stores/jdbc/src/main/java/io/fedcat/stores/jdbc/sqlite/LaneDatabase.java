@@ -112,20 +112,32 @@ final class LaneDatabase implements AutoCloseable {
     synchronized long drop(Query<Boolean> mayGo) {
         long generation = newest().number();
         try {
-            if (generation > 0) {
-                if (!read(mayGo)) {
-                    return 0;
-                }
-                generations.seal(generation);
-                if (!read(mayGo)) {
-                    return 0;
-                }
+            if (generation > 0 && !sealIf(mayGo, generation)) {
+                return 0;
             }
             // The space of a file that is open would not come back.
             close();
             return generations.deleteThrough(generation);
         } catch (IOException e) {
             throw new StoreException("could not delete " + directory, e);
+        }
+    }
+
+    private boolean sealIf(Query<Boolean> mayGo, long generation) throws IOException {
+        try {
+            if (!read(mayGo)) {
+                return false;
+            }
+            generations.seal(generation);
+            return read(mayGo);
+        } catch (MissingDataException | IOException e) {
+            if (exists()) {
+                throw e;
+            }
+            // Another collector has dropped the lane meanwhile. What this one made since must go too.
+            close();
+            generations.deleteThrough(0);
+            return false;
         }
     }
 

@@ -30,6 +30,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -62,6 +63,23 @@ class LaneDatabaseTest {
 
             assertThat(words(reader)).isEqualTo("committed,replacement,stalled");
             assertThat(directory).isDirectoryNotContaining("glob:**/1.*");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aLaneThatAnotherCollectorDropsMeanwhileIsNoFailure(int duringTest) {
+        Path lane = directory.resolve("lane-0");
+        try (LaneDatabase slow = new LaneDatabase(lane, connection -> {});
+                LaneDatabase quick = new LaneDatabase(lane, connection -> {})) {
+            slow.write(connection -> {});
+            AtomicInteger tests = new AtomicInteger();
+
+            long freed =
+                    slow.drop(connection -> tests.incrementAndGet() != duringTest || quick.drop(other -> true) > 0);
+
+            assertThat(freed).isZero();
+            assertThat(lane).doesNotExist();
         }
     }
 
