@@ -66,6 +66,7 @@ class Client:
         self._tag_of_cuts: str | None = None
         # By path, the last cut, with the least recently used first. `_cutting` guards it.
         self._held: dict[str, _HeldCut] = {}
+        self._clock_ms = 0
 
     def cut(self, *tables: str, pin: str | None = None) -> Cut:
         """The tables at one version: that of a named pin, or else one that has every commit saved before this call."""
@@ -105,8 +106,11 @@ class Client:
 
     def new_request_id(self) -> str:
         """For a job that writes the id down before it commits, so that it can learn the outcome after a crash."""
-        clock_ms = self._get("/v1/clock", time.monotonic())["clock_ms"]
-        return f"{clock_ms}-{secrets.token_hex(16)}"
+        self._clock_ms = self._get("/v1/clock", time.monotonic())["clock_ms"]
+        return self._id_from_last_reading()
+
+    def _id_from_last_reading(self) -> str:
+        return f"{self._clock_ms}-{secrets.token_hex(16)}"
 
     def _fresh_cut(self, path: str, asked_at: float) -> dict:
         """Asks conditionally, so that a node sends only a newer version and pin if the tables have not changed."""
@@ -156,7 +160,7 @@ class Client:
             headers = {"Idempotency-Key": request_id, "Content-Type": "application/json"}
             reply = self._nodes.call(path, time.monotonic() + self._timeout, body, headers)
         except (Unavailable, Restored) as silence:
-            return Unknown(request_id, False, silence.message)
+            return Unknown(request_id or self._id_from_last_reading(), False, silence.message)
         if "outcome" in reply.body:
             return outcome_of(reply.body)
         # An error speaks only of its own attempt. Unless every attempt must have met it, an earlier one may have applied.

@@ -31,17 +31,14 @@ class Refused:
 class Unknown:
     """It may have applied, or may yet. Keep what was staged, and send it again under `request_id`.
 
-    That is None if the catalog was out of reach before anything was sent. Sending it again with None draws a new id.
     If the id is `forgotten`, no retry will tell, and none will take effect. Read a cut to find out.
     """
 
-    request_id: str | None
+    request_id: str
     forgotten: bool
     message: str
 
     def or_raise(self) -> NoReturn:
-        if self.request_id is None:
-            raise Unavailable(f"the request was not sent: {self.message}")
         raise Unavailable(f"the outcome of request {self.request_id} is unknown: {self.message}")
 
 

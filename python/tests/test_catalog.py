@@ -70,11 +70,11 @@ class OwnCatalogTest(unittest.TestCase):
         self.assertIsInstance(client.commit(), Saved)
         self.assertEqual(other.commits, 0)
 
-    def test_a_commit_that_was_never_sent_gets_a_fresh_id_when_it_is_repeated(self):
+    def test_a_commit_that_was_never_sent_still_has_an_id_under_which_to_repeat_it(self):
         node = Node(OWN)
         node.has_majority = False
         client = self.client(node, timeout=0.2)
-        self.assertIsNone(client.commit().request_id)
+        self.assertIsNotNone(client.commit().request_id)
         self.assertEqual(node.commits, 0)
 
     def test_a_large_commit_is_given_time_to_arrive(self):

@@ -37,6 +37,7 @@ import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -280,7 +281,12 @@ public final class Catalog implements CatalogView {
     }
 
     public SchemaHistory schemas(TableName name) {
-        return timeline(name).schemasOf(state.tables().get(name).table().id());
+        return schemas(name, bytes -> {});
+    }
+
+    /** @param gathered is told of the heap that the answer takes as it grows, and may end the walk by throwing */
+    public SchemaHistory schemas(TableName name, LongConsumer gathered) {
+        return timeline(name).schemasOf(state.tables().get(name).table().id(), gathered);
     }
 
     public Retention retention(TableName name) {
@@ -293,17 +299,22 @@ public final class Catalog implements CatalogView {
      * where the older versions' data must be kept.
      */
     public RetentionUpdate retentionSince(TableName name, long since) {
+        return retentionSince(name, since, bytes -> {});
+    }
+
+    /** @param gathered is told of the heap that the answer takes as it grows, and may end the walk by throwing */
+    public RetentionUpdate retentionSince(TableName name, long since, LongConsumer gathered) {
         state.restores().requireNotQuarantined(name);
         long horizon = state.horizon().version();
         TableState newest = state.tables().find(name);
         long first = newest != null && horizon < since && since <= version() ? since : horizon;
-        StoreUse use = new StoreUse(newest);
+        StoreUse use = new StoreUse(newest, gathered);
         List<Retention.Departed> departed = state.tables().departures().of(name, state.freeable());
         if (!state.tables().departures().has(name) || state.tables().hasHistory(name)) {
             timeline(name).forEachSince(first, use::add);
         }
         if (first > horizon && use.sourcesChanged()) {
-            return retentionSince(name, horizon);
+            return retentionSince(name, horizon, gathered);
         }
         List<Long> liveTokens =
                 state.claims().on(name).stream().map(Claim::token).toList();

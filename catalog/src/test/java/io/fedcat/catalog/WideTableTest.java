@@ -18,6 +18,7 @@ import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.schema.ColumnType;
 import java.lang.management.ManagementFactory;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,6 +53,21 @@ class WideTableTest {
         f.refuse(COLUMN_EXISTS, f.alter(new SchemaEdit.Rename("col5", "Other")));
         f.save(f.alter(add("col17000")));
         assertThat(f.table().source("log").mapping().get(COLUMNS).name()).isEqualTo("col17000_30002");
+    }
+
+    @Test
+    void aWalkThroughHistoryReportsWhatItGathersBeforeItHasItAll() {
+        LongAdder ofRetention = new LongAdder();
+        LongAdder ofSchemas = new LongAdder();
+        f.catalog.retentionSince(EVENTS, 0, bytes -> {
+            assertThat(bytes).isLessThan(1000);
+            ofRetention.add(bytes);
+        });
+        f.catalog.schemas(EVENTS, ofSchemas::add);
+
+        assertThat(ofRetention.sum())
+                .isGreaterThan(100L * COLUMNS * f.table().sources().size());
+        assertThat(ofSchemas.sum()).isGreaterThan(5L * COLUMNS);
     }
 
     @Test

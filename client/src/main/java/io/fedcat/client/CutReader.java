@@ -82,7 +82,7 @@ final class CutReader {
     CutReader(Loop loop, Caller caller, int mostHeld) {
         this.loop = loop;
         this.caller = caller;
-        this.held = new HeldTables(mostHeld);
+        this.held = new HeldTables(mostHeld, Runtime.getRuntime().maxMemory() / 8);
     }
 
     CompletableFuture<PinnedCut> read(List<TableName> tables) {

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class HeldTablesTest {
-    private final HeldTables held = new HeldTables(20);
+    private final HeldTables held = new HeldTables(20, 1 << 20);
 
     @Test
     void eachTableComesBackAsItWasLastReceivedAmongFewOrMany() {
@@ -36,6 +36,18 @@ class HeldTablesTest {
 
         assertThat(held.get(name(0))).isEqualTo(table(0, 1));
         assertThat(held.get(name(1))).isEqualTo(TableDelta.blank(name(1)));
+    }
+
+    @Test
+    void wideTablesMakeRoomLongBeforeThereAreTooManyOfThem() {
+        List<Column> columns = IntStream.range(1, 5000)
+                .mapToObj(id -> new Column(id, "c" + id + "x".repeat(90), ColumnType.parse("long"), false))
+                .toList();
+        IntStream.range(0, 4)
+                .forEach(number -> receive(new Table(name(number), number + 1, 1, new Schema(1, columns), List.of())));
+
+        assertThat(held.get(name(0)).changedAt()).isZero();
+        assertThat(held.get(name(3)).changedAt()).isOne();
     }
 
     private void receive(Table table) {

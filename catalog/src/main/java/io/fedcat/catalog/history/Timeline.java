@@ -1,8 +1,10 @@
 package io.fedcat.catalog.history;
 
+import io.fedcat.model.codec.PackedList;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.report.History;
 import io.fedcat.model.report.SchemaHistory;
+import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.Schema;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
@@ -12,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,11 +38,14 @@ public record Timeline(TableName name, @Nullable Table current, long lastChange,
     }
 
     /** Of one table, and not of others that had its name. */
-    public SchemaHistory schemasOf(long tableId) {
+    public SchemaHistory schemasOf(long tableId, LongConsumer gathered) {
         Map<Long, Schema> schemas = new LinkedHashMap<>();
         forEachSince(horizon, table -> {
-            if (table.id() == tableId && schemas.size() < SchemaHistory.MAX_ENTRIES) {
-                schemas.putIfAbsent(table.schema().id(), table.schema());
+            Schema schema = table.schema();
+            if (table.id() == tableId
+                    && schemas.size() < SchemaHistory.MAX_ENTRIES
+                    && schemas.putIfAbsent(schema.id(), schema) == null) {
+                gathered.accept(PackedList.of(Column.PACKING, schema.columns()).bytes());
             }
         });
         return new SchemaHistory(schemas.values().stream()

@@ -18,18 +18,31 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Adds up what some versions of a table use of each store. Give it neighbouring versions in turn: they share most. */
 public final class StoreUse {
+    /** A string, its place in a set, and its place in the list that is made of the set. */
+    private static final int BYTES_BESIDE_A_NAME = 96;
+
+    private static final int BYTES_OF_A_STORE = 512;
+    private static final int BYTES_OF_A_LANE = 2 * Long.BYTES;
+
     private final Map<StoreKey, Use> uses = new LinkedHashMap<>();
 
     private final @Nullable TableState newest;
 
+    private final LongConsumer gathered;
+
     private boolean sourcesChanged;
 
-    /** @param newest the table as it is now, or null if it was dropped */
-    public StoreUse(@Nullable TableState newest) {
+    /**
+     * @param newest the table as it is now, or null if it was dropped
+     * @param gathered is told of each addition to the heap that this holds
+     */
+    public StoreUse(@Nullable TableState newest, LongConsumer gathered) {
+        this.gathered = gathered;
         this.newest = newest;
     }
 
@@ -76,7 +89,7 @@ public final class StoreUse {
                 .orElse(LaneVector.EMPTY);
     }
 
-    private static final class Use {
+    private final class Use {
         private final StoreKey key;
         private final Set<String> fields = new LinkedHashSet<>();
         private final Set<Snapshot> snapshots = new LinkedHashSet<>();
@@ -88,27 +101,35 @@ public final class StoreUse {
 
         Use(StoreKey key) {
             this.key = key;
+            gathered.accept(BYTES_OF_A_STORE + key.location().length());
         }
 
         @SuppressWarnings("ReferenceEquality") // A list that did not change is the same instance, and need not be read.
         void add(Source source) {
             if (source.mapping() != lastMapping) {
                 PackedList<Field> mapping = PackedList.of(Field.PACKING, source.mapping());
-                mapping.itemsBeyond(lastMapping).forEach(field -> fields.add(field.name()));
+                mapping.itemsBeyond(lastMapping).forEach(field -> gather(fields, field.name(), field.name()));
                 lastMapping = mapping;
             }
             if (source.bounds() instanceof LaneBounds lanes) {
+                gathered.accept((long) BYTES_OF_A_LANE * Math.max(0, lanes.count() - start.size()));
                 start = start.lowest(lanes.start());
                 revision = revision.lowest(lanes.revision());
                 return;
             }
             FileBounds files = source.files();
             if (files.snapshot() != null) {
-                snapshots.add(files.snapshot());
+                gather(snapshots, files.snapshot(), files.snapshot().metadata());
             }
             if (files.manifests() != lastManifests) {
                 lastManifests = files.manifests();
-                lastManifests.forEach(manifest -> manifests.add(manifest.path()));
+                lastManifests.forEach(manifest -> gather(manifests, manifest.path(), manifest.path()));
+            }
+        }
+
+        private <T> void gather(Set<T> into, T item, String name) {
+            if (into.add(item)) {
+                gathered.accept(BYTES_BESIDE_A_NAME + name.length());
             }
         }
 

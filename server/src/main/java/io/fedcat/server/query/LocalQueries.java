@@ -18,6 +18,8 @@ import io.fedcat.server.read.ReadBarrier;
  * had meanwhile in the heap.
  */
 public record LocalQueries(String cluster, ReadBarrier barrier, NodeMonitor monitor) implements QueryRunner {
+    private static final WalkMemory WALKS = new WalkMemory(Runtime.getRuntime().maxMemory() / 10);
+
     @Override
     public Payload run(Query query, Rights asker, String authorization) {
         Catalog catalog = barrier.fresh().catalog();
@@ -33,9 +35,12 @@ public record LocalQueries(String cluster, ReadBarrier barrier, NodeMonitor moni
             case CLAIMS -> json(catalog.claims(query.table()));
             case PROGRESS -> json(catalog.progress(query.table()));
             case ROW_COUNTS -> json(catalog.rowCounts(query.table()));
-            case RETENTION -> json(catalog.retention(query.table()));
-            case RETENTION_SINCE -> json(catalog.retentionSince(query.table(), query.version()));
-            case SCHEMAS -> json(catalog.schemas(query.table()));
+            case RETENTION ->
+                json(WALKS.during(gathered ->
+                        catalog.retentionSince(query.table(), 0, gathered).recent()));
+            case RETENTION_SINCE ->
+                json(WALKS.during(gathered -> catalog.retentionSince(query.table(), query.version(), gathered)));
+            case SCHEMAS -> json(WALKS.during(gathered -> catalog.schemas(query.table(), gathered)));
             case ACTIVITY -> json(monitor.activity(catalog, query.table(), asker));
             case HISTORY -> json(catalog.history(query.table(), query.version(), query.limit()));
             case CHANGES -> json(catalog.changesAfter(query.table(), query.version(), query.limit()));
