@@ -15,6 +15,8 @@ import io.fedcat.local.LocalCluster;
 import io.fedcat.model.change.AddLanes;
 import io.fedcat.model.change.AttachSource;
 import io.fedcat.model.change.DetachSource;
+import io.fedcat.model.change.RelocateSource;
+import io.fedcat.model.codec.Json;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.schema.ColumnType;
@@ -48,6 +50,7 @@ import org.junit.jupiter.api.io.TempDir;
 @SuppressWarnings("NullAway.Init") // JUnit fills the directory, and the first method the rest.
 class OldBackupIT {
     private static final String ARCHIVE = "archive";
+    private static final String COPY_OF_A_LOG = "copy-of-a-log";
 
     @TempDir
     private static Path dir;
@@ -72,6 +75,8 @@ class OldBackupIT {
     private static Shipments movedTwice;
     private static Shipments narrowedTwice;
     private static Shipments unmarked;
+    private static Shipments relocatedItsLog;
+    private static Shipments gainedALane;
 
     @BeforeAll
     static void restoreAnOldBackup() throws IOException {
@@ -93,6 +98,8 @@ class OldBackupIT {
                 Shipments toMoveTwice = new Shipments(cluster, dir.resolve("moved-twice"));
                 Shipments toNarrowTwice = new Shipments(cluster, dir.resolve("narrowed-twice"));
                 Shipments noMarker = new Shipments(cluster, dir.resolve("unmarked"));
+                Shipments toRelocate = new Shipments(cluster, dir.resolve("relocated"));
+                Shipments toGrow = new Shipments(cluster, dir.resolve("grown"));
                 Shipments slow = new Shipments(cluster, dir.resolve("shared"));
                 Shipments fast = new Shipments(cluster, dir.resolve("shared"))) {
             idle.ingest(LOG, 10);
@@ -131,6 +138,8 @@ class OldBackupIT {
             toMoveTwice.ingest(LOG, 20);
             toNarrowTwice.ingest(ROWS, 20);
             noMarker.ingest(LOG, 10);
+            toRelocate.handOff(20);
+            toRelocate.fold();
             Files.write(backup, toFiles.client().cluster().backup().join());
 
             letGo.move(LOG, FILES);
@@ -164,6 +173,8 @@ class OldBackupIT {
             toNarrowTwice.alter(new SchemaEdit.Drop("weight"));
             toNarrowTwice.move(ROWS, FILES);
             toNarrowTwice.fold();
+            handOffFromACopyOfTheLog(toRelocate);
+            handOffFromANewLane(toGrow);
 
             toFiles.alter(new SchemaEdit.Add("port", ColumnType.parse("string"), false));
             Map<String, Object> withLostColumn =
@@ -199,6 +210,8 @@ class OldBackupIT {
             widened = new Shipments(restored, toWiden);
             lostAColumn = new Shipments(restored, toNarrow);
             changedItsLog = new Shipments(restored, twoLogs);
+            relocatedItsLog = new Shipments(restored, toRelocate);
+            gainedALane = new Shipments(restored, toGrow);
             unmarked = new Shipments(restored, noMarker);
             salvagedTwice = new Shipments(restored, again);
             movedTwice = new Shipments(restored, toMoveTwice);
@@ -221,6 +234,8 @@ class OldBackupIT {
                         salvagedTwice,
                         movedTwice,
                         narrowedTwice,
+                        relocatedItsLog,
+                        gainedALane,
                         unmarked)
                 .forEach(Shipments::close);
         restored.close();
@@ -316,6 +331,29 @@ class OldBackupIT {
             publish(shipments);
             shipments.assertExact();
         }
+    }
+
+    @Test
+    void aSalvageStopsAtMovedRowsThatItsLogDoesNotReach() {
+        accept(relocatedItsLog);
+        assertThatThrownBy(() -> salvage(relocatedItsLog)).hasMessageContainingAll("found that it ends at", "relocate");
+
+        relocateTheLog(relocatedItsLog);
+        salvage(relocatedItsLog);
+
+        publish(relocatedItsLog);
+        relocatedItsLog.assertExact();
+    }
+
+    @Test
+    void noWriteComesBeforeTheSalvageOfALaneThatTheLogGainedAfterTheBackup() {
+        accept(gainedALane);
+        assertThatThrownBy(() -> new Ingester(gainedALane.context("ingest"), ROWS).write(List.of(Map.of("id", 99L))))
+                .hasMessageContainingAll("nothing was written", "fedcat salvage");
+
+        salvage(gainedALane);
+
+        assertGoesOn(gainedALane);
     }
 
     @Test
@@ -487,6 +525,34 @@ class OldBackupIT {
         Map<String, Object> row = new HashMap<>(shipments.expectNew(1).get(0));
         row.put("port", "Oslo");
         new Ingester(shipments.context("ingest"), LOG).write(List.of(row));
+        shipments.move(LOG, FILES);
+        shipments.fold();
+        collect(shipments);
+    }
+
+    private static void handOffFromACopyOfTheLog(Shipments shipments) throws IOException {
+        Path log = Path.of(shipments.table().source(LOG).location());
+        try (Stream<Path> paths = Files.walk(log)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, dir.resolve(COPY_OF_A_LOG).resolve(log.relativize(path)));
+            }
+        }
+        relocateTheLog(shipments);
+        shipments.handOff(20);
+        shipments.fold();
+        collect(shipments);
+    }
+
+    private static void relocateTheLog(Shipments shipments) {
+        shipments.commit(new RelocateSource(
+                shipments.name(), shipments.table().schema().id(), LOG, dir.resolve(COPY_OF_A_LOG).toString()));
+    }
+
+    private static void handOffFromANewLane(Shipments shipments) {
+        shipments.commit(new AddLanes(shipments.name(), shipments.table().schema().id(), LOG, 4, LaneVector.zeros(1)));
+        Table table = shipments.table();
+        shipments.stores().log(table, table.source(LOG)).append(4, List.of(Json.write(shipments.expectNew(1).get(0))));
+        publish(shipments);
         shipments.move(LOG, FILES);
         shipments.fold();
         collect(shipments);

@@ -1,5 +1,6 @@
 package io.fedcat.workers.salvage;
 
+import io.fedcat.stores.error.StoreException;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.table.Field;
@@ -73,6 +74,22 @@ final class LogRecords {
                         || notedColumns.getOrDefault(new Alias(log, row.origin().source()), List.of()).stream()
                                 .anyMatch(columns -> has(log, columns, row, read)))
                 .findFirst();
+    }
+
+    /**
+     * A row that is left to its log must be there. It cannot be put into the files either, since the log would give its position to another.
+     *
+     * @throws StoreException if the log ends before the row's position
+     */
+    void requireReached(Origin origin) {
+        long end = Objects.requireNonNull(ends.get(origin.source())).get(origin.lane());
+        if (origin.position() >= end) {
+            throw new StoreException(
+                    ("expected lane %1$d of '%2$s' to have the position %3$d, since its row moved after the backup; found that it ends at %4$d."
+                                    + " If the log was moved since: fedcat table relocate %5$s %2$s LOCATION --no-check."
+                                    + " If it has lost those records: fedcat table detach %5$s %2$s --discard. Then run this again")
+                            .formatted(origin.lane(), origin.source(), origin.position(), end, table.name()));
+        }
     }
 
     /** A column that the noted mapping lacks had been dropped, so no row has a value of it to compare. */

@@ -299,11 +299,15 @@ final class Recovery {
         LaneBounds lanes = source.lanes();
         boolean hasLane = origin.lane() < lanes.count();
         if (source.kind() == SourceKind.LOG) {
-            return !hasLane
+            boolean hasLeftTheLog = !hasLane
                     || origin.position()
                             < Math.max(
                                     lanes.start().get(origin.lane()),
                                     losses.nextStartOf(source.name()).get(origin.lane()));
+            if (!hasLeftTheLog) {
+                logRecords.requireReached(origin);
+            }
+            return hasLeftTheLog;
         }
         // The lane will give later positions to other rows.
         boolean wasBackedUp = hasLane && origin.position() < lanes.end().get(origin.lane());

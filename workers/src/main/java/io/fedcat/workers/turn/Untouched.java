@@ -1,5 +1,8 @@
 package io.fedcat.workers.turn;
 
+import io.fedcat.stores.LogStore;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
@@ -37,6 +40,9 @@ public final class Untouched {
         for (Source source : table.sources()) {
             try {
                 context.stores().requireSound(table, source);
+                if (source.kind() == SourceKind.LOG) {
+                    requireGainedLanesWhole(context.stores().log(table, source), source);
+                }
             } catch (MissingDataException e) {
                 // After a long pause, another writer may have come first, and the collector after it.
                 if (is(new TableClient(context).table())) {
@@ -46,6 +52,17 @@ public final class Untouched {
                                     .formatted(source.name(), table.name()),
                             e);
                 }
+            }
+        }
+    }
+
+    /** The table has yet to take the lanes that its log has gained since the backup, so no survey of its bounds looks at them. */
+    private static void requireGainedLanesWhole(LogStore store, Source log) {
+        LaneVector floor = store.floor(store.ends(log.lanes().count()).size());
+        for (int lane = log.lanes().count(); lane < floor.size(); lane++) {
+            if (floor.get(lane) > 0) {
+                throw new MissingDataException("expected all records of the new lane %d; found that a collector has let go of those below %d"
+                        .formatted(lane, floor.get(lane)));
             }
         }
     }

@@ -26,6 +26,9 @@ final class RenderPlan {
     /** So few that a file of at least half the full size is settled. */
     private static final int LANES_PER_SLICE = (int) (MAX_POSITIONS / 2 / SETTLED_PER_LANE);
 
+    /** A plan grows with the published positions, and a tenant may publish any number that no store has. */
+    private static final long MAX_PLANNED_POSITIONS = 1L << 32;
+
     /** One file to write. Its rows come from cached files and, for the {@code fresh} ranges, from the store. */
     record Job(List<CacheDirectory.Selection> copied, List<LaneRange> fresh) {
         List<LaneRange> ranges() {
@@ -58,6 +61,7 @@ final class RenderPlan {
 
     /** Replaces each file that is only partly valid, and fills the gaps. */
     static List<Job> toComplete(SourceCover cover) {
+        requirePlannable(cover.gaps());
         LaneRanges gaps = new LaneRanges(cover.gaps());
         List<Job> jobs = new ArrayList<>();
         for (SourceCover.Use use : cover.uses()) {
@@ -71,6 +75,16 @@ final class RenderPlan {
         backlogSlices(gaps.toList()).forEach(slice -> jobs.add(new Job(List.of(), gaps.take(slice))));
         gaps.batches(MAX_POSITIONS).forEach(batch -> jobs.add(new Job(List.of(), batch)));
         return jobs;
+    }
+
+    private static void requirePlannable(List<LaneRange> gaps) {
+        // In doubles, since the sum may not fit a long.
+        double positions = gaps.stream().mapToDouble(LaneRange::length).sum();
+        if (positions > MAX_PLANNED_POSITIONS) {
+            throw new StoreException(
+                    "expected at most %s positions of a source to be outside the cache; found %s. Move its rows to files first"
+                            .formatted(MAX_PLANNED_POSITIONS, (long) positions));
+        }
     }
 
     /**

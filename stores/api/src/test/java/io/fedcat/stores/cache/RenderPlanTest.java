@@ -1,5 +1,6 @@
 package io.fedcat.stores.cache;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.model.schema.Column;
@@ -86,6 +87,13 @@ class RenderPlanTest {
             assertThat(chunk.positions()).isBetween(RenderPlan.MAX_POSITIONS / 2, RenderPlan.MAX_POSITIONS);
             assertThat(chunk.ranges()).allMatch(range -> range.length() < 20_000);
         });
+    }
+
+    @Test
+    void positionsThatNoStoreCouldHaveAreRefusedBeforeTheyArePlanned() {
+        Table table = table(new long[1], new long[] {1L << 33});
+
+        assertThatThrownBy(() -> RenderPlan.toComplete(cover(table))).hasMessageContaining("outside the cache");
     }
 
     private void follow(Table table, Function<SourceCover, List<RenderPlan.Job>> plan) {

@@ -211,7 +211,11 @@ final class TopicChecks {
         long[] revisions = new long[latest.size()];
         for (LaneRange range : shown) {
             ListOffsetsResultInfo now = latest.get(range.lane());
-            revisions[range.lane()] = now.offset() == range.to() && !unmarked.containsKey(range.lane())
+            // A lane that was trimmed empty has no batch to mark, but its epoch still tells a truncation.
+            boolean keepsItsMark = now.offset() == range.to()
+                    && !unmarked.containsKey(range.lane())
+                    && (range.revision() != 0 || now.offset() == 0);
+            revisions[range.lane()] = keepsItsMark
                     ? range.revision()
                     : BatchMark.at(now.offset(), epochAtEnd(description, range, now), last.get(range.lane()))
                             .revision();
