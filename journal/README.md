@@ -90,6 +90,9 @@ any kind. The bugs that are still open are the README's [known issues](../README
 | B44 | [A flipped bit in a footer made a column read as nulls](a-flipped-bit-in-a-footer-read-as-nulls.md) |
 | B45 | [JDBC read another day, or another time](jdbc-read-another-day-or-time.md) |
 | B46 | [Trino lost a float that was -0.0](trino-lost-a-float-that-was-negative-zero.md) |
+| B47 | [A salvage doubled rows after a remap](a-salvage-doubled-rows-after-a-remap.md) |
+| B49 | [`verify` never counted a topic again](verify-never-counted-a-topic-again.md) |
+| B50 | [A salvage undid corrections from before its backup](a-salvage-undid-corrections-from-before-its-backup.md) |
 | C1 | [The SQL server handed out its freed memory](the-sql-server-handed-out-freed-memory.md) |
 | C2 | [Shared processes opened any store that a tenant named](shared-processes-opened-any-store.md) |
 | C3 | [A tenant's links were followed](a-tenants-links-were-followed.md) |
@@ -175,6 +178,8 @@ any kind. The bugs that are still open are the README's [known issues](../README
 | E43 | [Large records that did not compress ended every pool](records-that-did-not-compress-ended-every-pool.md) |
 | E44 | [One table's drops made a neighbour's files stay for good](one-tables-drops-made-a-neighbours-files-stay.md) |
 | E45 | [Pools of one namespace took nothing over from each other](pools-of-one-namespace-took-nothing-over.md) |
+| E46 | [A column that the owner added too closed a table to the front](a-column-that-the-owner-added-too-closed-the-front.md) |
+| E47 | [A login or a compressed batch could fill the heap](a-login-or-a-compressed-batch-could-fill-the-heap.md) |
 | N1 | [A cached table kept its old schema in Spark](a-cached-table-kept-its-schema-in-spark.md) |
 | N2 | [Spark let go of a cut before an iterator or an RDD had read it](spark-let-go-of-a-cut-before-reading-it.md) |
 | N3 | [A voter that was restored later undid every commit](a-later-restore-undid-every-commit.md) |
@@ -252,6 +257,34 @@ any kind. The bugs that are still open are the README's [known issues](../README
 | N115 | [A replica's certificate could hold up the roll call](signs-of-life-held-up-the-roll-call.md) |
 | N116 | [A second restore nulled a column that the first had saved](a-second-restore-nulled-a-column.md) |
 | N117 | [A lost catalog's note spared the search for copies](a-lost-catalogs-note-spared-the-search-for-copies.md) |
+| N120 | [A salvage nulled a column when two lost catalogs had each dropped one](two-lost-catalogs-each-dropped-a-column.md) |
+| N121 | [A widening showed another column's values](a-widening-showed-another-columns-values.md) |
+| N130 | [A stale proof spared the search for copies](a-stale-proof-spared-the-search-for-copies.md) |
+| N132 | [Deleted rows were freed before the search for them](deleted-rows-were-freed-before-the-search-for-them.md) |
+| N133 | [A source without recorded bounds was freed without a search](a-source-without-recorded-bounds-was-freed-without-a-search.md) |
+| N134 | [Two collectors of a dropped table failed each other](two-collectors-of-a-dropped-table-failed-each-other.md) |
+| N135 | [Each change of credentials left a store's client open](changed-credentials-left-a-client-open.md) |
+| N140 | [JDBC rounded a decimal half as a double](jdbc-rounded-a-decimal-half-as-a-double.md) |
+| N141 | [JDBC read a nested date as a number](jdbc-read-a-nested-date-as-a-number.md) |
+| N142 | [A dollar sign in a name cost a text its Unicode spaces](a-dollar-in-a-name-cost-a-text-its-unicode-spaces.md) |
+| N143 | [A killed process left copies of rows on the disk](a-killed-process-left-copies-of-rows.md) |
+| N144 | [A first file store of its own closed a table to the front](a-first-own-file-store-closed-the-front.md) |
+| N145 | [A tenant's metadata file ended the pool and the front](a-tenants-metadata-file-ended-the-pool-and-the-front.md) |
+| N147 | [DuckDB rewrote two rare filters wrongly](duckdb-rewrote-two-rare-filters-wrongly.md) |
+| N150 | [A leader that went wrong served until the next comparison](a-leader-that-went-wrong-served-until-the-next-comparison.md) |
+| N151 | [A removed voter of the same name shared the witness](a-removed-namesake-shared-the-witness.md) |
+| N152 | [A late removal undid an add that was confirmed afterwards](a-late-removal-undid-a-confirmed-add.md) |
+| N153 | [A JWT outlived the key that signed it](a-jwt-outlived-the-key-that-signed-it.md) |
+| N154 | [The Python client gave up on a healthy catalog](the-python-client-gave-up-on-a-healthy-catalog.md) |
+| N160 | [One tenant filled the front's heap](one-tenant-filled-the-fronts-heap.md) |
+| N161 | [The documents said to delete metadata that was in use](the-documents-said-to-delete-metadata-in-use.md) |
+| N162 | [A retention ended the voters](a-retention-ended-the-voters.md) |
+| N163 | [Dropped tables filled a pool's heap](dropped-tables-filled-a-pools-heap.md) |
+| N164 | [A salvage was refused on an emptied partition](a-salvage-was-refused-on-an-emptied-partition.md) |
+| N165 | [A salvage left rows to a log that lacked them](a-salvage-left-rows-to-a-log-that-lacked-them.md) |
+| N166 | [A write came before the salvage of a new lane](a-write-came-before-the-salvage-of-a-new-lane.md) |
+| N167 | [One publish ended the pool and the front](one-publish-ended-the-pool-and-the-front.md) |
+| N168 | [The schema storm could not know a field's salt](the-schema-storm-could-not-know-a-salt.md) |
 
 ## Decisions and measurements
 

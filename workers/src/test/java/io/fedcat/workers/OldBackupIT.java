@@ -16,9 +16,9 @@ import io.fedcat.model.change.AddLanes;
 import io.fedcat.model.change.AttachSource;
 import io.fedcat.model.change.DetachSource;
 import io.fedcat.model.change.RelocateSource;
-import io.fedcat.model.codec.Json;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.codec.Json;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
@@ -545,13 +545,20 @@ class OldBackupIT {
 
     private static void relocateTheLog(Shipments shipments) {
         shipments.commit(new RelocateSource(
-                shipments.name(), shipments.table().schema().id(), LOG, dir.resolve(COPY_OF_A_LOG).toString()));
+                shipments.name(),
+                shipments.table().schema().id(),
+                LOG,
+                dir.resolve(COPY_OF_A_LOG).toString()));
     }
 
     private static void handOffFromANewLane(Shipments shipments) {
-        shipments.commit(new AddLanes(shipments.name(), shipments.table().schema().id(), LOG, 4, LaneVector.zeros(1)));
+        shipments.commit(
+                new AddLanes(shipments.name(), shipments.table().schema().id(), LOG, 4, LaneVector.zeros(1)));
         Table table = shipments.table();
-        shipments.stores().log(table, table.source(LOG)).append(4, List.of(Json.write(shipments.expectNew(1).get(0))));
+        shipments
+                .stores()
+                .log(table, table.source(LOG))
+                .append(4, List.of(Json.write(shipments.expectNew(1).get(0))));
         publish(shipments);
         shipments.move(LOG, FILES);
         shipments.fold();

@@ -1,6 +1,5 @@
 package io.fedcat.workers.salvage;
 
-import io.fedcat.stores.error.StoreException;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.table.Field;
@@ -9,6 +8,7 @@ import io.fedcat.model.table.MarkChain;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;

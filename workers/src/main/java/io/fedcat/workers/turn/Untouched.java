@@ -1,12 +1,12 @@
 package io.fedcat.workers.turn;
 
-import io.fedcat.stores.LogStore;
 import io.fedcat.model.table.LaneVector;
-import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.LogStore;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.workers.WorkerContext;
 import java.util.stream.LongStream;
@@ -61,8 +61,9 @@ public final class Untouched {
         LaneVector floor = store.floor(store.ends(log.lanes().count()).size());
         for (int lane = log.lanes().count(); lane < floor.size(); lane++) {
             if (floor.get(lane) > 0) {
-                throw new MissingDataException("expected all records of the new lane %d; found that a collector has let go of those below %d"
-                        .formatted(lane, floor.get(lane)));
+                throw new MissingDataException(
+                        "expected all records of the new lane %d; found that a collector has let go of those below %d"
+                                .formatted(lane, floor.get(lane)));
             }
         }
     }

@@ -1,7 +1,7 @@
 package io.fedcat.stores.cache;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;

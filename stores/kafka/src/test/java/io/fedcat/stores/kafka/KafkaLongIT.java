@@ -361,13 +361,15 @@ class KafkaLongIT extends LogStoreContract {
         log.append(0, ids(0, 10));
         LaneBounds published = publish();
         log.collect(events.retaining(LaneVector.of(10), LaneVector.EMPTY));
-        LaneBounds unmarked =
-                new LaneBounds(published.end(), published.end(), published.revision().with(0, 0), published.identity());
+        LaneBounds unmarked = new LaneBounds(
+                published.end(), published.end(), published.revision().with(0, 0), published.identity());
 
         LaneVector marks = log.check(unmarked).revision();
         assertThat(marks.get(0)).isPositive();
         log.append(0, ids(10, 12));
-        assertThat(log.check(new LaneBounds(published.end(), published.end(), marks, published.identity())).end().get(0))
+        assertThat(log.check(new LaneBounds(published.end(), published.end(), marks, published.identity()))
+                        .end()
+                        .get(0))
                 .isEqualTo(12);
     }
 

@@ -138,7 +138,9 @@ final class SchemaStorm {
             Table before =
                     stage.awaitTable("every mover to have copied", any -> copied.tryAcquire(StormCheck.HAND_OFFS));
             boolean unique = added >= StormCheck.COLUMNS && added < StormCheck.COLUMNS + UNIQUE_ADDS;
-            SchemaEdit add = new SchemaEdit.Add("added" + added, ColumnType.of(ColumnType.Kind.LONG), unique);
+            // Without a salt of ours a node draws one, and the judge could not know the field's name.
+            SchemaEdit add =
+                    new SchemaEdit.Add("added" + added, ColumnType.of(ColumnType.Kind.LONG), unique, unique ? 1 : 0);
             long version = stage.save(
                     Commit.of("schema editor", new Alter(table, before.schema().id(), List.of(add))));
             log.printf(
