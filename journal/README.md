@@ -285,10 +285,13 @@ any kind. The bugs that are still open are the README's [known issues](../README
 | N166 | [A write came before the salvage of a new lane](a-write-came-before-the-salvage-of-a-new-lane.md) |
 | N167 | [One publish ended the pool and the front](one-publish-ended-the-pool-and-the-front.md) |
 | N168 | [The schema storm could not know a field's salt](the-schema-storm-could-not-know-a-salt.md) |
+| N169 | [A date could begin with a sign and a zero](a-date-could-begin-with-a-sign-and-a-zero.md) |
+| N170 | [A damaged copy of an attached file was served for good](a-damaged-copy-was-served-for-good.md) |
 
 ## Decisions and measurements
 
-- [> **Question.** What can a key that may only read still do to the cluster, and how is that stopped?](hostile-readers.md)
+- [What a key that may only read can still do](hostile-readers.md)
+- [Overload stops service, but harms no data](overload-stops-service-but-harms-no-data.md)
 - [A Raft log of our own](log-store.md)
 - [A SQL server for other people's queries](sql-server.md)
 - [A catalog for Spark](spark.md)

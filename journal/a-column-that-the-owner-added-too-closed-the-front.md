@@ -9,7 +9,7 @@ when the column is added, nobody knows whether the owner's next field will be th
 
 **Fix.** The front lists a copy of each attached file that has such a field, with the same pages and a renumbered footer (`RenumberedFile`). Older files are listed as they are.
 The copies lie in the cache under the version of the schema, so fronts share them and a restarted one finds them. Each export checks that all are present, checks
-four footers in turn, and replaces what is gone or damaged. The collector deletes the copies of a schema that no retained version has.
+four of them in turn, and replaces what is gone or damaged. The collector deletes the copies of a schema that no retained version has.
 
 Ids that disagree for another reason are still refused. Those can be chosen when the table is created, and mending them would copy all the history.
 

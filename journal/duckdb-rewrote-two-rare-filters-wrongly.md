@@ -11,3 +11,5 @@ Bug N147. Found by an independent test of the queries.
 **Test.** `PruningIT.aNegationOrATriedCastKeepsItsMeaningInAComparison`.
 
 **Cost.** Such queries may skip fewer files. Not measured.
+
+An independent test of this fix found the same wrong count where the negated column was named by `COLUMNS(...)` or by its position. Those count as columns now, and the test has both.

@@ -324,6 +324,17 @@ class IcebergRestIT {
         Files.write(copies.get(0), new byte[(int) Files.size(copies.get(0))]);
         assertThat(rows("attached.both")).as("after damage to the copy").isEqualTo(all);
 
+        Path second = files(load("attached.both").newScan()).stream()
+                .filter(file -> file.toString().contains("/renumbered/"))
+                .findAny()
+                .orElseThrow();
+        byte[] flipped = Files.readAllBytes(second);
+        flipped[10] ^= 1;
+        Files.write(second, flipped);
+        assertThat(files(load("attached.both").newScan()))
+                .as("after damage to a page")
+                .doesNotContain(second);
+
         run("schema add-column attached.both note string").text();
         io.fedcat.model.table.Table table = cut("attached.both");
         CacheDirectory cache = STORES.files(table, table.source("files")).cache();

@@ -22,6 +22,7 @@ final class MovedOperands {
     private static boolean negatesAColumn(JsonNode call) {
         return call.path("function_name").asText().equals("-")
                 && call.path("arguments").size() == 1
-                && !Trees.nodesOfType(call, "COLUMN_REF").isEmpty();
+                && Stream.of("COLUMN_REF", "STAR", "POSITIONAL_REFERENCE")
+                        .anyMatch(type -> !Trees.nodesOfType(call, type).isEmpty());
     }
 }

@@ -91,8 +91,10 @@ class PruningIT {
                         "sent",
                         LocalDate.of(id == 0 ? 2026 : 9999, 1, 1).atStartOfDay()));
 
-        assertThat(CATALOG.query("SELECT count(*) FROM t.rare WHERE -weight < 'NaN'::double"))
-                .containsExactly(TestCatalog.row(2L));
+        for (String weight : List.of("weight", "COLUMNS('^weight$')", "#2")) {
+            assertThat(CATALOG.query("SELECT count(*) FROM t.rare WHERE -" + weight + " < 'NaN'::double"))
+                    .containsExactly(TestCatalog.row(2L));
+        }
         assertThat(CATALOG.query(
                         "SELECT count(*) FROM t.rare WHERE try_cast(sent AS timestamp_ns) IS NOT DISTINCT FROM NULL"))
                 .containsExactly(TestCatalog.row(1L));

@@ -112,7 +112,7 @@ public final class Values {
             case FLOAT -> finiteUnlessNamed(Float.valueOf(numeral(text)), text);
             case DOUBLE -> finiteUnlessNamed(Double.valueOf(numeral(text)), text);
             case DECIMAL -> new BigDecimal(numeral(text));
-            case DATE -> LocalDate.parse(text);
+            case DATE -> parseDate(text);
             case TIME -> LocalTime.parse(text);
             case TIMESTAMP -> parseTimestamp(text, false).toLocalDatetime();
             case TIMESTAMPTZ -> parseTimestamp(text, true).toOffsetDatetime();
@@ -123,6 +123,11 @@ public final class Values {
     }
 
     /** The JDK's parsers also take other scripts' digits, spaces, hexadecimal and suffixes such as the d of "5d". */
+    private static LocalDate parseDate(String text) {
+        // Java would also read a year with a sign and zeros before it.
+        return LocalDate.parse(require(text, !text.startsWith("+0")));
+    }
+
     private static String numeral(String text) {
         for (int i = 0; i < text.length(); i++) {
             char c = text.charAt(i);

@@ -64,6 +64,7 @@ class JsonRecordsTest {
             decimal(4,2) | 1e999999999
             decimal(4,2) | 1e-999999999
             date         | "+10000-01-01"
+            date         | "+02028-02-29"
             date         | "2027-02-29"
             timestamp    | "2027-01-04T16:30:00Z"
             timestamptz  | "2027-01-04T16:30:00"

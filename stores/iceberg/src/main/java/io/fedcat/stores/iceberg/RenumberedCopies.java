@@ -12,7 +12,7 @@ import java.util.Set;
  * lie in the cache, under the version of the table's schema, so all fronts share them. One thread at a time may call it.
  */
 final class RenumberedCopies {
-    /** Each export compares this many copies' footers with their digests, in turn. */
+    /** Each export checks this many copies, in turn. */
     private static final int CHECKED_PER_EXPORT = 4;
 
     private final Set<String> damaged = new HashSet<>();
@@ -35,9 +35,10 @@ final class RenumberedCopies {
             }
         });
         for (int i = 0; i < Math.min(CHECKED_PER_EXPORT, files.size()); i++) {
+            long round = checks / files.size();
             RenumberedFile file = files.get((int) (checks++ % files.size()));
             String path = paths.get(file);
-            if (path != null && !file.isFooterOf(home.io().newInputFile(path))) {
+            if (path != null && !file.isCopiedBy(home.io().newInputFile(path), round)) {
                 damaged.add(path);
                 paths.remove(file);
             }

@@ -7,6 +7,7 @@ import io.fedcat.stores.error.StoreException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,6 +25,7 @@ import org.apache.parquet.format.SchemaElement;
  */
 public record RenumberedFile(InputFile original, Map<Integer, Integer> ids, long footerStart, long bytes, UUID digest) {
     private static final int BUFFER_BYTES = 1 << 20;
+    private static final int SLICE_BYTES = 4 << 20;
 
     /** Writers repeat the schema under these keys, and a reader could take the old ids from there. */
     private static final List<String> SCHEMA_KEYS = List.of("iceberg.schema", "ARROW:schema");
@@ -65,12 +67,23 @@ public record RenumberedFile(InputFile original, Map<Integer, Integer> ids, long
         }
     }
 
-    /** No stock engine verifies a footer, and one with a flipped bit can make a column read as null. */
-    public boolean isFooterOf(InputFile copy) {
-        try (CheckedFile file = CheckedFile.open(copy)) {
+    /**
+     * Compares a copy's footer, and one slice of its pages, with what they should be. No stock engine verifies either, and {@code verify}
+     * reads only the original.
+     *
+     * @param round counts the checks of this file, which take the slices in turn
+     */
+    public boolean isCopiedBy(InputFile copy, long round) {
+        try (CheckedFile file = CheckedFile.open(copy);
+                CheckedFile source = CheckedFile.open(original)) {
+            long from = round % Math.max(1, (footerStart + SLICE_BYTES - 1) / SLICE_BYTES) * SLICE_BYTES;
+            byte[] expected = new byte[(int) Math.min(SLICE_BYTES, footerStart - from)];
+            byte[] found = new byte[expected.length];
+            source.read(from, expected, 0, expected.length);
+            file.read(from, found, 0, found.length);
             byte[] footer = new byte[(int) (bytes - footerStart)];
             file.read(footerStart, footer, 0, footer.length);
-            return digestOf(original, footer).equals(digest);
+            return Arrays.equals(expected, found) && digestOf(original, footer).equals(digest);
         } catch (MissingDataException goneOrDamaged) {
             return false;
         }
