@@ -271,7 +271,6 @@ any kind. The bugs that are still open are the README's [known issues](../README
 | N144 | [A first file store of its own closed a table to the front](a-first-own-file-store-closed-the-front.md) |
 | N145 | [A tenant's metadata file ended the pool and the front](a-tenants-metadata-file-ended-the-pool-and-the-front.md) |
 | N147 | [DuckDB rewrote two rare filters wrongly](duckdb-rewrote-two-rare-filters-wrongly.md) |
-| N150 | [A leader that went wrong served until the next comparison](a-leader-that-went-wrong-served-until-the-next-comparison.md) |
 | N151 | [A removed voter of the same name shared the witness](a-removed-namesake-shared-the-witness.md) |
 | N152 | [A late removal undid an add that was confirmed afterwards](a-late-removal-undid-a-confirmed-add.md) |
 | N153 | [A JWT outlived the key that signed it](a-jwt-outlived-the-key-that-signed-it.md) |
@@ -291,6 +290,7 @@ any kind. The bugs that are still open are the README's [known issues](../README
 ## Decisions and measurements
 
 - [What a key that may only read can still do](hostile-readers.md)
+- [A leader that goes wrong serves until the next comparison](a-leader-that-went-wrong-served-until-the-next-comparison.md)
 - [Overload stops service, but harms no data](overload-stops-service-but-harms-no-data.md)
 - [A Raft log of our own](log-store.md)
 - [A SQL server for other people's queries](sql-server.md)

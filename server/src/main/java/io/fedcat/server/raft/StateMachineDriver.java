@@ -61,10 +61,6 @@ final class StateMachineDriver extends StateMachineAdapter {
     private final Executor snapshotThread =
             Executors.newSingleThreadExecutor(new DefaultThreadFactory("fedcat-snapshot", true));
 
-    /** Entries are revealed on the peer loop, which must not encode the next entry. */
-    private final Executor resultsThread =
-            Executors.newSingleThreadExecutor(new DefaultThreadFactory("fedcat-results", true));
-
     private Set<PeerId> committedVoters = Set.of();
     private long commandsSinceSnapshot;
     private long bytesSinceSnapshot;
@@ -135,25 +131,8 @@ final class StateMachineDriver extends StateMachineAdapter {
         commandsSinceSnapshot += commands.size();
         List<Result> results = machine.apply(entry.getTerm(), entry.getIndex(), entry.getData(), commands);
         if (own != null) {
-            answerOnceRevealed(own, entry.getTerm(), results);
+            own.results().complete(results);
         }
-    }
-
-    /** A leader that is handing over still applies its own entries, but reveals none. */
-    private void answerOnceRevealed(Proposal proposal, long term, List<Result> results) {
-        Leadership leadership = machine.leadership();
-        CompletableFuture<Void> revealed = leadership != null && leadership.term() == term
-                ? leadership.onceAllIsRevealed()
-                : CompletableFuture.failedFuture(Leadership.lost());
-        var unused = revealed.whenCompleteAsync(
-                (nothing, failure) -> {
-                    if (failure == null) {
-                        proposal.results().complete(results);
-                    } else {
-                        proposal.results().completeExceptionally(failure);
-                    }
-                },
-                resultsThread);
     }
 
     /** The catalog is an immutable value, so another thread can write it out while entries go on being applied. */

@@ -24,7 +24,6 @@ final class Node {
     private final List<Disk> disks = new ArrayList<>();
     private @Nullable Incarnation running;
     private boolean wentBack;
-    private boolean corroborates;
     private int host;
 
     /** The contents of the witnesses that it has left on other hosts. */
@@ -45,13 +44,6 @@ final class Node {
     @Nullable
     Incarnation running() {
         return running;
-    }
-
-    void corroborate() {
-        corroborates = true;
-        if (running != null) {
-            running.corroboration.start();
-        }
     }
 
     boolean isUp() {
@@ -166,9 +158,6 @@ final class Node {
             running = new Incarnation(config, disks, wire, ledger);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
-        }
-        if (corroborates) {
-            corroborate();
         }
     }
 

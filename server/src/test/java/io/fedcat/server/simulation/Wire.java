@@ -17,8 +17,7 @@ final class Wire {
         VOTE,
         APPEND,
         REPORT,
-        CONFIRM,
-        AUDIT
+        CONFIRM
     }
 
     record Message(Kind kind, Member from, Member to, Runnable arrival, Runnable loss) {}
