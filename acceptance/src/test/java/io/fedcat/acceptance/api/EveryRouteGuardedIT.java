@@ -300,11 +300,13 @@ class EveryRouteGuardedIT {
 
     private static List<Object> state() {
         FedcatClient operator = secured.operator();
+        var cluster = operator.cluster().voters().join();
         return List.of(
                 operator.cut(TABLE).join().cut(),
                 operator.claims(TABLE).join().claims(),
                 operator.pins().join().pins(),
                 operator.access().join(),
-                operator.cluster().voters().join().voters());
+                cluster.leader(),
+                cluster.voters());
     }
 }
