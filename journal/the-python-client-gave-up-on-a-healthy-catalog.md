@@ -15,4 +15,8 @@ And a client that could not read the clock returned *unknown* under an id that i
 
 **The fix of E48 was undone.** It gave a write that was never sent the id `None`. An independent test then showed a job that kept this first id: each retry drew a new one, so one was
 *refused* after another had been saved. That is a wrong answer, and worse than a needless *unknown*. `test_a_commit_that_was_never_sent_still_has_an_id_under_which_to_repeat_it` guards against it.
-Both clients again return an id from their last reading. `forgotten` is true of it: no attempt will take effect. Raising an error where nothing was sent has not been tried.
+Both clients again return an id from their last reading. `forgotten` is true of it: no attempt will take effect.
+
+Two other ways were weighed, and not built. Raising an error where nothing was sent would break the promise that a commit without a majority ends as *unknown*, and end every job that loops on that.
+A client could swap its stale id for a new one, but another process may have been given the stale one, and then both could take effect.
+A job avoids the bug by taking its id from `new_request_id()`, which fails rather than guess.
