@@ -26,9 +26,10 @@ import java.util.StringJoiner;
  */
 public class JdbcLines {
     public static void main(String[] arguments) throws Exception {
-        // The tests bind only whole seconds with setTimestamp and a long to ?::bigint, and dates are read with getString.
+        // The tests bind only whole seconds with setTimestamp, midnights with setDate and a long to ?::bigint, and dates are read with getString.
         String url = arguments[0] + "?useEncryption=false&fedcat-jvm-zone=" + ZoneId.systemDefault()
-                + "&fedcat-bound-timestamps=millis&fedcat-bound-bigints=long&fedcat-read-times=unchecked";
+                + "&fedcat-bound-timestamps=millis&fedcat-bound-dates=midnight&fedcat-bound-bigints=long"
+                + "&fedcat-read-times=unchecked";
         BufferedReader in = new BufferedReader(new InputStreamReader(System.in, UTF_8));
         for (String line = in.readLine(); line != null; line = in.readLine()) {
             String[] words = line.split(" ", -1);

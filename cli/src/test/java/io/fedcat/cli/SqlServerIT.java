@@ -29,6 +29,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
+import java.sql.Date;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -332,6 +333,24 @@ class SqlServerIT {
             assertThat(bound(jdbc, find + "::varchar::timestamp", sent)).containsExactly("1");
             assertThatThrownBy(() -> bound(jdbc, find, Timestamp.valueOf("2026-06-01 10:00:00.000456")))
                     .hasStackTraceContaining("fedcat-bound-timestamps=millis");
+        }
+    }
+
+    @Test
+    void aDateThatJdbcMayHaveRoundedUpIsRefusedAndTextBindsIt() throws SQLException {
+        String echo = "SELECT ?::date::varchar";
+        try (Connection jdbc = server.jdbc(Map.of("token", analyst))) {
+            for (String noon : List.of("1960-06-01 12:00:00", "1969-12-31 12:00:00")) {
+                Date date = new Date(Timestamp.valueOf(noon).getTime());
+                assertThatThrownBy(() -> bound(jdbc, echo, date))
+                        .hasStackTraceContaining("fedcat-bound-dates=midnight");
+            }
+            assertThat(bound(jdbc, echo, Date.valueOf("1970-01-02"))).containsExactly("1970-01-02");
+            assertThat(bound(jdbc, "SELECT ?::varchar::date::varchar", "1960-06-01"))
+                    .containsExactly("1960-06-01");
+        }
+        try (Connection jdbc = server.jdbc(Map.of("token", analyst, "fedcat-bound-dates", "midnight"))) {
+            assertThat(bound(jdbc, echo, Date.valueOf("1960-06-01"))).containsExactly("1960-06-01");
         }
     }
 

@@ -30,6 +30,11 @@ public record Request(String method, Map<String, String> headers, List<byte[]> m
     // See journal/jdbc-cut-a-bound-timestamp.md.
     public static final String BOUND_TIMESTAMPS = "fedcat-bound-timestamps";
 
+    // With the value "midnight", it lets JDBC's setDate bind the days up to 1 January 1970. It is off because
+    // the driver sends the next day for such a Date that has a time of day. Turn it on if all come from Date.valueOf.
+    // See journal/jdbc-bound-the-next-day.md.
+    public static final String BOUND_DATES = "fedcat-bound-dates";
+
     // With the value "long", it lets JDBC's setLong bind numbers from 2^53 on to ?::bigint. It is off because the
     // driver
     // then cuts a bound 1.9 to 1, unseen. Turn it on if the application binds only a long there.
@@ -43,7 +48,7 @@ public record Request(String method, Map<String, String> headers, List<byte[]> m
     public static final String READ_TIMES = "fedcat-read-times";
 
     public static final List<String> PASSED_HEADERS =
-            List.of(USER_AGENT, JVM_ZONE, BOUND_TIMESTAMPS, BOUND_BIGINTS, READ_TIMES, Statement.VERSION);
+            List.of(USER_AGENT, JVM_ZONE, BOUND_TIMESTAMPS, BOUND_DATES, BOUND_BIGINTS, READ_TIMES, Statement.VERSION);
 
     @Override
     public String toString() {

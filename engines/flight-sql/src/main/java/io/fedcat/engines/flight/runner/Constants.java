@@ -87,7 +87,7 @@ final class Constants {
             case VARCHAR, LARGEVARCHAR, VIEWVARCHAR -> text(((VariableWidthFieldVector) vector).get(0));
             case VARBINARY, LARGEVARBINARY, VIEWVARBINARY, FIXEDSIZEBINARY ->
                 "from_base64('%s')".formatted(Base64.getEncoder().encodeToString((byte[]) vector.getObject(0)));
-            case DATEDAY -> temporal(LocalDate.ofEpochDay(((DateDayVector) vector).get(0)), "DATE");
+            case DATEDAY -> date((DateDayVector) vector, client);
             case TIMESEC -> time(((TimeSecVector) vector).get(0), ChronoUnit.SECONDS);
             case TIMEMILLI -> time(((TimeMilliVector) vector).get(0), ChronoUnit.MILLIS);
             case TIMEMICRO -> time(((TimeMicroVector) vector).get(0), ChronoUnit.MICROS);
@@ -156,6 +156,20 @@ final class Constants {
             return "decode(from_base64('%s'))".formatted(Base64.getEncoder().encodeToString(utf8));
         }
         return quoted(text).replace("\0", "' || chr(0) || '");
+    }
+
+    /** The driver divides milliseconds into days towards zero, so any time on 31 December 1969 but midnight arrives as day 0. */
+    private static String date(DateDayVector vector, JavaClient client) {
+        LocalDate day = LocalDate.ofEpochDay(vector.get(0));
+        if (!day.isAfter(LocalDate.EPOCH) && isAsAnnounced(vector) && !client.bindsMidnights()) {
+            throw refusal(
+                    ("the JDBC driver sends the next day for a date before 1970 that has a time of day, so %s may not"
+                                    + " be the date that was bound. Write the placeholder as ?::varchar::date, and use setString."
+                                    + " Or, if every date comes from Date.valueOf and is bound without a Calendar,"
+                                    + " add &%s=midnight to the connection's URL")
+                            .formatted(day, Request.BOUND_DATES));
+        }
+        return temporal(day, "DATE");
     }
 
     private static String time(long ticks, ChronoUnit unit) {

@@ -15,16 +15,23 @@ import org.jspecify.annotations.Nullable;
  * @param mayBeJdbc JDBC has the user agent of any Java client of gRPC
  * @param zone that of the client's JVM; null if it has not named one
  * @param bindsMillis whether the application has said that the timestamps it binds may be cut to milliseconds, as that driver does
+ * @param bindsMidnights whether it has said that the dates it binds have no time of day, by which that driver may round them up
  * @param bindsLongs whether it has said that it binds only a {@code long} to {@code ?::bigint}, where that driver cuts a fraction off
  * @param readsAnyTime whether it has said that it reads dates and times without that driver's {@code java.sql} classes
  */
 record JavaClient(
-        boolean mayBeJdbc, @Nullable ZoneId zone, boolean bindsMillis, boolean bindsLongs, boolean readsAnyTime) {
+        boolean mayBeJdbc,
+        @Nullable ZoneId zone,
+        boolean bindsMillis,
+        boolean bindsMidnights,
+        boolean bindsLongs,
+        boolean readsAnyTime) {
     static JavaClient of(CallHeaders headers) {
         return new JavaClient(
                 String.valueOf(headers.get(Request.USER_AGENT)).contains("grpc-java"),
                 zoneOf(headers.get(Request.JVM_ZONE)),
                 "millis".equalsIgnoreCase(headers.get(Request.BOUND_TIMESTAMPS)),
+                "midnight".equalsIgnoreCase(headers.get(Request.BOUND_DATES)),
                 "long".equalsIgnoreCase(headers.get(Request.BOUND_BIGINTS)),
                 "unchecked".equalsIgnoreCase(headers.get(Request.READ_TIMES)));
     }
