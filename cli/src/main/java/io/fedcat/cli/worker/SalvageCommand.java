@@ -59,6 +59,14 @@ public final class SalvageCommand extends StoreCommand {
     @Option(names = "--drop-last-write", description = "Set such a write aside, although it may have been saved.")
     boolean dropLastWrite;
 
+    // It lets a salvage go on without a store that the lost catalog had; there is no gain to measure. It is off because
+    // that store may have the rows. Turn it on once it is gone for good. See
+    // journal/a-salvage-missed-a-store-that-came-after-its-backup.md.
+    @Option(
+            names = "--ignore-other-stores",
+            description = "Go on without the stores that were relocated or attached after the backup.")
+    boolean ignoreOtherStores;
+
     @Mixin
     LocationsOption locations = new LocationsOption();
 
@@ -77,7 +85,7 @@ public final class SalvageCommand extends StoreCommand {
             Table named = now();
             source(named, named.source(source).kind(), source);
         }
-        TableSalvager whole = new TableSalvager(context, source);
+        TableSalvager whole = new TableSalvager(context, source, ignoreOtherStores);
         Losses losses = whole.findLosses();
         List<Source> sources = losses.table().sources().stream()
                 .filter(whole.scopeIn(losses.table()).and(some -> !some.showsAttachedTable()))
@@ -91,6 +99,10 @@ public final class SalvageCommand extends StoreCommand {
         }
         losses.describe().forEach(this::note);
         whole.spareSnapshots(losses).forEach(this::note);
+        if (!acceptLoss || ignoreOtherStores) {
+            // Otherwise the salvage stops, and says the same.
+            whole.otherStores(losses.table()).forEach(this::note);
+        }
         requireConsent(broken);
 
         // A lane's salvage is a write, after which no rows can be brought back.

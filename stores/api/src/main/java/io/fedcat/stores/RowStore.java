@@ -149,6 +149,17 @@ public interface RowStore extends LaneStore {
      */
     record LastWrite(long token, long changes) {}
 
+    /**
+     * Keeps a collector's note of the table's stores in place of any older one, for the salvage of a backup that does not know them. A
+     * store that has no lane yet keeps none.
+     *
+     * @param since the version of the catalog from which the note holds
+     */
+    void notePlaces(long since, String note);
+
+    /** The {@linkplain #notePlaces notes} that the lanes have. */
+    List<String> notedPlaces();
+
     /** The directory or schema that holds a lane, for an operator who must put it back from another copy. */
     String placeOf(int lane);
 

@@ -25,6 +25,7 @@ import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.ingest.IngestNotes;
 import io.fedcat.workers.origin.MappingNotes;
+import io.fedcat.workers.origin.PlaceNotes;
 import io.fedcat.workers.turn.ConfirmedRows;
 import io.fedcat.workers.turn.TableClient;
 import java.io.IOException;
@@ -165,7 +166,7 @@ public final class Collector extends Worker {
             if (source.kind() == SourceKind.ROWS) {
                 copies.keepUncopied(table, source, retention);
             }
-            long bytes = store.collect(retention);
+            long bytes = notingPlaces(table, store, () -> store.collect(retention));
             reportKept(source.name(), store);
             return bytes;
         }
@@ -185,9 +186,21 @@ public final class Collector extends Worker {
             return 0;
         }
         keepOlderHolds(log, table.id());
-        long bytes = log.collect(retention, published);
+        long bytes = notingPlaces(table, log, () -> log.collect(retention, published));
         reportWithheld(source.name(), log.withheld(retention));
         return bytes;
+    }
+
+    /** The note comes first, unless the store is too full for it. Only the collection can then make room. */
+    private static long notingPlaces(Table table, Store store, LongSupplier collection) {
+        try {
+            PlaceNotes.post(table, store);
+        } catch (StoreException perhapsFull) {
+            long bytes = collection.getAsLong();
+            PlaceNotes.post(table, store);
+            return bytes;
+        }
+        return collection.getAsLong();
     }
 
     private long vacateAndReport(Retention.Departed source, Retention retention) {
@@ -251,6 +264,7 @@ public final class Collector extends Worker {
             if (retention.stores().stream().noneMatch(used -> used.tableId() == source.tableId())) {
                 log.forgetCheckedForCopies(source.version());
                 new MappingNotes(log, retention.catalogId(), source.tableId()).remove();
+                PlaceNotes.remove(log, retention.catalogId(), source.tableId());
             }
         }
         return new Vacated(store, store.vacate(source), null);

@@ -21,6 +21,7 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.FileStore;
 import io.fedcat.stores.LogEnds;
+import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.RowReader;
 import io.fedcat.workers.WorkerContext;
@@ -42,6 +43,7 @@ public final class TableSalvager {
     private final WorkerContext context;
     private final TableClient catalog;
     private final Predicate<Source> named;
+    private final boolean ignoresOtherStores;
 
     /**
      * @param recovered how many rows were brought back
@@ -51,6 +53,12 @@ public final class TableSalvager {
 
     /** @param source the only one to mend, if not all. An untouched table is always mended as a whole. */
     public TableSalvager(WorkerContext context, @Nullable String source) {
+        this(context, source, false);
+    }
+
+    /** @param ignoresOtherStores whether to give up the rows in the {@link #otherStores} */
+    public TableSalvager(WorkerContext context, @Nullable String source, boolean ignoresOtherStores) {
+        this.ignoresOtherStores = ignoresOtherStores;
         this.context = context;
         this.catalog = new TableClient(context);
         this.named = some -> source == null || some.name().equals(source);
@@ -69,6 +77,11 @@ public final class TableSalvager {
         Losses losses = Losses.find(context, table, scopeIn(table));
         losses.requireWholeLogs(context);
         return losses;
+    }
+
+    /** Says, for people, to which stores rows may have moved after the backup without the table's knowing, and how to tell it. */
+    public List<String> otherStores(Table table) {
+        return OtherPlaces.describe(context, table);
     }
 
     /** Says, for people, where the rows of snapshots that are lost may still be found. */
@@ -97,7 +110,9 @@ public final class TableSalvager {
      * @throws CatalogException if the commit is refused. It then has changed no bounds, and may be tried again.
      */
     public Result salvage(boolean keepLastWrite) {
-        addLanes(findLosses());
+        Losses expected = findLosses();
+        requireAllStores(expected.table());
+        addLanes(expected);
         Table before = catalog.table();
         try (Turns turns = Turns.seize(context, before)) {
             Table table = catalog.table();
@@ -130,6 +145,17 @@ public final class TableSalvager {
                 });
             }
             return new Result(recovered, recovery.map(Recovery::remarks).orElse(List.of()));
+        }
+    }
+
+    private void requireAllStores(Table table) {
+        List<String> others = ignoresOtherStores ? List.of() : otherStores(table);
+        if (!others.isEmpty()) {
+            throw new StoreException(
+                    ("nothing was changed, because the rows that %s lacks may be in a store that it does not know. %s. Then run"
+                                    + " the salvage again. If such a store is gone, or the table has it at yet another place,"
+                                    + " add --ignore-other-stores")
+                            .formatted(table.name(), String.join(". ", others)));
         }
     }
 

@@ -14,6 +14,9 @@ public interface Board {
     /** Begins the names of the notes that say under which mappings records were moved. They hold none back either. */
     String MAPPING_PREFIX = "mapping-";
 
+    /** Begins the names of the notes that say to which stores records were moved. They hold none back either. */
+    String PLACES_PREFIX = "places-";
+
     /** The notes by name, as they all were at one moment during this call. They are durable. */
     Map<String, byte[]> read();
 

@@ -400,7 +400,7 @@ public final class Holds {
     }
 
     private static boolean isHoldOrFloor(String name) {
-        return Stream.of(Board.INGEST_PREFIX, Board.MAPPING_PREFIX, KEEP_MARK, TAKEOVER, COPIED)
+        return Stream.of(Board.INGEST_PREFIX, Board.MAPPING_PREFIX, Board.PLACES_PREFIX, KEEP_MARK, TAKEOVER, COPIED)
                 .noneMatch(name::startsWith);
     }
 

@@ -253,6 +253,29 @@ final class JdbcRowStore implements RowStore {
     }
 
     @Override
+    public void notePlaces(long since, String note) {
+        for (int lane : database.lanes().stream().sorted().limit(1).toList()) {
+            if (database.read(lane, placesSince(since)).isEmpty()) {
+                database.write(lane, connection -> {
+                    lane(lane, connection).requireNotSucceeded(since);
+                    PlaceNote.write(new Transaction(connection, dialect), since, note);
+                });
+            }
+        }
+    }
+
+    @Override
+    public List<String> notedPlaces() {
+        return readEachLane(lane -> placesSince(0)).values().stream()
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    private Database.Query<List<String>> placesSince(long since) {
+        return connection -> PlaceNote.readSince(new Transaction(connection, dialect), since);
+    }
+
+    @Override
     public String placeOf(int lane) {
         return database.placeOf(lane);
     }
