@@ -8,6 +8,6 @@ Bug N61d, a gap in the fix of A2. Found by an independent test of the operator's
 
 **Fix.** Once a table has passed, `backup check` leaves a marker in each such store, and records it by a relocation to the same place.
 
-**Test.** `OldBackupIT.aStoreThatHadNoMarkerTakesNoFirstRowsInAnEmptyMountPoint`.
+**Test.** `OldBackupIT.aStoreThatHadNoMarkerTakesNoFirstRowsInAnEmptyMountPoint`, and `UnmarkedStoreIT` for the command.
 
 **Cost.** Such a table gets a new schema id for each of those sources. A table that is accepted, or lifted through the API, gets no marker.

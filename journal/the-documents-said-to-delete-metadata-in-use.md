@@ -11,6 +11,6 @@ The sentence came with the fix that frees data files at a former location, and w
 **Fix.** The documents again say that all of a file store's files must stay. No code changed. Looking for the manifests at the new location would not have made the advice true,
 since other Iceberg readers follow the full paths.
 
-**Test.** None, for a sentence. The finder's control, which leaves the metadata, shows all twenty rows.
+**Test.** No test can fail for a sentence. `IcebergStoreTest.theMetadataAtAFormerLocationIsStillUsedAndCanBeCopiedBack` shows that the present advice is true. The finder's control, which leaves the metadata, shows all twenty rows.
 
 **Cost.** The metadata at a former location stays until the table is dropped. Whoever has deleted it can copy it back from the new location.

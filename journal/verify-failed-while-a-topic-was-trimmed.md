@@ -8,6 +8,6 @@ Bug N51. Found by an independent test of the fixes to writing.
 
 **Fix.** That check reports an offset that has gone as missing data too.
 
-**Test.** It has no regression test yet. The script that showed it, with a steady trimmer, passes.
+**Test.** `KafkaLongIT.offsetsThatAreTrimmedBeforeTheCheckForCompactionAreMissingData`. The script that showed it, with a steady trimmer, passes.
 
 **Cost.** None.

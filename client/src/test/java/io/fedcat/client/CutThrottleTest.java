@@ -22,14 +22,20 @@ class CutThrottleTest {
     @Test
     void itLastsWhileAnswersAreLateAndEndsOnceTheyArePrompt() {
         throttle.start(0);
-        for (int second = 1; second <= 10; second++) {
+        for (int second = 1; second <= 60; second++) {
+            // Nodes that are still overloaded say so again when the throttle has lasted as long as it may.
+            if (second % 20 == 0) {
+                throttle.start(second(second));
+            }
             throttle.served(LATE, second(second));
+            assertThat(throttle.sheds(PROMPT, second(second))).isFalse();
+            assertThat(throttle.sheds(LATE, second(second)))
+                    .as("at %s s", second)
+                    .isTrue();
         }
-        assertThat(throttle.sheds(PROMPT, second(10))).isFalse();
-        assertThat(throttle.sheds(LATE, second(10))).isTrue();
 
-        throttle.served(PROMPT, second(14));
-        assertThat(throttle.sheds(LATE, second(16))).isFalse();
+        throttle.served(PROMPT, second(64));
+        assertThat(throttle.sheds(LATE, second(66))).isFalse();
     }
 
     @Test

@@ -272,7 +272,7 @@ class BrokenStoresIT {
         shipments.handOff(5);
         shipments.fold();
         awaitHorizon();
-        shipments.collect();
+        assertThat(shipments.collect()).doesNotContain(LOG);
         assertThat(filesIn(FILES, ".parquet")).containsAll(left);
         shipments.assertExact();
         discardKeptFiles();

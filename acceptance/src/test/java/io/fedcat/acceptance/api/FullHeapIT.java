@@ -69,7 +69,9 @@ class FullHeapIT {
 
         assertThat(outcomes.stream().map(CompletableFuture::join).toList())
                 .hasAtLeastOneElementOfType(Outcome.Saved.class)
-                .hasAtLeastOneElementOfType(Outcome.Refused.class);
+                .hasAtLeastOneElementOfType(Outcome.Refused.class)
+                .filteredOn(Outcome.Refused.class::isInstance)
+                .allSatisfy(refused -> assertRefused(refused, ErrorCode.OVER_BUDGET));
         assertThat(cluster.node(0).exitCode()).isEmpty();
         assertThat(client.cut(TableName.parse("a.t0"))
                         .join()

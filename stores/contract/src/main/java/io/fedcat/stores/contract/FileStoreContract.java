@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.fedcat.model.claim.FileToken;
+import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.FileBounds;
+import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.SourceKind;
@@ -183,7 +185,33 @@ public abstract class FileStoreContract extends StoreContract {
         }
         assertThat(files.collect(events.as("test.events", 3).retaining(9, List.of())))
                 .isZero();
+        assertThat(files.collect(retainingOnlyAnotherSource())).isZero();
         assertThat(scan(bounds, events.all())).hasSize(3);
+    }
+
+    /** Of the same table, at a location that begins as this one does. */
+    private Retention retainingOnlyAnotherSource() {
+        Retention.Store other = new Retention.Store(
+                events.table().id(),
+                Fixture.SOURCE + "2",
+                SourceKind.FILES,
+                location() + "2",
+                null,
+                LaneVector.EMPTY,
+                LaneVector.EMPTY,
+                List.of(),
+                List.of(),
+                List.of(),
+                LaneVector.EMPTY);
+        long version = events.table().schema().id();
+        return new Retention(
+                version,
+                version,
+                9,
+                List.of(),
+                List.of(other),
+                List.of(),
+                events.table().catalogId());
     }
 
     @Test

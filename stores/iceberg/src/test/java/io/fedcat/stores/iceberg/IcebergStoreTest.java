@@ -126,6 +126,37 @@ class IcebergStoreTest {
     }
 
     @Test
+    void theMetadataAtAFormerLocationIsStillUsedAndCanBeCopiedBack(@TempDir Path elsewhere) throws IOException {
+        Snapshot before = store.fold(2, events.all(), bounds(null, write(rows(0, 3))));
+        List<Path> metadata = files().stream()
+                .filter(file -> file.toString().endsWith(".avro"))
+                .toList();
+        relocateTo(elsewhere);
+        Snapshot after = store.fold(3, events.all(), bounds(before, write(rows(3, 5))));
+        FileBounds folded = bounds(after);
+        // The manifests of a compaction that is never committed lead the collector to the former location.
+        assertThat(store.compact(4, events.all(), after, 1 << 20)).isPresent();
+
+        store.collect(events.retaining(4, List.of(), folded, bounds(before)));
+        assertThat(files()).containsAll(metadata);
+
+        for (Path file : metadata) {
+            Files.delete(file);
+        }
+        // A store remembers the manifests that it has read.
+        store = new IcebergStore(Tenancy.of(events.table(), events.source()), new LocalFileIO());
+        assertMissing(folded);
+
+        for (Path file : metadata) {
+            Path copy = elsewhere.resolve(directory.relativize(file));
+            if (Files.exists(copy)) {
+                Files.copy(copy, file);
+            }
+        }
+        assertThat(scan(store, folded, events.all())).hasSize(5);
+    }
+
+    @Test
     void aDroppedTablesFilesAtAFormerLocationAreFreed(@TempDir Path elsewhere) throws IOException {
         write(rows(0, 3));
         relocateTo(elsewhere);

@@ -15,8 +15,10 @@ import io.fedcat.stores.Address;
 import io.fedcat.stores.ExistingLog;
 import io.fedcat.stores.Location;
 import io.fedcat.stores.LogEnds;
+import io.fedcat.stores.LogErrors;
 import io.fedcat.stores.LogStore;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.contract.ChildProcess;
 import io.fedcat.stores.contract.Fixture;
 import io.fedcat.stores.contract.LogStoreContract;
@@ -381,6 +383,23 @@ class KafkaLongIT extends LogStoreContract {
         log.append(0, ids(10, 12));
 
         assertThat(log.check(published.withStart(published.end())).end().get(0)).isEqualTo(12);
+    }
+
+    /** A reader makes this check after it has fetched the records, and 'verify' reads some that no pin keeps from a collector. */
+    @Test
+    void offsetsThatAreTrimmedBeforeTheCheckForCompactionAreMissingData() {
+        log.append(0, ids(0, 10));
+        try (Clients clients = new Clients(Address.of(new Location(untrimmed), TopicOptions.NAMES), Map.of())) {
+            TopicChecks checks = new TopicChecks(
+                    new Topic(clients, topic), new LogErrors(Tenancy.of(events.table(), events.source())));
+            checks.requireUncompacted(0, 4, 6);
+
+            log.collect(events.retaining(LaneVector.of(10), LaneVector.EMPTY));
+
+            assertThatExceptionOfType(MissingDataException.class)
+                    .isThrownBy(() -> checks.requireUncompacted(0, 4, 6))
+                    .withMessageContaining("offset 4");
+        }
     }
 
     @Test
