@@ -128,16 +128,18 @@ class IcebergStoreTest {
     @Test
     void theMetadataAtAFormerLocationIsStillUsedAndCanBeCopiedBack(@TempDir Path elsewhere) throws IOException {
         Snapshot before = store.fold(2, events.all(), bounds(null, write(rows(0, 3))));
+        // A fold that is never committed gives the collector something to free at the former location.
+        store.fold(2, events.all(), bounds(null, write(rows(7, 9))));
         List<Path> metadata = files().stream()
                 .filter(file -> file.toString().endsWith(".avro"))
                 .toList();
         relocateTo(elsewhere);
-        Snapshot after = store.fold(3, events.all(), bounds(before, write(rows(3, 5))));
-        FileBounds folded = bounds(after);
-        // The manifests of a compaction that is never committed lead the collector to the former location.
-        assertThat(store.compact(4, events.all(), after, 1 << 20)).isPresent();
+        FileBounds folded = bounds(store.fold(3, events.all(), bounds(before, write(rows(3, 5)))));
 
-        store.collect(events.retaining(4, List.of(), folded, bounds(before)));
+        store.collect(events.retaining(3, List.of(), folded, bounds(before)));
+        assertThat(files())
+                .filteredOn(file -> file.toString().endsWith(".parquet"))
+                .hasSize(1);
         assertThat(files()).containsAll(metadata);
 
         for (Path file : metadata) {
