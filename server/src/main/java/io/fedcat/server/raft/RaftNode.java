@@ -12,6 +12,7 @@ import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.cluster.NodeStatus;
@@ -27,6 +28,7 @@ import io.fedcat.server.state.SkipList;
 import io.fedcat.server.storage.DamagedDataException;
 import io.fedcat.server.storage.DataDirectory;
 import io.fedcat.server.storage.DiskState;
+import io.fedcat.server.storage.Position;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -37,6 +39,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.slf4j.LoggerFactory;
 
 /** This node's part in the Raft group. */
 public final class RaftNode {
@@ -101,8 +104,31 @@ public final class RaftNode {
             throw new DamagedDataException("the log or the snapshot in " + config.dataDir(), null);
         }
         HaltingExceptionHandler.install(node);
+        raiseTermToThatOfLog((NodeImpl) node, disk);
         return new RaftNode(
                 node, machine, new RaftInbox((NodeImpl) node, gate, disk, machine, config.member()), newcomer);
+    }
+
+    /**
+     * A term is stored before any entry of it, so a lower one proves that its file was lost or is old. The next leader could
+     * then append entries whose terms go down, and no two positions could be compared. The gate covers the forgotten vote.
+     */
+    private static void raiseTermToThatOfLog(NodeImpl node, DiskState disk) {
+        Position end = disk.position();
+        if (disk.term() < end.term()) {
+            LoggerFactory.getLogger(RaftNode.class)
+                    .warn("The file {}/vote was lost or is old, since the log ends at {}. Taking that term.", TERM, end);
+            // On any request from a later term, the library stores that term. On this one it does nothing else.
+            String self = node.getServerId().toString();
+            node.handleTimeoutNowRequest(
+                    TimeoutNowRequest.newBuilder()
+                            .setGroupId(GROUP)
+                            .setServerId(self)
+                            .setPeerId(self)
+                            .setTerm(end.term())
+                            .build(),
+                    null);
+        }
     }
 
     static void tune(NodeOptions options, int electionTimeoutMs) {

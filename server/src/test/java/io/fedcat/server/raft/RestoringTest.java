@@ -33,6 +33,21 @@ class RestoringTest {
         }
     }
 
+    @Test
+    void aVoterThatHasLostItsVoteFileTakesTheTermOfItsSnapshot(@TempDir Path directory) throws IOException {
+        try (Group group = new Group(directory, 3, 1000)) {
+            Voter voter = group.last();
+            restore(voter, backUpNothing(directory), Instant.now().plusSeconds(3600));
+            Files.delete(Path.of(voter.config.dataDir(), RaftNode.TERM, "vote"));
+
+            voter.start(0);
+
+            assertThat(voter.disk.term())
+                    .isPositive()
+                    .isEqualTo(voter.disk.position().term());
+        }
+    }
+
     private static Path backUpNothing(Path directory) throws IOException {
         Path backup = directory.resolve("backup");
         try (OutputStream out = Files.newOutputStream(backup)) {
