@@ -76,7 +76,7 @@ tight than the rest. It also rests on the simulation.
 | One voter | It is its own majority, and A1 allows it no bad disk. It asks its configured peers once, and believes any that contradicts it |
 | Two voters | Each needs the other to serve anyway, so a move is noticed unless both disks go back |
 | Three or five | As argued above |
-| A replaced member | Its name keeps its generation, and the new process chooses a higher one |
+| A replaced member | At the same address it keeps its generation, and the new process chooses a higher one. At another address it is [another member](a-removed-namesake-outdated-the-witness.md) |
 | A restored backup | It has a new cluster id, and so other witness files and no generations |
 | Vouching | The voter takes a new generation without waiting for the silent voters. They learn it from their first Raft message |
 

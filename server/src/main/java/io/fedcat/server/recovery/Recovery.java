@@ -65,7 +65,7 @@ public final class Recovery {
     /** Answers another node's query, once the generation that it announces is on this node's disk. */
     public CompletableFuture<byte[]> answer(Member asker, byte[] query) {
         return gate.generations()
-                .record(Generations.of(asker.name(), DiskReport.announcedIn(query)))
+                .recordAnnounced(asker, DiskReport.announcedIn(query))
                 .thenApply(unused -> report().encode());
     }
 
@@ -303,11 +303,11 @@ public final class Recovery {
 
     private long latestGeneration() {
         Generations known = gate.generations().stored().merge(last.generations());
-        return Math.max(gate.generation(), known.get(config.member().name()));
+        return Math.max(gate.generation(), known.get(config.member()));
     }
 
     private Generations own(long generation) {
-        return Generations.of(config.member().name(), generation);
+        return Generations.of(config.member(), generation);
     }
 
     private static String names(List<Member> members) {

@@ -90,7 +90,7 @@ record RecoveryRound(Member self, List<Member> peers, DiskReport own, Map<Member
 
     /** Whether this node's own disk, and every disk that answered, holds this generation of this node's witness. */
     boolean allRecorded(long generation) {
-        return reports().allMatch(report -> report.generations().get(self.name()) >= generation);
+        return reports().allMatch(report -> report.generations().get(self) >= generation);
     }
 
     /** Whether most of these nodes answered, and were cleared. Then one of them holds each committed entry. */

@@ -1,7 +1,10 @@
 package io.fedcat.server.storage;
 
+import io.fedcat.model.cluster.Member;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.error.ErrorCode;
 import io.fedcat.server.runtime.Halt;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -15,14 +18,21 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The {@link Generations} on this node's disk. They only rise, and change only when a member reboots or moves. */
 public final class GenerationStore {
     private static final String FILE = "generations";
+    private static final Logger LOG = LoggerFactory.getLogger(GenerationStore.class);
+
+    /** A read replica's certificate proves only a name, under which a thief could otherwise announce addresses without end. */
+    static final int MAX_ADDRESSES_OF_A_NAME = 100;
 
     private final Consumer<Generations> durableWrite;
     private final Executor writer;
     private volatile Generations stored;
+    private boolean warned;
 
     /** @param writer runs one write at a time, so that no caller waits for the disk */
     public GenerationStore(Generations stored, Consumer<Generations> durableWrite, Executor writer) {
@@ -49,6 +59,32 @@ public final class GenerationStore {
         return stored.covers(heard)
                 ? CompletableFuture.completedFuture(null)
                 : CompletableFuture.runAsync(() -> store(heard), writer);
+    }
+
+    /** Likewise, for what any node says of itself. It fails if that node's name has had too many addresses. */
+    public CompletableFuture<Void> recordAnnounced(Member member, long generation) {
+        Generations announced = Generations.of(member, generation);
+        return stored.covers(announced)
+                ? CompletableFuture.completedFuture(null)
+                : CompletableFuture.runAsync(
+                        () -> {
+                            requireRoomFor(member);
+                            store(announced);
+                        },
+                        writer);
+    }
+
+    private void requireRoomFor(Member member) {
+        if (stored.get(member) == 0 && stored.namesakesOf(member) >= MAX_ADDRESSES_OF_A_NAME) {
+            CatalogException refusal = ErrorCode.BAD_MEMBERSHIP.exception(
+                    "expected a name that has had fewer than %s addresses; found %s. Give that node another name",
+                    MAX_ADDRESSES_OF_A_NAME, member);
+            if (!warned) {
+                warned = true;
+                LOG.warn("A node cannot join: {}", refusal.getMessage());
+            }
+            throw refusal;
+        }
     }
 
     private void store(Generations heard) {

@@ -4,6 +4,8 @@ import static io.fedcat.server.simulation.Wire.Kind.REPORT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.fedcat.model.cluster.Member;
+import io.fedcat.model.codec.ByteWriter;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -21,6 +23,19 @@ class ChangingHostsTest extends Scene {
         assertCannotWin(east, eastMajority);
         assertThat(pivot.process().recovery.waitingFor()).contains("another host");
         assertHeals();
+    }
+
+    @Test
+    void aRemovedVoterOfTheSameNameDoesNotOutdateAWitness() {
+        cluster.establish(west, all);
+        Member namesake = new Member(pivot.member.name(), "elsewhere", 1, 2);
+        byte[] announcement = new ByteWriter().number(1000).toArray();
+        all.forEach(node -> node.process().recovery.answer(namesake, announcement));
+
+        pivot.kill().start();
+        cluster.survey(pivot, eastSide);
+
+        assertThat(pivot.gate().isCleared()).isTrue();
     }
 
     /** All the witnesses agree with each other here, so the evidence has to be on the disks. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.code_intelligence.jazzer.junit.FuzzTest;
+import io.fedcat.model.cluster.Member;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.server.storage.Generations;
@@ -23,7 +24,7 @@ class RaftCodecFuzzTest {
                         .setLastLogIndex(9)
                         .setPreVote(false)
                         .build(),
-                Generations.of("n1", 3)));
+                Generations.of(Member.parse("n1@host:1:2"), 3)));
     }
 
     @MethodSource("seeds")
