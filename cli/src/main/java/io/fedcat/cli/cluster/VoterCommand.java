@@ -39,12 +39,17 @@ public final class VoterCommand extends CatalogCommand {
             throw ExitCode.USAGE.failure("expected a new name for the new voter. To give " + old
                     + " a new disk, just start it on an empty one");
         }
-        if (!isVoter(old) && !isVoter(member.name())) {
+        boolean isNew = !isVoter(member.name());
+        if (isNew && !isVoter(old)) {
             // A misspelt name would otherwise grow the cluster and remove nobody.
             throw ErrorCode.BAD_MEMBERSHIP.exception("expected a voter to replace; found that %s is none", old);
         }
         // In this order the data is never on fewer disks than before.
         catalog().cluster().addVoter(member).join();
+        if (isNew) {
+            changed();
+            note(member.name() + " was added");
+        }
         show(catalog().cluster().removeVoter(old).join());
     }
 
