@@ -634,8 +634,9 @@ paths:
           name: as_of
           in: query
           description: >-
-            From a listing of the voters. The change gets 409 if they have changed since, so a copy that arrives late undoes
-            nothing. Without it, the node lists them itself, and drops the request if its connection has closed by then.
+            From a listing of the voters. The change gets 409 if they have changed since, or if another request has since found
+            nothing to change, so a copy that arrives late undoes nothing. Without it, the node's own listing counts. The node
+            drops a request whose connection has closed by the time of that listing.
           schema: {type: integer, format: int64, minimum: 1}
       responses: &voterChange
         "200": {$ref: "#/components/responses/Voters"}

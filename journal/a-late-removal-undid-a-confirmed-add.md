@@ -16,3 +16,4 @@ For a request without `as_of`, the node lists them itself, and then drops the re
 **Cost.** A change takes one more entry of the log. Of two changes that overlap, one is refused and must be repeated.
 
 **What remains.** A request without `as_of` whose connection stays open, as behind a proxy, cannot be told from a new one. An add that the leader has begun goes on after its sender has given up.
+[A later fix](a-late-removal-undid-an-add-that-changed-nothing.md) covers requests that find nothing to do.

@@ -168,8 +168,9 @@ final class WriteEndpoints {
     private void changeVoters(HttpExchange exchange, VoterChange change) {
         String authorization = exchange.requester().authorization();
         Long named = exchange.number("as_of", 1, Long.MAX_VALUE);
-        Future<Long> asOf = named != null ? Future.succeededFuture(named) : whileSenderWaits(exchange, authorization);
-        asOf.onFailure(exchange::fail)
+        whileSenderWaits(exchange, authorization)
+                .map(listed -> named != null ? named : listed)
+                .onFailure(exchange::fail)
                 .onSuccess(index ->
                         exchange.jsonLater(forwarder().change(change.unlessChangedSince(index), authorization), loop));
     }

@@ -117,7 +117,10 @@ public final class RaftNode {
         Position end = disk.position();
         if (disk.term() < end.term()) {
             LoggerFactory.getLogger(RaftNode.class)
-                    .warn("The file {}/vote was lost or is old, since the log ends at {}. Taking that term.", TERM, end);
+                    .warn(
+                            "The file {}/vote was lost or is old, since the log ends at {}. Taking that term.",
+                            TERM,
+                            end);
             // On any request from a later term, the library stores that term. On this one it does nothing else.
             String self = node.getServerId().toString();
             node.handleTimeoutNowRequest(

@@ -128,6 +128,9 @@ final class StateMachineDriver extends StateMachineAdapter {
         } else {
             commands = Entries.decode(entry.getData(), own == null ? List.of() : own.parsed());
         }
+        if (Entries.confirmsVoters(entry.getData())) {
+            machine.votersChanged();
+        }
         commandsSinceSnapshot += commands.size();
         List<Result> results = machine.apply(entry.getTerm(), entry.getIndex(), entry.getData(), commands);
         if (own != null) {

@@ -19,10 +19,26 @@ public final class Entries {
     private static final int SUBMIT = 0;
     private static final int TICK = 1;
 
+    /** A tick that also says that a request found the voters as it wanted them. */
+    private static final int CONFIRMING_TICK = 2;
+
     private Entries() {}
 
     public static byte[] tick(Command.Tick tick) {
-        ByteWriter out = header(tick.stampMs(), TICK, 0)
+        return tick(tick, TICK);
+    }
+
+    public static byte[] tickConfirmingVoters(Command.Tick tick) {
+        return tick(tick, CONFIRMING_TICK);
+    }
+
+    /** It reads no more than the kind, so it also answers for an entry that cannot be decoded. */
+    public static boolean confirmsVoters(ByteBuffer entry) {
+        return hasKnownFormat(entry) && entry.remaining() > 1 && entry.get(entry.position() + 1) == CONFIRMING_TICK;
+    }
+
+    private static byte[] tick(Command.Tick tick, int kind) {
+        ByteWriter out = header(tick.stampMs(), kind, 0)
                 .number(tick.appliedVersion())
                 .number(tick.retentionMs())
                 .number(tick.segmentBytes())
@@ -50,10 +66,10 @@ public final class Entries {
      */
     public static List<Command> decode(ByteBuffer entry, List<Submission> parsed) {
         ByteReader in = afterFormat(entry);
-        int kind = in.upTo(TICK);
+        int kind = in.upTo(CONFIRMING_TICK);
         long stampMs = in.number();
         return switch (kind) {
-            case TICK ->
+            case TICK, CONFIRMING_TICK ->
                 List.of(new Command.Tick(
                         stampMs, in.number(), in.number(), in.number(), new CatalogId(in.number()), Capacity.read(in)));
 
@@ -71,7 +87,7 @@ public final class Entries {
     /** The clients' requests in an entry, not yet parsed. A command of the leader's own has none. */
     static List<LoggedRequest> requestsOf(ByteBuffer entry) {
         ByteReader in = afterFormat(entry);
-        return in.upTo(TICK) == SUBMIT ? readRequests(in, in.number()) : List.of();
+        return in.upTo(CONFIRMING_TICK) == SUBMIT ? readRequests(in, in.number()) : List.of();
     }
 
     static boolean hasKnownFormat(ByteBuffer entry) {

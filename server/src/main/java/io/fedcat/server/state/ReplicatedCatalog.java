@@ -50,6 +50,7 @@ public final class ReplicatedCatalog {
     private volatile @Nullable CatalogTag tag;
     private volatile boolean corroborated = true;
     private volatile long votersChangedAfter;
+    private volatile long loadedSnapshotIndex;
     private volatile @Nullable Member leader;
     private volatile @Nullable Leadership leadership;
     private volatile CompletableFuture<Void> nextLeader = new CompletableFuture<>();
@@ -120,9 +121,14 @@ public final class ReplicatedCatalog {
         corroborated = value;
     }
 
-    /** Whether the voters may have changed after that entry. */
+    /** Whether the voters may have changed after that entry. A request that found them as it wanted counts as a change. */
     public boolean votersChangedSince(long index) {
         return votersChangedAfter >= index;
+    }
+
+    /** Likewise, but not on the mere suspicion that a snapshot raises. */
+    public boolean votersSurelyChangedSince(long index) {
+        return votersChangedSince(index) && index > loadedSnapshotIndex;
     }
 
     /** Called on the apply thread, for a change that follows the last applied entry. */
@@ -215,6 +221,7 @@ public final class ReplicatedCatalog {
         checkpoints.clear();
         publish(restored.with(offloadHistory.apply(restored.catalog())));
         // A snapshot does not say when its voters were chosen.
+        loadedSnapshotIndex = restored.index();
         votersChanged();
         LOG.info(
                 "Loaded a snapshot of version {}, at entry {}",

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -30,6 +31,9 @@ public final class Membership {
     private final RaftNode raft;
     private final Proposer proposer;
     private final Recovery recovery;
+
+    /** The voters whose change has passed its last check, or is about to take it. */
+    private final List<Member> underWay = new CopyOnWriteArrayList<>();
 
     public Membership(Path configFile, RaftNode raft, Proposer proposer, Recovery recovery) {
         this.configFile = configFile;
@@ -92,12 +96,40 @@ public final class Membership {
                             List<Member> before = leadership.voters();
                             List<Member> after = change.applyTo(before);
                             if (after.equals(before)) {
-                                return CompletableFuture.completedFuture(before);
+                                return confirm(leadership, change, before);
                             }
                             requireNoChangeSince(change.asOf(), before);
-                            return replace(leadership, before, after);
+                            return replace(leadership, change.asOf(), before, after);
                         },
                         raft.onceTheDeadAreKnownTo(leadership));
+    }
+
+    /** Its sender will rely on the answer as on a change, so a request that was given up earlier must not undo this either. */
+    private CompletableFuture<List<Member>> confirm(Leadership leadership, VoterChange change, List<Member> voters) {
+        if (change.equals(VoterChange.NONE)) {
+            return CompletableFuture.completedFuture(voters);
+        }
+        // A late copy has no earlier request left to shut out, and must not get in the way of later ones.
+        CompletableFuture<?> earlierAreShutOut = raft.machine().votersSurelyChangedSince(change.asOf())
+                ? CompletableFuture.completedFuture(null)
+                : proposer.confirmVoters().orTimeout(ReadBarrier.PATIENCE_NANOS, NANOSECONDS);
+        return earlierAreShutOut.thenApplyAsync(unused -> {
+            if (underWay.stream().anyMatch(change::concerns)) {
+                throw ErrorCode.UNAVAILABLE.exception(
+                        "another change of that voter is under way. If it is an add, stopping that node ends it");
+            }
+            requireStill(leadership, voters);
+            return voters;
+        });
+    }
+
+    private void requireStill(Leadership leadership, List<Member> voters) {
+        if (!leadership.equals(raft.machine().leadership())) {
+            throw Leadership.lost();
+        }
+        if (!leadership.voters().equals(voters)) {
+            throw ErrorCode.UNAVAILABLE.exception("the voters have changed meanwhile");
+        }
     }
 
     /** A copy of a request may arrive long after it was repeated, and must not undo what has been done since. */
@@ -122,7 +154,8 @@ public final class Membership {
         }
     }
 
-    private CompletableFuture<List<Member>> replace(Leadership leadership, List<Member> before, List<Member> after) {
+    private CompletableFuture<List<Member>> replace(
+            Leadership leadership, long asOf, List<Member> before, List<Member> after) {
         if (before.size() == 1) {
             requireConfigured(
                     after.stream().filter(voter -> !before.contains(voter)).toList());
@@ -135,13 +168,16 @@ public final class Membership {
                                 "expected a majority of %s to be up and cleared, and to store entries; found that %s are not. Remove the dead voters first, and let the others catch up.",
                                 after, unable.stream().map(Member::name).toList());
                     }
-                    if (!leadership.equals(raft.machine().leadership())) {
-                        throw Leadership.lost();
-                    }
-                    if (!leadership.voters().equals(before)) {
-                        throw ErrorCode.UNAVAILABLE.exception("the voters have changed meanwhile");
-                    }
-                    return addOrRemove(before, after);
+                    requireStill(leadership, before);
+                    Member changed = differenceOf(before, after);
+                    // Noted before the last check, so that a confirmation either fails that check or finds this note.
+                    underWay.add(changed);
+                    return CompletableFuture.completedFuture(changed)
+                            .thenCompose(voter -> {
+                                requireNoChangeSince(asOf, before);
+                                return addOrRemove(voter, before, after);
+                            })
+                            .whenComplete((voters, failure) -> underWay.remove(changed));
                 });
     }
 
@@ -167,11 +203,14 @@ public final class Membership {
         });
     }
 
-    private CompletableFuture<List<Member>> addOrRemove(List<Member> before, List<Member> after) {
-        Member changed = Stream.concat(before.stream(), after.stream())
+    private static Member differenceOf(List<Member> before, List<Member> after) {
+        return Stream.concat(before.stream(), after.stream())
                 .filter(voter -> before.contains(voter) != after.contains(voter))
                 .findFirst()
                 .orElseThrow();
+    }
+
+    private CompletableFuture<List<Member>> addOrRemove(Member changed, List<Member> before, List<Member> after) {
         if (changed.equals(raft.machine().leader())) {
             throw ErrorCode.UNAVAILABLE.exception("%s could not hand its leadership over", changed.name());
         }

@@ -24,6 +24,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -118,6 +119,15 @@ public final class Proposer {
     }
 
     CompletableFuture<Result> tick() {
+        return tick(Entries::tick);
+    }
+
+    /** Once this is applied, no leader accepts a change of the voters that was asked for before it. */
+    CompletableFuture<Result> confirmVoters() {
+        return tick(Entries::tickConfirmingVoters);
+    }
+
+    private CompletableFuture<Result> tick(Function<Command.Tick, byte[]> encode) {
         Leadership leadership = machine.leadership();
         if (leadership == null) {
             return CompletableFuture.failedFuture(Leadership.lost());
@@ -130,6 +140,6 @@ public final class Proposer {
         long sealAtBytes = Math.min(segmentBytes, limits.unsealedHistoryBytes());
         Command.Tick tick =
                 new Command.Tick(leadership.stampMs(), version, retentionMs, sealAtBytes, candidateId, limits);
-        return raft.propose(leadership, Entries.tick(tick)).thenApply(results -> results.get(0));
+        return raft.propose(leadership, encode.apply(tick)).thenApply(results -> results.get(0));
     }
 }

@@ -29,6 +29,10 @@ public record VoterChange(
         return new VoterChange(add, remove, index);
     }
 
+    boolean concerns(Member voter) {
+        return voter.name().equals(add == null ? remove : add.name());
+    }
+
     /** The voters afterwards. They differ by one at most. */
     List<Member> applyTo(List<Member> voters) {
         if (add == null) {
