@@ -88,7 +88,7 @@ paths:
       tags: [cuts]
       summary: A cut of several tables at one version.
       description: |
-        With `Accept: application/vnd.fedcat.cut.v1` the reply is binary, and leaves out what the client holds already.
+        With `Accept: application/vnd.fedcat.cut.v2` the reply is binary, and leaves out what the client holds already.
         See `binary-cuts.md`. There a missing table is marked absent; in JSON it is `unknown_table`. A cut at a named
         pin is always JSON.
       parameters:
@@ -115,6 +115,7 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Cut"}
+            application/vnd.fedcat.cut.v2: {}
             application/vnd.fedcat.cut.v1: {}
         "304": {$ref: "#/components/responses/NotModified"}
         "400": {$ref: "#/components/responses/Malformed"}

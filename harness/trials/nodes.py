@@ -51,7 +51,7 @@ def too_large_for_a_replica(w, _):
     with Catalog(w, replicas=1, heap='900m') as c:
         replica, names = c.names[3], [f'a.big{i}' for i in range(10)]
         for name in names: version = c.commit(paper(name, 4, 65535))['version']
-        status, reply = c.ask('GET', '/v1/cut?' + '&'.join('table=' + n for n in names), node=replica, timeout=60, headers={'Accept': 'application/vnd.fedcat.cut.v1'})
+        status, reply = c.ask('GET', '/v1/cut?' + '&'.join('table=' + n for n in names), node=replica, timeout=60, headers={'Accept': 'application/vnd.fedcat.cut.v2'})
         need(status != 200, 'the replica holds the cut')
         w.expect(43, status == 503, 'a cut that a replica cannot hold gets 503', (status, reply))
         for urls in ([c.url[replica], *c.urls.split(',')], [c.url[replica]]):

@@ -21,7 +21,7 @@ public enum CutPart {
     BOUNDS,
     WHOLE;
 
-    public static final String MEDIA_TYPE = "application/vnd.fedcat.cut.v1";
+    public static final String MEDIA_TYPE = "application/vnd.fedcat.cut.v2";
 
     private static final List<CutPart> ALL = List.of(values());
 

@@ -4,6 +4,7 @@ import io.fedcat.catalog.CatalogView;
 import io.fedcat.catalog.access.Rights;
 import io.fedcat.model.access.Privilege;
 import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.delta.FirstCutFormat;
 import io.fedcat.model.delta.Lineage;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.stream.Wanted;
@@ -56,11 +57,16 @@ abstract class BinaryCut implements Read {
 
     abstract void send(ByteBuf body);
 
+    /** Whether the reader asked for the {@link FirstCutFormat}. Such a cut always takes a step for each table. */
+    boolean wantsFirstFormat() {
+        return false;
+    }
+
     @Override
     public final boolean step(CatalogView fresh) {
         if (parts.isEmpty()) {
             requireAllowed(fresh);
-            if (fitsOneStep(fresh)) {
+            if (!wantsFirstFormat() && fitsOneStep(fresh)) {
                 send(out -> writeAll(fresh, out));
                 return true;
             }
@@ -90,7 +96,9 @@ abstract class BinaryCut implements Read {
                 encoders.add(() -> part);
             } else {
                 kept.add(table);
-                encoders.add(() -> encoded.binary(table, each.held()));
+                encoders.add(() -> wantsFirstFormat() && !FirstCutFormat.hasPlaceForAllOf(table)
+                        ? FirstCutFormat.encode(table)
+                        : encoded.binary(table, each.held()));
             }
         }
         releaseTables = memory().retain(kept);
