@@ -75,7 +75,7 @@ final class FooterScrubber {
     }
 
     private List<Watched> attachedIn(Listing listing, List<FileField> fields) {
-        return listing.files(DataFile::copy).parallelStream()
+        return listing.wholeFiles().parallelStream()
                 .map(file -> {
                     String location = layout.resolve(file.location());
                     return new Watched(

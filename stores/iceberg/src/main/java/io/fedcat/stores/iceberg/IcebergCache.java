@@ -1,5 +1,6 @@
 package io.fedcat.stores.iceberg;
 
+import io.fedcat.stores.iceberg.bounded.HeapBudget;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.Location;
@@ -219,7 +220,7 @@ final class IcebergCache implements CacheDirectory {
 
     private byte[] readIfPresent(String path) {
         try (InputStream in = io.newInputFile(path).newStream()) {
-            return in.readAllBytes();
+            return new HeapBudget(path).readAll(in);
         } catch (NotFoundException collected) {
             return new byte[0];
         } catch (IOException | RuntimeException e) {

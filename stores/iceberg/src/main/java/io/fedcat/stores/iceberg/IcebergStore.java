@@ -204,7 +204,7 @@ final class IcebergStore implements FileStore {
     public Snapshot fold(long token, Projection columns, FileBounds bounds) {
         admit(token);
         List<DataFile> files = loose(bounds)
-                .flatMap(listing -> listing.files(DataFile::copy).stream())
+                .flatMap(listing -> listing.wholeFiles().stream())
                 .toList();
         List<Schema> schemas = loose(bounds).map(Listing::schema).toList();
         StoredSnapshot base = bounds.snapshot() == null ? null : load(bounds.snapshot());

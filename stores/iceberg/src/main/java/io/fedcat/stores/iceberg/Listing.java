@@ -1,5 +1,7 @@
 package io.fedcat.stores.iceberg;
 
+import io.fedcat.stores.iceberg.bounded.BoundedAvroIO;
+import io.fedcat.stores.iceberg.bounded.TooLargeException;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
 import java.io.IOException;
@@ -44,13 +46,14 @@ record Listing(FileIO io, ManifestFile manifest, Map<Integer, PartitionSpec> spe
     /** The manifests of a snapshot, the newest first. */
     static List<Listing> of(FileIO io, Snapshot snapshot, IntFunction<PartitionSpec> specs) {
         List<Listing> listings;
+        FileIO bounded = BoundedAvroIO.forKeeping(io);
         try {
-            if (snapshot.deleteManifests(io).stream()
+            if (snapshot.deleteManifests(bounded).stream()
                     .anyMatch(some -> some.hasAddedFiles() || some.hasExistingFiles())) {
                 throw new StoreException("expected no delete files in %s; found some. Rewrite its data files first."
                         .formatted("snapshot " + snapshot.snapshotId()));
             }
-            listings = snapshot.dataManifests(io).stream()
+            listings = snapshot.dataManifests(bounded).stream()
                     .map(manifest -> new Listing(
                             io, manifest, Map.of(manifest.partitionSpecId(), specs.apply(manifest.partitionSpecId()))))
                     .toList();
@@ -68,14 +71,19 @@ record Listing(FileIO io, ManifestFile manifest, Map<Integer, PartitionSpec> spe
         return listings;
     }
 
-    /** Its files with all that it says of them. {@code keep} must copy what it keeps, as Iceberg reuses them. */
+    /** Its files with all that it says of them. */
+    List<DataFile> wholeFiles() {
+        return read(BoundedAvroIO.forKeeping(io), List.of("*"), DataFile::copy);
+    }
+
+    /** For those who keep only a few ranges of each file. {@code keep} must copy what it keeps, as Iceberg reuses the files. */
     <T> List<T> files(Function<DataFile, T> keep) {
-        return read(List.of("*"), keep);
+        return read(BoundedAvroIO.forStreaming(io), List.of("*"), keep);
     }
 
     /** Quicker, for those who need no ranges. */
     <T> List<T> bareFiles(Function<DataFile, T> keep) {
-        return read(WITHOUT_RANGES, keep);
+        return read(BoundedAvroIO.forStreaming(io), WITHOUT_RANGES, keep);
     }
 
     /** The rows of its files. It reads the manifest only if the manifest list has no count. */
@@ -89,19 +97,20 @@ record Listing(FileIO io, ManifestFile manifest, Map<Integer, PartitionSpec> spe
 
     /** The schema that it was written under, which says what types its ranges have. */
     Schema schema() {
-        try (InputStream in = io.newInputFile(manifest).newStream();
-                DataFileStream<?> avro = new DataFileStream<>(in, new GenericDatumReader<>())) {
-            return SchemaParser.fromJson(avro.getMetaString("schema"));
+        try {
+            return SchemaParser.fromJson(BoundedAvroIO.headerOf(io.newInputFile(manifest)).getOrDefault("schema", ""));
+        } catch (TooLargeException e) {
+            throw e;
         } catch (IOException | RuntimeException e) {
             throw new MissingDataException("could not read " + manifest.path(), e);
         }
     }
 
-    private <T> List<T> read(List<String> columns, Function<DataFile, T> keep) {
+    private <T> List<T> read(FileIO bounded, List<String> columns, Function<DataFile, T> keep) {
         List<T> kept = new ArrayList<>();
         long rows = 0;
         try (ManifestReader<DataFile> files =
-                ManifestFiles.read(manifest, io, specs).select(columns)) {
+                ManifestFiles.read(manifest, bounded, specs).select(columns)) {
             for (DataFile file : files) {
                 if (file.format() != FileFormat.PARQUET) {
                     throw new StoreException("expected only Parquet files; found " + file.location());
@@ -109,6 +118,8 @@ record Listing(FileIO io, ManifestFile manifest, Map<Integer, PartitionSpec> spe
                 rows += file.recordCount();
                 kept.add(keep.apply(file));
             }
+        } catch (TooLargeException e) {
+            throw e;
         } catch (IOException | RuntimeException e) {
             throw new MissingDataException("could not read " + manifest.path(), e);
         }

@@ -38,7 +38,7 @@ record ManifestWithoutNaNBounds(byte[] bytes, int files, long rows) {
         if (floating.isEmpty()) {
             return Optional.empty();
         }
-        List<DataFile> files = listing.files(DataFile::copy);
+        List<DataFile> files = listing.wholeFiles();
         Set<NaNs> found = files.parallelStream()
                 .flatMap(file -> floating.stream().map(field -> find(listing, layout, file, field)))
                 .collect(Collectors.toSet());

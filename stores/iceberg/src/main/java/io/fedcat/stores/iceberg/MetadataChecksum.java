@@ -1,5 +1,7 @@
 package io.fedcat.stores.iceberg;
 
+import java.io.OutputStream;
+import java.util.zip.CheckedInputStream;
 import io.fedcat.stores.error.MissingDataException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,7 +17,7 @@ final class MetadataChecksum {
     /** The files are read in parallel. */
     static int ofFiles(FileIO io, List<String> paths) {
         return combined(
-                paths.parallelStream().mapToInt(path -> of(read(io, path))).toArray());
+                paths.parallelStream().mapToInt(path -> ofFile(io, path)).toArray());
     }
 
     static int combined(int... checksums) {
@@ -30,9 +32,10 @@ final class MetadataChecksum {
         return (int) crc.getValue();
     }
 
-    static byte[] read(FileIO io, String path) {
-        try (InputStream in = io.newInputFile(path).newStream()) {
-            return in.readAllBytes();
+    static int ofFile(FileIO io, String path) {
+        try (CheckedInputStream in = new CheckedInputStream(io.newInputFile(path).newStream(), new CRC32C())) {
+            in.transferTo(OutputStream.nullOutputStream());
+            return (int) in.getChecksum().getValue();
         } catch (IOException | RuntimeException e) {
             // Each FileIO has exceptions of its own.
             throw new MissingDataException("could not read " + path, e);

@@ -1,5 +1,6 @@
 package io.fedcat.stores.iceberg;
 
+import io.fedcat.stores.iceberg.bounded.BoundedAvroIO;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.stores.row.Projection;
@@ -174,9 +175,10 @@ final class NextSnapshot implements TableOperations {
         current = next;
     }
 
+    /** Iceberg's operations read only manifests and their lists. */
     @Override
     public FileIO io() {
-        return io;
+        return BoundedAvroIO.forStreaming(io);
     }
 
     @Override

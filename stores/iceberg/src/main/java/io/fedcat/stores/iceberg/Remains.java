@@ -90,7 +90,7 @@ final class Remains {
     /** The data files of these manifests that are left, with all that the manifests say of them. */
     List<DataFile> filesOf(Manifests manifests) {
         return manifests.listings().stream()
-                .flatMap(listing -> listing.files(DataFile::copy).stream())
+                .flatMap(listing -> listing.wholeFiles().stream())
                 .filter(census::isLeft)
                 .toList();
     }

@@ -20,7 +20,7 @@ import org.apache.iceberg.PartitionSpec;
 record RenumberedManifest(
         Listing listing, List<DataFile> files, Map<String, RenumberedFile> renumbered, List<FileField> floating) {
     static RenumberedManifest of(Listing listing, Layout layout, Map<Integer, Integer> ids, List<FileField> floating) {
-        List<DataFile> files = listing.files(DataFile::copy);
+        List<DataFile> files = listing.wholeFiles();
         Map<String, RenumberedFile> renumbered = new HashMap<>();
         for (DataFile file : files) {
             RenumberedFile.of(listing.io().newInputFile(layout.resolve(file.location())), ids)

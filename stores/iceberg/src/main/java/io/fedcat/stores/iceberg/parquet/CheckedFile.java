@@ -3,6 +3,7 @@ package io.fedcat.stores.iceberg.parquet;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
+import io.fedcat.stores.iceberg.bounded.HeapBudget;
 import io.fedcat.stores.FileBytes;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.iceberg.parquet.Checksums.Part;
@@ -125,9 +126,13 @@ public final class CheckedFile implements FileBytes {
         return spans;
     }
 
+    String path() {
+        return path;
+    }
+
     ParquetFooter footer() {
         try {
-            return ParquetFooter.read(parts.isEmpty() ? this::readUnchecked : this::read, length);
+            return ParquetFooter.read(parts.isEmpty() ? this::readUnchecked : this::read, length, new HeapBudget(path));
         } catch (IOException e) {
             throw new MissingDataException("could not read the footer of " + path, e);
         }
@@ -156,6 +161,9 @@ public final class CheckedFile implements FileBytes {
                 checkInPieces(part).forEach(piece -> parts.put(piece.start(), piece));
                 continue;
             }
+            if (position + done >= part.start() + part.length()) {
+                throw new MissingDataException(DAMAGED.formatted(path));
+            }
             load(part);
             int skipped = (int) (position + done - part.start());
             int step = Math.min(count - done, part.length() - skipped);
@@ -176,7 +184,7 @@ public final class CheckedFile implements FileBytes {
     private ForeignPages foreign() {
         try {
             if (foreign == null) {
-                foreign = new ForeignPages(this::readUnchecked, footer());
+                foreign = new ForeignPages(path, this::readUnchecked, footer());
             }
             return foreign;
         } catch (IOException e) {
@@ -199,8 +207,14 @@ public final class CheckedFile implements FileBytes {
     }
 
     private void learnParts(Part tail) {
+        if (tail.length() > length) {
+            throw new MissingDataException(DAMAGED.formatted(path));
+        }
+        // The file's name gives this length, and anybody may have chosen that name.
+        HeapBudget budget = new HeapBudget(path);
+        budget.take(tail.length());
         load(tail);
-        Checksums.partsIn(buffer).forEach(part -> parts.put(part.start(), part));
+        Checksums.partsIn(buffer, budget).forEach(part -> parts.put(part.start(), part));
         parts.put(tail.start(), tail);
     }
 

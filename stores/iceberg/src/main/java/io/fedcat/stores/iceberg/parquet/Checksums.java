@@ -1,5 +1,6 @@
 package io.fedcat.stores.iceberg.parquet;
 
+import io.fedcat.stores.iceberg.bounded.HeapBudget;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -33,6 +34,7 @@ final class Checksums {
     private static final int TRAILER_BYTES = 8;
 
     private static final int BYTES_PER_PART = 3 * Integer.BYTES;
+    private static final int HEAP_PER_PART = 100;
 
     /** A reader holds a whole part in the heap, so a longer column chunk is divided. */
     static final int MAX_PART_BYTES = 4 << 20;
@@ -86,11 +88,12 @@ final class Checksums {
         return Optional.of(new Part(EVERY_FIELD, Math.max(0, fileLength - length), length, checksum));
     }
 
-    static List<Part> partsIn(byte[] tail) {
+    static List<Part> partsIn(byte[] tail, HeapBudget budget) {
         ByteBuffer in = ByteBuffer.wrap(tail);
         List<Part> parts = new ArrayList<>();
         long start = 0;
         for (int left = in.getInt(); left > 0; left--) {
+            budget.take(HEAP_PER_PART);
             Part part = new Part(in.getInt(), start, in.getInt(), in.getInt());
             parts.add(part);
             start += part.length();

@@ -3,6 +3,7 @@ package io.fedcat.stores.iceberg.parquet;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fedcat.stores.iceberg.bounded.HeapBudget;
 import io.fedcat.model.schema.ColumnType;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * dictionary. It decodes only what it has encoded itself.
  */
 final class ColumnVector {
+    private static final int HEAP_PER_DECODED_ENTRY = 24;
     /** What a dictionary entry takes in the heap, beyond its bytes. */
     private static final int BYTES_PER_ENTRY = 200;
 
@@ -204,10 +206,12 @@ final class ColumnVector {
     }
 
     /** Fills an empty vector's dictionary. */
-    void decodeDictionary(ByteBuffer page) {
+    void decodeDictionary(ByteBuffer page, HeapBudget budget) {
         page.order(LITTLE_ENDIAN);
         while (page.hasRemaining()) {
-            byte[] entry = new byte[element.type == Type.BYTE_ARRAY ? page.getInt() : element.type_length];
+            int length = element.type == Type.BYTE_ARRAY ? page.getInt() : element.type_length;
+            budget.take((long) HEAP_PER_DECODED_ENTRY + length);
+            byte[] entry = new byte[length];
             page.get(entry);
             dictionary.add(entry);
             dictionaryBytes += entry.length;

@@ -1,5 +1,7 @@
 package io.fedcat.stores.iceberg.parquet;
 
+import io.fedcat.stores.iceberg.bounded.HeapBudget;
+import io.fedcat.stores.iceberg.bounded.BoundedThrift;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -28,13 +30,15 @@ final class ForeignPages {
     /** A page with its header. {@code valuesSoFar} counts its own values and those of the chunk's earlier pages. */
     private record Page(Chunk chunk, long start, long end, long valuesSoFar) {}
 
+    private final String path;
     private final ParquetFooter.Bytes file;
     private final NavigableMap<Long, Chunk> chunks = new TreeMap<>();
 
     private @Nullable Page loaded;
     private byte[] buffer = new byte[0];
 
-    ForeignPages(ParquetFooter.Bytes file, ParquetFooter footer) throws IOException {
+    ForeignPages(String path, ParquetFooter.Bytes file, ParquetFooter footer) throws IOException {
+        this.path = path;
         this.file = file;
         if (FooterCheck.contradictsItself(footer)) {
             throw new IOException("the footer gives a column two ids");
@@ -111,7 +115,8 @@ final class ForeignPages {
         Chunk chunk = previous.chunk();
         long start = previous.end();
         HeaderBytes headerBytes = new HeaderBytes(start, chunk.end());
-        PageHeader header = Util.readPageHeader(headerBytes);
+        HeapBudget budget = new HeapBudget(path);
+        PageHeader header = BoundedThrift.readPageHeader(headerBytes, chunk.end() - start, budget);
         int headerLength = headerBytes.seen.size();
         int length = header.getCompressed_page_size();
         long end = start + headerLength + length;
@@ -121,6 +126,7 @@ final class ForeignPages {
             throw new IOException("the page at byte " + start + " does not agree with the footer");
         }
         if (buffer.length < end - start) {
+            budget.take(end - start);
             buffer = Arrays.copyOf(headerBytes.seen.toByteArray(), Math.toIntExact(end - start));
         } else {
             System.arraycopy(headerBytes.seen.toByteArray(), 0, buffer, 0, headerLength);

@@ -3,6 +3,8 @@ package io.fedcat.stores.iceberg.parquet;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.fedcat.stores.iceberg.bounded.HeapBudget;
+import io.fedcat.stores.iceberg.bounded.BoundedThrift;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -27,7 +29,7 @@ record ParquetFooter(long start, FileMetaData metadata) {
         void read(long position, byte[] into, int offset, int count) throws IOException;
     }
 
-    static ParquetFooter read(Bytes file, long fileLength) throws IOException {
+    static ParquetFooter read(Bytes file, long fileLength, HeapBudget budget) throws IOException {
         if (fileLength < MAGIC_BYTES + TRAILER_BYTES) {
             throw new IOException("the file has only " + fileLength + " bytes");
         }
@@ -38,9 +40,10 @@ record ParquetFooter(long start, FileMetaData metadata) {
             throw new IOException("the footer is said to have " + length + " bytes");
         }
         long start = fileLength - TRAILER_BYTES - length;
+        budget.take(length);
         byte[] footer = new byte[length];
         file.read(start, footer, 0, length);
-        return new ParquetFooter(start, Util.readFileMetaData(new ByteArrayInputStream(footer)));
+        return new ParquetFooter(start, BoundedThrift.readFooter(new ByteArrayInputStream(footer), length, budget));
     }
 
     static ParquetFooter read(RandomAccessFile file) throws IOException {
@@ -49,7 +52,8 @@ record ParquetFooter(long start, FileMetaData metadata) {
                     file.seek(position);
                     file.readFully(into, offset, count);
                 },
-                file.length());
+                file.length(),
+                new HeapBudget("the file that is being written"));
     }
 
     /** Changes the footer of a file that has just been written. */

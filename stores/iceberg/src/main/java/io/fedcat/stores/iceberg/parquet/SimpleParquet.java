@@ -1,5 +1,8 @@
 package io.fedcat.stores.iceberg.parquet;
 
+import io.fedcat.stores.iceberg.bounded.HeapBudget;
+import io.fedcat.stores.iceberg.bounded.BoundedThrift;
+import io.fedcat.stores.iceberg.bounded.TooLargeException;
 import com.github.luben.zstd.Zstd;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -79,20 +82,30 @@ final class SimpleParquet {
         return new Encoded(file, Checksums.suffixFor(tail));
     }
 
-    /** Reads a whole file. The result is empty unless {@link #encode} wrote it, with these ids and types in this order. */
+    /** Reads a whole file. The result is empty unless {@link #encode} wrote it, with these ids and types in this order, and its rows fit in memory. */
     static Optional<List<ColumnVector>> read(CheckedFile file, List<FileField> fields) throws IOException {
+        try {
+            return read(file, fields, new HeapBudget(file.path()));
+        } catch (TooLargeException forDuckDbToRead) {
+            return Optional.empty();
+        }
+    }
+
+    private static Optional<List<ColumnVector>> read(CheckedFile file, List<FileField> fields, HeapBudget budget) throws IOException {
         FileMetaData footer = file.footer().metadata();
         if (!CREATED_BY.equals(footer.created_by) || footer.schema.size() != 1 + fields.size()) {
             return Optional.empty();
         }
         List<ColumnVector> columns = new ArrayList<>();
         for (int i = 0; i < fields.size(); i++) {
-            ColumnVector column = new ColumnVector(fields.get(i), Math.toIntExact(footer.num_rows));
+            int rows = Math.toIntExact(footer.num_rows);
+            budget.take((long) Long.BYTES * rows);
+            ColumnVector column = new ColumnVector(fields.get(i), rows);
             if (!footer.schema.get(1 + i).setName(column.element().name).equals(column.element())) {
                 return Optional.empty();
             }
             for (RowGroup group : footer.row_groups) {
-                readChunk(file, group.columns.get(i).meta_data, column);
+                readChunk(file, group.columns.get(i).meta_data, column, budget);
             }
             columns.add(column);
         }
@@ -140,22 +153,25 @@ final class SimpleParquet {
         return headerBytes + page.limit();
     }
 
-    private static void readChunk(CheckedFile file, ColumnMetaData chunk, ColumnVector into) throws IOException {
+    private static void readChunk(CheckedFile file, ColumnMetaData chunk, ColumnVector into, HeapBudget budget) throws IOException {
+        int values = Math.toIntExact(chunk.num_values);
+        budget.take((long) Long.BYTES * values);
+        budget.take(chunk.total_compressed_size);
         boolean hasDictionary = chunk.isSetDictionary_page_offset();
         ByteArrayInputStream in = new ByteArrayInputStream(bytesOf(
                 file,
                 hasDictionary ? chunk.dictionary_page_offset : chunk.data_page_offset,
                 Math.toIntExact(chunk.total_compressed_size)));
         if (hasDictionary) {
-            into.decodeDictionary(readPage(in));
+            into.decodeDictionary(readPage(in, budget), budget);
         }
-        into.decodeValues(readPage(in), Math.toIntExact(chunk.num_values));
+        into.decodeValues(readPage(in, budget), values);
     }
 
-    private static ByteBuffer readPage(ByteArrayInputStream in) throws IOException {
-        PageHeader header = Util.readPageHeader(in);
-        byte[] compressed = new byte[header.compressed_page_size];
-        in.readNBytes(compressed, 0, compressed.length);
+    private static ByteBuffer readPage(ByteArrayInputStream in, HeapBudget budget) throws IOException {
+        PageHeader header = BoundedThrift.readPageHeader(in, in.available(), budget);
+        byte[] compressed = in.readNBytes(header.compressed_page_size);
+        budget.take(header.uncompressed_page_size);
         return ByteBuffer.wrap(Zstd.decompress(compressed, header.uncompressed_page_size));
     }
 
