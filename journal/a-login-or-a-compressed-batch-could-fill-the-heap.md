@@ -11,5 +11,13 @@ an eighth of the heap, or 64 MiB. A batch that is too large by itself stops its 
 
 **Test.** `ReplyLimitTest`, for each kind of client, and `KafkaLongIT.aBatchThatExpandsBeyondTheLimitFailsAtItsPosition` and `batchesThatOnlyTogetherExpandBeyondTheLimitAreAllRead`.
 
-**Cost.** Compressed batches are decompressed twice; not measured. Both limits are set by reflection, like the first. So the first connection that an admin client's or a producer's own thread makes can come a moment too early for them.
-Batches in the formats from before Kafka 0.11 are expanded whole in order to be measured.
+**Cost.** Compressed batches are decompressed twice; not measured. Both limits are set by reflection, like the first.
+
+**Three gaps were closed later.** The first connection of an admin client's or a producer's own thread could come before the limits. `ClientStart` now holds that thread until they are set.
+A batch in a format from before Kafka 0.11 was expanded whole in order to be measured. And a record's headers, of two bytes each, became over a hundred bytes each, also without compression.
+`BatchSize` now walks the records of every format without building them, and counts the headers beyond a record's first 64. The tests are `ClientStartTest` and `ExpansionLimitTest`.
+Uncompressed batches are now checksummed and walked once more too; not measured.
+
+**Still open.** A hostile broker can send a reply that is within the limit, and that Kafka's generated decoders turn into far more: 40 MB of unknown fields end a pool with a heap of 256 MiB.
+By reading, the false length of a Snappy chunk does the like. No producer can cause either through a sound broker. A lower limit would refuse ordinary fetches, which are as long, and the decoders run inside the client's
+own poll and take no budget. A fix needs a second parser for each of Kafka's replies, or a process for each cluster of brokers, and neither was built. A pool opens only the brokers in its [list of locations](../docs/security.md#locations), if it has one.

@@ -14,4 +14,4 @@ Large files are parsed one at a time. `version-hint.text` is bounded too.
 
 **Cost.** Each metadata file is scanned once more; not measured. With a heap of 2 GiB, the limit is roughly 60 MB of ordinary metadata, by estimate.
 
-**Still open, as N146.** Manifest lists, manifests and Parquet footers are decoded by libraries that trust the sizes in them. That was found by reading, and no fix was tried.
+Manifest lists, manifests and Parquet footers had the same weakness, which is [N146](a-forged-manifest-or-footer-could-fill-the-heap.md).

@@ -24,3 +24,8 @@ The test is `CacheIT.aCollectorGoesOnFromTheNotesOfTheLast`. It costs a listing,
 **Still open.** A replaced file of the cache stays under an older named pin, and in a catalog that has no further commit. In both, the horizon never passes the last version
 that may have the file. Deleting by age alone could fail a long job that reads the file under a named pin, and a collector that may only read cannot see others' pins.
 A fix needs the table's retention to name the pinned versions and the retention time, and the collector to know which of those versions show a row of the file. It was not built.
+
+Two smaller fixes were weighed, and both could fail a query that is entitled to the file.
+Letting a collector that may only read assume that an old pin predates the file is wrong, since the horizon is only the oldest pin, and hides every later one.
+And in an idle catalog the file's last version is the present one, whose pin never ends: a long query or a named pin at that version may have been given the file before it was replaced,
+and nothing tells that cut from a new one. Only a commit separates them, and any commit to any table does. A collector that may only read cannot make one.

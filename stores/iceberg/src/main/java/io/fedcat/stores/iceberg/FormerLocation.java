@@ -1,7 +1,7 @@
 package io.fedcat.stores.iceberg;
 
-import io.fedcat.stores.iceberg.bounded.BoundedAvroIO;
 import io.fedcat.model.claim.FileToken;
+import io.fedcat.stores.iceberg.bounded.BoundedAvroIO;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.HashMap;
@@ -59,7 +59,8 @@ record FormerLocation(SupportsPrefixOperations io, Layout layout, Set<String> na
     /** With the entries of deleted files, which Iceberg's reader leaves out. */
     private static Set<String> pathsIn(String manifest, SupportsPrefixOperations io) {
         Set<String> paths = new HashSet<>();
-        try (InputStream in = BoundedAvroIO.forStreaming(io).newInputFile(manifest).newStream();
+        try (InputStream in =
+                        BoundedAvroIO.forStreaming(io).newInputFile(manifest).newStream();
                 DataFileStream<GenericRecord> entries = new DataFileStream<>(in, new GenericDatumReader<>())) {
             if (entries.getSchema().getField("data_file") != null) {
                 entries.forEach(entry -> paths.add(((GenericRecord) entry.get("data_file"))

@@ -1,6 +1,5 @@
 package io.fedcat.stores.iceberg;
 
-import io.fedcat.stores.iceberg.bounded.HeapBudget;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.Location;
@@ -9,6 +8,7 @@ import io.fedcat.stores.cache.CachedFile;
 import io.fedcat.stores.cache.LaneRanges;
 import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.iceberg.bounded.HeapBudget;
 import io.fedcat.stores.iceberg.parquet.FileField;
 import io.fedcat.stores.iceberg.parquet.IcebergTypes;
 import io.fedcat.stores.iceberg.parquet.ParquetReader;

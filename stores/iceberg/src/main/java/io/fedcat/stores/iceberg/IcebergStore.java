@@ -203,9 +203,8 @@ final class IcebergStore implements FileStore {
     @Override
     public Snapshot fold(long token, Projection columns, FileBounds bounds) {
         admit(token);
-        List<DataFile> files = loose(bounds)
-                .flatMap(listing -> listing.wholeFiles().stream())
-                .toList();
+        List<DataFile> files =
+                loose(bounds).flatMap(listing -> listing.wholeFiles().stream()).toList();
         List<Schema> schemas = loose(bounds).map(Listing::schema).toList();
         StoredSnapshot base = bounds.snapshot() == null ? null : load(bounds.snapshot());
         // Iceberg would carry a damaged list of manifests into the new snapshot, as a shorter one.

@@ -1,18 +1,15 @@
 package io.fedcat.stores.iceberg;
 
-import io.fedcat.stores.iceberg.bounded.BoundedAvroIO;
-import io.fedcat.stores.iceberg.bounded.TooLargeException;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.iceberg.bounded.BoundedAvroIO;
+import io.fedcat.stores.iceberg.bounded.TooLargeException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import org.apache.avro.file.DataFileStream;
-import org.apache.avro.generic.GenericDatumReader;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.ManifestFile;
@@ -98,7 +95,8 @@ record Listing(FileIO io, ManifestFile manifest, Map<Integer, PartitionSpec> spe
     /** The schema that it was written under, which says what types its ranges have. */
     Schema schema() {
         try {
-            return SchemaParser.fromJson(BoundedAvroIO.headerOf(io.newInputFile(manifest)).getOrDefault("schema", ""));
+            return SchemaParser.fromJson(
+                    BoundedAvroIO.headerOf(io.newInputFile(manifest)).getOrDefault("schema", ""));
         } catch (TooLargeException e) {
             throw e;
         } catch (IOException | RuntimeException e) {

@@ -1,13 +1,12 @@
 package io.fedcat.stores.iceberg;
 
-import java.io.OutputStream;
-import java.util.zip.CheckedInputStream;
 import io.fedcat.stores.error.MissingDataException;
 import java.io.IOException;
-import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
 import org.apache.iceberg.io.FileIO;
 
 /** One CRC-32C over several of Iceberg's metadata files, which have no checksums of their own. */
@@ -33,7 +32,8 @@ final class MetadataChecksum {
     }
 
     static int ofFile(FileIO io, String path) {
-        try (CheckedInputStream in = new CheckedInputStream(io.newInputFile(path).newStream(), new CRC32C())) {
+        try (CheckedInputStream in =
+                new CheckedInputStream(io.newInputFile(path).newStream(), new CRC32C())) {
             in.transferTo(OutputStream.nullOutputStream());
             return (int) in.getChecksum().getValue();
         } catch (IOException | RuntimeException e) {

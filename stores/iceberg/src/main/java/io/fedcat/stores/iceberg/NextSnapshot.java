@@ -1,8 +1,8 @@
 package io.fedcat.stores.iceberg;
 
-import io.fedcat.stores.iceberg.bounded.BoundedAvroIO;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fedcat.model.table.Snapshot;
+import io.fedcat.stores.iceberg.bounded.BoundedAvroIO;
 import io.fedcat.stores.row.Projection;
 import java.util.List;
 import java.util.Map;

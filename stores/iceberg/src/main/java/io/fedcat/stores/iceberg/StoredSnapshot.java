@@ -66,8 +66,7 @@ record StoredSnapshot(FileIO io, TableMetadata table, Snapshot snapshot) {
 
     private static String suffix(FileIO io, byte[] json, Snapshot snapshot) {
         int checksum = MetadataChecksum.combined(
-                MetadataChecksum.of(json),
-                MetadataChecksum.ofFile(io, snapshot.manifestListLocation()));
+                MetadataChecksum.of(json), MetadataChecksum.ofFile(io, snapshot.manifestListLocation()));
         return ".crc32c-" + HexFormat.of().toHexDigits(checksum) + ".metadata.json";
     }
 }

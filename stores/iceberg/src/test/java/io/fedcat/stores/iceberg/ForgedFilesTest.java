@@ -65,7 +65,7 @@ class ForgedFilesTest {
             } catch (MissingDataException e) {
                 System.out.println(DAMAGED);
             } catch (StoreException e) {
-                System.out.println(e.getMessage().contains("a larger heap") ? TOO_LARGE : e);
+                System.out.println(e.toString().contains("a larger heap") ? TOO_LARGE : e);
             } catch (OutOfMemoryError | StackOverflowError e) {
                 System.out.println(e);
             }
@@ -128,8 +128,8 @@ class ForgedFilesTest {
         try (ChildProcess reader =
                 new ChildProcess(List.of("env", "JDK_JAVA_OPTIONS=-Xmx64m"), dir, ForgedFilesTest.class, paths)) {
             for (Path path : expected.keySet()) {
- found.put(path, reader.readLine());
-}
+                found.put(path, reader.readLine());
+            }
         }
         assertThat(found).isEqualTo(expected);
     }
@@ -165,7 +165,8 @@ class ForgedFilesTest {
     private static byte[] footerOf(int columns) throws IOException {
         ByteArrayOutputStream footer = new ByteArrayOutputStream();
         Util.writeFileMetaData(
-                new FileMetaData(1, Collections.nCopies(columns, new SchemaElement("a")), 0, new ArrayList<>()), footer);
+                new FileMetaData(1, Collections.nCopies(columns, new SchemaElement("a")), 0, new ArrayList<>()),
+                footer);
         return footer.toByteArray();
     }
 

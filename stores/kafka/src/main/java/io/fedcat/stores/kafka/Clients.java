@@ -22,14 +22,12 @@ import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
 
 /** Kafka's clients for one cluster, each made when it is first needed. They retry by themselves while a broker is down, and are replaced after a {@linkplain ClockSteps step of the clock}. */
@@ -86,7 +84,7 @@ final class Clients implements AutoCloseable {
         synchronized (this) {
             if (admin == null) {
                 requireOpen();
-                admin = make(() -> limited(Admin.create(config)));
+                admin = make(() -> ClientStart.admin(config, ReplyLimit.of(settings)::imposeOn));
             }
             return admin;
         }
@@ -168,7 +166,7 @@ final class Clients implements AutoCloseable {
     }
 
     private Producer<byte[], byte[]> producerOf(Map<String, Object> config) {
-        return make(() -> limited(new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer())));
+        return make(() -> ClientStart.producer(config, ReplyLimit.of(settings)::imposeOn));
     }
 
     /** A consumer for this thread alone, until it is given back. If it throws a {@code WakeupException}, discard it and borrow another. */
@@ -178,8 +176,9 @@ final class Clients implements AutoCloseable {
                 return lend(idle.pop());
             }
         }
-        Consumer<byte[], byte[]> consumer = make(() -> limited(
-                new KafkaConsumer<>(config(CONSUMER), new ByteArrayDeserializer(), new ByteArrayDeserializer())));
+        Consumer<byte[], byte[]> consumer = make(
+                () -> new KafkaConsumer<>(config(CONSUMER), new ByteArrayDeserializer(), new ByteArrayDeserializer()));
+        ReplyLimit.of(settings).imposeOn(consumer);
         ExpansionLimit.of(settings).imposeOn(consumer);
         return lend(consumer);
     }
@@ -266,11 +265,6 @@ final class Clients implements AutoCloseable {
             producer = null;
         }
         closings.forEach(Runnable::run);
-    }
-
-    private <C> C limited(C client) {
-        ReplyLimit.of(settings).imposeOn(client);
-        return client;
     }
 
     private Producer<byte[], byte[]> producer() {

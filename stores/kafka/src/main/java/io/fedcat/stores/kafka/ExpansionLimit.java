@@ -15,13 +15,11 @@ import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.MutableRecordBatch;
-import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
-import org.apache.kafka.common.utils.internals.CloseableIterator;
 
 /**
- * How far the compressed batches of one reply may expand. Any producer can write a small batch that would fill the heap, so they are
+ * How far the batches of one reply may expand, by compression or by their headers. Any producer can write a small batch that would fill the heap, so they are
  * measured, without keeping their records, before anybody decodes them.
  */
 record ExpansionLimit(int bytes) {
@@ -84,7 +82,7 @@ record ExpansionLimit(int bytes) {
         int taken = 0;
         try (BufferSupplier buffers = BufferSupplier.create()) {
             for (MutableRecordBatch batch : records.batches()) {
-                long expanded = batch.isCompressed() ? expandedSize(batch, buffers, left) : 0;
+                long expanded = BatchSize.of(batch, buffers, left);
                 if (expanded > left) {
                     endAt(taken, partition, records);
                     break;
@@ -96,17 +94,6 @@ record ExpansionLimit(int bytes) {
             endAt(taken, partition, records);
         }
         return left;
-    }
-
-    private static long expandedSize(MutableRecordBatch batch, BufferSupplier buffers, long most) {
-        batch.ensureValid();
-        long size = 0;
-        try (CloseableIterator<Record> records = batch.skipKeyValueIterator(buffers, (int) most)) {
-            while (size <= most && records.hasNext()) {
-                size += records.next().sizeInBytes();
-            }
-        }
-        return size;
     }
 
     private static void endAt(int length, PartitionData partition, MemoryRecords records) {

@@ -52,7 +52,7 @@ record ReplyLimit(int bytes) {
         }
     }
 
-    /** The client's own thread may have begun to connect already. */
+    /** A client that {@link ClientStart} could not hold back may have begun to connect already. */
     private void limitOpenConnections(Map<?, ?> channels) throws ReflectiveOperationException {
         try {
             for (Object channel : channels.values()) {

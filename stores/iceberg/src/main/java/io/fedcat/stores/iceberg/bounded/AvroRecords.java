@@ -51,15 +51,13 @@ final class AvroRecords {
             throw new IOException("its schema is nested more than " + MAX_DEPTH + " deep");
         }
         budget.take(HEAP_PER_TYPE);
-        List<Schema> parts =
-                switch (type.getType()) {
-                    case RECORD ->
-                        type.getFields().stream().map(Schema.Field::schema).toList();
-                    case UNION -> type.getTypes();
-                    case ARRAY -> List.of(type.getElementType());
-                    case MAP -> List.of(type.getValueType());
-                    default -> List.of();
-                };
+        List<Schema> parts = switch (type.getType()) {
+            case RECORD -> type.getFields().stream().map(Schema.Field::schema).toList();
+            case UNION -> type.getTypes();
+            case ARRAY -> List.of(type.getElementType());
+            case MAP -> List.of(type.getValueType());
+            default -> List.of();
+        };
         for (Schema part : parts) {
             measureType(part, depth + 1);
         }

@@ -5,8 +5,9 @@ import io.fedcat.stores.error.StoreException;
 /** A file would take too much of the heap. It is no sign of missing data, for which a salvage may give rows up. */
 public final class TooLargeException extends StoreException {
     TooLargeException(String path, long mostBytes) {
-        super(("expected a file that takes at most %s MiB in memory, a quarter of this process's heap; found more in %s."
-                        + " If it is neither damaged nor forged, give the process a larger heap")
-                .formatted(mostBytes >> 20, path));
+        super(
+                ("expected a file that takes at most %s MiB in memory, a quarter of this process's heap; found more in %s."
+                                + " If it is neither damaged nor forged, give the process a larger heap")
+                        .formatted(mostBytes >> 20, path));
     }
 }

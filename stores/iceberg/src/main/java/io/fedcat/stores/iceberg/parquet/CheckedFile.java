@@ -3,9 +3,9 @@ package io.fedcat.stores.iceberg.parquet;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
-import io.fedcat.stores.iceberg.bounded.HeapBudget;
 import io.fedcat.stores.FileBytes;
 import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.iceberg.bounded.HeapBudget;
 import io.fedcat.stores.iceberg.parquet.Checksums.Part;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -3,8 +3,8 @@ package io.fedcat.stores.iceberg.parquet;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.fedcat.stores.iceberg.bounded.HeapBudget;
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.stores.iceberg.bounded.HeapBudget;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;

@@ -1,9 +1,9 @@
 package io.fedcat.stores.iceberg.parquet;
 
-import io.fedcat.stores.iceberg.bounded.HeapBudget;
-import io.fedcat.stores.iceberg.bounded.BoundedThrift;
-import io.fedcat.stores.iceberg.bounded.TooLargeException;
 import com.github.luben.zstd.Zstd;
+import io.fedcat.stores.iceberg.bounded.BoundedThrift;
+import io.fedcat.stores.iceberg.bounded.HeapBudget;
+import io.fedcat.stores.iceberg.bounded.TooLargeException;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -91,7 +91,8 @@ final class SimpleParquet {
         }
     }
 
-    private static Optional<List<ColumnVector>> read(CheckedFile file, List<FileField> fields, HeapBudget budget) throws IOException {
+    private static Optional<List<ColumnVector>> read(CheckedFile file, List<FileField> fields, HeapBudget budget)
+            throws IOException {
         FileMetaData footer = file.footer().metadata();
         if (!CREATED_BY.equals(footer.created_by) || footer.schema.size() != 1 + fields.size()) {
             return Optional.empty();
@@ -153,7 +154,8 @@ final class SimpleParquet {
         return headerBytes + page.limit();
     }
 
-    private static void readChunk(CheckedFile file, ColumnMetaData chunk, ColumnVector into, HeapBudget budget) throws IOException {
+    private static void readChunk(CheckedFile file, ColumnMetaData chunk, ColumnVector into, HeapBudget budget)
+            throws IOException {
         int values = Math.toIntExact(chunk.num_values);
         budget.take((long) Long.BYTES * values);
         budget.take(chunk.total_compressed_size);
