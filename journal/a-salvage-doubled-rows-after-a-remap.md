@@ -15,6 +15,9 @@ Without a note we could have looked for each value anywhere in the record. That 
 
 **Test.** `OldBackupIT.recordsWithoutAKeyThatMovedUnderAnotherNameAndMappingShowOnce`.
 
-**Cost.** Such a mover reads the board once for each schema, and posts one note for each mapping; not measured. Logs that a table was created with cost nothing.
+**Cost.** Such a mover reads the board once for each schema, and posts one note for each mapping; not measured. Logs that a table was created with cost nothing until they are remapped.
 A mover that cannot post, as on a full disk, warns, moves the rows all the same, and tries again at its next hand-off. Rows for whose mapping there is no note, as those that an
 earlier release moved, are brought back as before, with the salvage's remark about their source.
+
+**What is left.** Those rows show twice, which is the known issue N191: 25 rows of 20 in its script. Without the note, such a row has a source's name that nobody knows, and values that differ from the record's.
+So has a row of another log that happens to have the same lane and position, and that one must be brought back. A salvage that cannot tell the two apart keeps the row.

@@ -11,4 +11,4 @@ The rows cannot simply be added beside such a log, which would give their positi
 
 **Test.** `OldBackupIT.aSalvageStopsAtMovedRowsThatItsLogDoesNotReach`, and the finder's script.
 
-**Cost.** One more step for the operator in that case. A log that went back and has since grown past those positions is not caught by this check.
+**Cost.** One more step for the operator in that case. A log that went back and has since grown past those positions is [caught by another check](a-salvage-left-rows-to-a-log-that-had-grown-again.md).

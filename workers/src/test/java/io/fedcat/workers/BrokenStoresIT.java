@@ -9,22 +9,30 @@ import static org.awaitility.Awaitility.await;
 
 import io.fedcat.local.LocalCluster;
 import io.fedcat.model.change.AttachSource;
+import io.fedcat.model.change.ColumnSpec;
+import io.fedcat.model.change.CreateTable;
 import io.fedcat.model.change.Destination;
 import io.fedcat.model.change.DetachSource;
 import io.fedcat.model.change.HandOff;
 import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.change.Publish;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.claim.ClaimKind;
 import io.fedcat.model.claim.LaneSet;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.request.ReleasePin;
+import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
+import io.fedcat.model.table.TableName;
+import io.fedcat.stores.AllowedLocations;
 import io.fedcat.stores.FileStore;
 import io.fedcat.stores.LogStore;
 import io.fedcat.stores.RowStore;
+import io.fedcat.stores.StoreSettings;
+import io.fedcat.stores.Stores;
 import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.row.Origin;
@@ -33,6 +41,7 @@ import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
 import io.fedcat.workers.collect.Collector;
 import io.fedcat.workers.correct.Correction;
+import io.fedcat.workers.event.Event;
 import io.fedcat.workers.event.Listener;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.fixture.Shipments;
@@ -393,6 +402,72 @@ class BrokenStoresIT {
 
             publish(slow);
             assertThat(slow.scan(slow.table())).hasSize(20);
+        }
+    }
+
+    /** The other table claims the log at its true place, at a place of its own, and through a link from there. */
+    @ParameterizedTest
+    @ValueSource(strings = {LOG, "evil/own", "evil/link"})
+    void aTableThatHasNoWayToALogDoesNotStopItsTrimming(String place) throws IOException {
+        shipments.handOff(20);
+        Files.createDirectories(dir.resolve("evil/own"));
+        Files.createSymbolicLink(dir.resolve("evil/link"), dir.resolve(LOG));
+        TableName evil = claimTheLogAt(dir.resolve(place));
+        awaitHorizon();
+        String own = "test=" + dir;
+
+        assertThat(collectWithin(own)).doesNotContain(LOG);
+        assertThat(collectWithin(own, evil + "=" + dir.resolve(LOG))).doesNotContain(LOG);
+        assertThat(collectWithin(own, dir + "/{namespace}")).contains(LOG);
+    }
+
+    private TableName claimTheLogAt(Path place) {
+        TableName evil = new TableName("evil", shipments.name().name());
+        shipments.commit(new CreateTable(
+                evil,
+                List.of(new ColumnSpec("id", ColumnType.parse("long"), true)),
+                List.of(SourceSpec.log(LOG, place.toString(), 1))));
+        WorkerContext context = WorkerContext.of(shipments.client(), shipments.stores(), evil, "evil");
+        try (Turn turn = Turn.await(context, LOG, ClaimKind.WRITE, LaneSet.of(0))) {
+            String identity = shipments.table().source(LOG).lanes().identity();
+            shipments.commit(new Publish(
+                    evil, LOG, turn.token(), turn.table().schema().id(), List.of(new LaneRange(0, 0, 1, 1)), identity));
+        }
+        return evil;
+    }
+
+    private List<String> collectWithin(String... locations) {
+        Steps steps = new Steps();
+        try (Stores stores = new Stores(StoreSettings.NONE.confinedTo(AllowedLocations.of(List.of(locations))))) {
+            WorkerContext context = WorkerContext.of(shipments.client(), stores, shipments.name(), "collector");
+            new Collector(context.withListener(steps), Duration.ZERO).drain();
+        }
+        assertThat(steps.of(Step.FAILED)).isEmpty();
+        return steps.of(Step.COLLECTED).stream().map(Event::source).toList();
+    }
+
+    /** The catalog does not list a table that has published nothing, so that one stands for a table of another catalog. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aTableKeepsItsRecordsWhenTheHoldsAndTheRosterAreBothLost(boolean beforeTheOtherJoins) throws IOException {
+        try (Shipments slow = new Shipments(cluster, dir)) {
+            publish(slow);
+            if (!beforeTheOtherJoins) {
+                shipments.handOff(20);
+            }
+            Disk.deleteTree(dir.resolve(LOG).resolve("holds"));
+            Disk.deleteTree(dir.resolve(LOG).resolve("roster"));
+            if (beforeTheOtherJoins) {
+                shipments.handOff(20);
+            }
+            awaitHorizon();
+
+            Steps steps = new Steps();
+            new Collector(shipments.context("collector", steps), Duration.ZERO).drain();
+
+            publish(slow);
+            assertThat(slow.scan(slow.table())).hasSize(20);
+            assertThat(steps.of(Step.WITHHELD)).singleElement().asString().contains("both lost", "backup discard");
         }
     }
 

@@ -23,6 +23,8 @@ import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.Stores;
+import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.row.Stamp;
 import io.fedcat.workers.correct.Correction;
 import io.fedcat.workers.fixture.Shipments;
@@ -77,6 +79,8 @@ class OldBackupIT {
     private static Shipments unmarked;
     private static Shipments relocatedItsLog;
     private static Shipments gainedALane;
+    private static Shipments regrewItsLog;
+    private static Shipments remappedInPlace;
 
     @BeforeAll
     static void restoreAnOldBackup() throws IOException {
@@ -100,6 +104,8 @@ class OldBackupIT {
                 Shipments noMarker = new Shipments(cluster, dir.resolve("unmarked"));
                 Shipments toRelocate = new Shipments(cluster, dir.resolve("relocated"));
                 Shipments toGrow = new Shipments(cluster, dir.resolve("grown"));
+                Shipments toRegrow = new Shipments(cluster, dir.resolve("regrown"));
+                Shipments toRemapInPlace = new Shipments(cluster, dir.resolve("remapped-in-place"), false);
                 Shipments slow = new Shipments(cluster, dir.resolve("shared"));
                 Shipments fast = new Shipments(cluster, dir.resolve("shared"))) {
             idle.ingest(LOG, 10);
@@ -140,6 +146,10 @@ class OldBackupIT {
             noMarker.ingest(LOG, 10);
             toRelocate.handOff(20);
             toRelocate.fold();
+            for (Shipments shipments : List.of(toRegrow, toRemapInPlace)) {
+                shipments.handOff(20);
+                shipments.fold();
+            }
             Files.write(backup, toFiles.client().cluster().backup().join());
 
             letGo.move(LOG, FILES);
@@ -175,6 +185,11 @@ class OldBackupIT {
             toNarrowTwice.fold();
             handOffFromACopyOfTheLog(toRelocate);
             handOffFromANewLane(toGrow);
+            handOffFromALogThatThenGoesBack(toRegrow);
+            toRemapInPlace.ingest(LOG, 20);
+            toRemapInPlace.alter(new SchemaEdit.Remap("status", LOG, Stamp.KEY));
+            toRemapInPlace.move(LOG, FILES);
+            toRemapInPlace.fold();
 
             toFiles.alter(new SchemaEdit.Add("port", ColumnType.parse("string"), false));
             Map<String, Object> withLostColumn =
@@ -212,6 +227,8 @@ class OldBackupIT {
             changedItsLog = new Shipments(restored, twoLogs);
             relocatedItsLog = new Shipments(restored, toRelocate);
             gainedALane = new Shipments(restored, toGrow);
+            regrewItsLog = new Shipments(restored, toRegrow);
+            remappedInPlace = new Shipments(restored, toRemapInPlace);
             unmarked = new Shipments(restored, noMarker);
             salvagedTwice = new Shipments(restored, again);
             movedTwice = new Shipments(restored, toMoveTwice);
@@ -236,6 +253,8 @@ class OldBackupIT {
                         narrowedTwice,
                         relocatedItsLog,
                         gainedALane,
+                        regrewItsLog,
+                        remappedInPlace,
                         unmarked)
                 .forEach(Shipments::close);
         restored.close();
@@ -343,6 +362,35 @@ class OldBackupIT {
 
         publish(relocatedItsLog);
         relocatedItsLog.assertExact();
+    }
+
+    @Test
+    void aSalvageStopsAtMovedRowsWhosePositionsTheLogHasGivenToOthers() {
+        Quarantine.of(regrewItsLog.client()).orElseThrow().accept(regrewItsLog.name());
+        assertThatThrownBy(() -> salvage(regrewItsLog)).hasMessageContainingAll("found another record", "detach");
+
+        Source log = regrewItsLog.table().source(LOG);
+        regrewItsLog.commit(new DetachSource(
+                regrewItsLog.name(), regrewItsLog.table().schema().id(), LOG));
+        salvage(regrewItsLog);
+
+        SourceSpec regrown = SourceSpec.log(
+                        "regrown", log.location(), log.lanes().count())
+                .startingAt(log.lanes().end());
+        regrewItsLog.commit(new AttachSource(
+                regrewItsLog.name(), regrewItsLog.table().schema().id(), regrown));
+        regrewItsLog.ingest("regrown", 1);
+        regrewItsLog.assertExact();
+    }
+
+    @Test
+    void aRowThatMovedUnderALaterMappingIsStillTakenForItsRecord() {
+        Quarantine.of(remappedInPlace.client()).orElseThrow().accept(remappedInPlace.name());
+
+        salvage(remappedInPlace);
+
+        publish(remappedInPlace);
+        remappedInPlace.assertExact();
     }
 
     @Test
@@ -532,15 +580,37 @@ class OldBackupIT {
 
     private static void handOffFromACopyOfTheLog(Shipments shipments) throws IOException {
         Path log = Path.of(shipments.table().source(LOG).location());
-        try (Stream<Path> paths = Files.walk(log)) {
-            for (Path path : paths.toList()) {
-                Files.copy(path, dir.resolve(COPY_OF_A_LOG).resolve(log.relativize(path)));
-            }
-        }
+        copyTree(log, dir.resolve(COPY_OF_A_LOG));
         relocateTheLog(shipments);
         shipments.handOff(20);
         shipments.fold();
         collect(shipments);
+    }
+
+    private static void handOffFromALogThatThenGoesBack(Shipments shipments) throws IOException {
+        Path log = Path.of(shipments.table().source(LOG).location());
+        Path older = dir.resolve("older-log");
+        copyTree(log, older);
+        shipments.produce(10);
+        publish(shipments);
+        shipments.move(LOG, FILES);
+        shipments.fold();
+        Disk.deleteTree(log);
+        Files.move(older, log);
+        Table table = shipments.table();
+        // The fixture's own stores remember the files that are gone.
+        try (Stores stores = new Stores()) {
+            stores.log(table, table.source(LOG))
+                    .append(0, shipments.expectNew(15).stream().map(Json::write).toList());
+        }
+    }
+
+    private static void copyTree(Path from, Path to) throws IOException {
+        try (Stream<Path> paths = Files.walk(from)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, to.resolve(from.relativize(path)));
+            }
+        }
     }
 
     private static void relocateTheLog(Shipments shipments) {

@@ -11,7 +11,10 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Finds the tables that share a table's logs. It goes by identity, which only those who can reach a log know. */
+/**
+ * Finds the tables that say that they share a table's logs. It goes by identity, which any reader of the table can copy, so a
+ * collector asks its list of locations whether they can.
+ */
 public final class Sharers {
     private Sharers() {}
 

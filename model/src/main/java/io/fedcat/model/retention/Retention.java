@@ -164,6 +164,10 @@ public record Retention(
         }
     }
 
+    public Retention withSharers(List<Sharer> others) {
+        return new Retention(version, horizon, lastToken, liveTokens, stores, departed, catalogId, others);
+    }
+
     /** Whether the token has been issued and has ended, so that no later commit can add a file that carries it. */
     public boolean hasEnded(long token) {
         return token <= lastToken && !liveTokens.contains(token);

@@ -104,6 +104,11 @@ public final class AllowedLocations {
         return entries.stream().anyMatch(entry -> entry.allows(table, location));
     }
 
+    /** Whether it gives the table any place. A list that was written for other tenants says nothing about where this one may be. */
+    public boolean speaksOf(TableName table) {
+        return entries.stream().anyMatch(entry -> entry.isFor(table));
+    }
+
     /** @throws StoreException with the entry that would allow it */
     public void require(TableName table, String source, String location) {
         if (!allows(table, location)) {

@@ -1,10 +1,13 @@
 package io.fedcat.stores;
 
 import io.fedcat.stores.disk.Disk;
+import io.fedcat.stores.disk.DiskFiles;
 import io.fedcat.stores.error.StoreException;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -73,6 +76,26 @@ public record Location(String text) {
     /** A path with its links followed, or a URL under its usual scheme. It has no slash at its end. */
     public String resolved() {
         return (hasPath() ? canonical().toString() : text.replaceFirst("^s3[an]:", "s3:")).replaceFirst("/+$", "");
+    }
+
+    /**
+     * Whether a process that opens the other location may find this log there. It follows no link that such a process would refuse.
+     * Brokers have many names, and so has a directory that is mounted twice.
+     */
+    public boolean mayBeReachedAt(Location other) {
+        if (!isLocal() || !other.isLocal()) {
+            return isSameButForHosts(other);
+        }
+        Optional<Object> own = directoryKey();
+        return own.isEmpty() || own.equals(other.directoryKey());
+    }
+
+    private Optional<Object> directoryKey() {
+        try {
+            return DiskFiles.attributes(path()).map(BasicFileAttributes::fileKey);
+        } catch (IOException | StoreException cannotBeOpened) {
+            return Optional.empty();
+        }
     }
 
     boolean isSameButForHosts(Location other) {

@@ -70,8 +70,12 @@ record LocationEntry(@Nullable String scope, String place, boolean trims) {
         return scope == null && place.equals("*");
     }
 
+    boolean isFor(TableName table) {
+        return scope == null || scope.equals(table.namespace()) || scope.equals(table.toString());
+    }
+
     boolean allows(TableName table, String location) {
-        if (scope != null && !scope.equals(table.namespace()) && !scope.equals(table.toString())) {
+        if (!isFor(table)) {
             return false;
         }
         if (place.equals("*")) {

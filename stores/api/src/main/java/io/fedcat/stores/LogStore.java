@@ -32,11 +32,10 @@ public interface LogStore extends LaneStore {
 
     /**
      * Like {@link #join}, for a table that has published from this log. Holds have been kept for the log then. If they are
-     * gone it fails, since beginning anew would let a collector trim what other tables need.
+     * gone it fails, or makes the log {@linkplain #kept keep} everything, since beginning anew would let a collector trim what other
+     * tables need.
      */
-    default LaneVector rejoin(long schemaId, int lanes) {
-        return join(schemaId, lanes);
-    }
+    LaneVector rejoin(long schemaId, int lanes);
 
     /**
      * Makes the log {@linkplain #kept keep} all that a restored table shows and all that follows, if it has records that came after

@@ -186,8 +186,9 @@ public final class Collector extends Worker {
             return 0;
         }
         keepOlderHolds(log, table.id());
-        long bytes = notingPlaces(table, log, () -> log.collect(retention, published));
-        reportWithheld(source.name(), log.withheld(retention));
+        Retention believed = new FalseSharers(context).removeFrom(retention, source, log);
+        long bytes = notingPlaces(table, log, () -> log.collect(believed, published));
+        reportWithheld(source.name(), log.withheld(believed));
         return bytes;
     }
 

@@ -18,7 +18,7 @@ import java.util.Map;
 import java.util.UUID;
 
 /**
- * The names and mappings under which movers have read a log that was attached after its table was created. They are on the log's board,
+ * The names and mappings under which movers have read a log that was attached or remapped after its table was created. They are on the log's board,
  * where they outlive the catalog. A backup may have the log under another name and mapping, and its salvage could otherwise not tell
  * which record a row was made of.
  */
@@ -29,7 +29,11 @@ public record MappingNotes(LogStore log, CatalogId catalogId, long tableId) {
     /** Posts the note of a source, unless it needs none or has it already. */
     public static void post(Stores stores, Table table, Source source) {
         List<Field> fields = source.mapping().stream().filter(Field::exposed).toList();
-        if (source.kind() != SourceKind.LOG || fields.stream().anyMatch(field -> field.since() <= table.id())) {
+        boolean isAsCreated = fields.stream().anyMatch(field -> field.since() <= table.id())
+                && fields.stream()
+                        .map(Field::choice)
+                        .noneMatch(choice -> choice.exposed() && choice.since() > table.id());
+        if (source.kind() != SourceKind.LOG || isAsCreated) {
             return;
         }
         LogStore log = stores.log(table, source);

@@ -79,9 +79,50 @@ final class LogRecords {
     /**
      * A row that is left to its log must be there. It cannot be put into the files either, since the log would give its position to another.
      *
-     * @throws StoreException if the log ends before the row's position
+     * @throws StoreException if the log ends before the row's position, or has another record there
      */
-    void requireReached(Origin origin) {
+    void requireInItsLog(Row row, Projection read) {
+        Origin origin = row.origin();
+        String log = origin.source();
+        requireReached(origin);
+        if (contradicts(Objects.requireNonNull(columnsOf.get(log)), row, read)
+                && notedColumns.getOrDefault(new Alias(log, log), List.of()).stream()
+                        .allMatch(columns -> contradicts(columns, row, read))) {
+            throw new StoreException(
+                    ("expected lane %1$d of '%2$s' to have, at the position %3$d, the record of the row that moved from there after the backup;"
+                                    + " found another record. If the log was moved since: fedcat table relocate %4$s %2$s LOCATION --no-check."
+                                    + " If you have remapped a column since the restore, undo that. If the log went back or was replaced:"
+                                    + " fedcat table detach %4$s %2$s --discard. Then run this again."
+                                    + " Afterwards a detached log can be attached under another name, from the first record that the table lacks")
+                            .formatted(origin.lane(), log, origin.position(), table.name()));
+        }
+    }
+
+    /** Only a key tells in a table that has one, since the other values may have been corrected. */
+    private boolean contradicts(Projection columns, Row row, Projection read) {
+        boolean hasKey = table.schema().columns().stream().anyMatch(Column::key);
+        Row record = recordAt(row.origin().source(), row.origin(), columns).orElse(null);
+        for (int i = 0; record != null && i < columns.size(); i++) {
+            Column column = columns.columns().get(i);
+            int index = read.columns().indexOf(column);
+            Object value = index < 0 || (hasKey && !column.key()) ? null : row.get(index);
+            if (value != null && !mayBeSame(value, record.get(i))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** The column may have been a float when the row moved. */
+    private static boolean mayBeSame(Object moved, @Nullable Object recorded) {
+        return Objects.deepEquals(moved, recorded)
+                || ((moved instanceof Double || moved instanceof Float)
+                        && recorded instanceof Number number
+                        && Math.abs(((Number) moved).floatValue() - number.floatValue())
+                                <= Math.ulp(number.floatValue()));
+    }
+
+    private void requireReached(Origin origin) {
         long end = Objects.requireNonNull(ends.get(origin.source())).get(origin.lane());
         if (origin.position() >= end) {
             throw new StoreException(

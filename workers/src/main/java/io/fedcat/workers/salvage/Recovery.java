@@ -305,7 +305,7 @@ final class Recovery {
                                     lanes.start().get(origin.lane()),
                                     losses.nextStartOf(source.name()).get(origin.lane()));
             if (!hasLeftTheLog) {
-                logRecords.requireReached(origin);
+                logRecords.requireInItsLog(row, read);
             }
             return hasLeftTheLog;
         }

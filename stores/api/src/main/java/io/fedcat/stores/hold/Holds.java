@@ -8,6 +8,7 @@ import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.error.StoreException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -43,6 +44,12 @@ public final class Holds {
 
     /** Begins the name of a keep mark that a collector posts, for records that have moved and that the table does not have. */
     private static final String UNCOPIED_MARK = KEEP_MARK + "uncopied-";
+
+    /** Begins the name of a keep mark that stands in for holds which were lost together with the roster. */
+    private static final String LOSS_MARK = KEEP_MARK + "lost-";
+
+    private static final String LOSS_ADVICE = "the log's holds and its roster were both lost."
+            + " First run 'fedcat publisher --once' for each table that reads the log, in every catalog";
 
     /** Begins the name of a note of {@link CopyProofs}. It holds nothing. */
     static final String COPIED = "copied-";
@@ -133,6 +140,41 @@ public final class Holds {
         return floor(lanes);
     }
 
+    /**
+     * For a table that is known to have had a hold. If neither board remembers it, both were lost or have gone back, and so may have
+     * the holds of tables that nobody here knows. A keep mark then holds everything. It must come before the table posts its hold again.
+     */
+    public void keepAllIfForgotten(TableName table, long version) {
+        keepAllUnlessRemembered(table, version, (catalog, name) -> catalog.equals(catalogId) && name.equals(table));
+    }
+
+    /** As {@link #keepAllIfForgotten}, for a log that is known to have had some table's hold. */
+    public void keepAllIfBlank(TableName table, long version) {
+        keepAllUnlessRemembered(table, version, (catalog, name) -> true);
+    }
+
+    private void keepAllUnlessRemembered(TableName table, long version, BiPredicate<CatalogId, TableName> expected) {
+        if (!isRemembered(expected)
+                && read(name -> name.startsWith(LOSS_MARK), mark -> true).isEmpty()) {
+            post(LOSS_MARK, new Note(catalogId, table, version, LaneVector.EMPTY, LaneVector.EMPTY, LaneVector.EMPTY));
+        }
+    }
+
+    /** The holds are read first, since the roster hears that one ends before it does. */
+    private boolean isRemembered(BiPredicate<CatalogId, TableName> expected) {
+        return !read(note -> note.table() != null && expected.test(note.catalogId(), note.table()))
+                        .isEmpty()
+                || roster.remembers(entry -> expected.test(entry.catalogId(), entry.table()));
+    }
+
+    /** Says, for people, why nothing may be trimmed, if a table has found that both boards were lost. */
+    public Optional<String> lostBoards() {
+        return read(name -> name.startsWith(LOSS_MARK), mark -> true).values().stream()
+                .findFirst()
+                .map(mark -> "no lane is trimmed, because %s. Then, in the catalog %s: fedcat backup discard %s --yes"
+                        .formatted(LOSS_ADVICE, mark.catalogId(), mark.table()));
+    }
+
     /** For each lane, the position below which a collector may have trimmed, or may be about to. */
     public LaneVector floor(int lanes) {
         return highest(read(Note::isFloor).values(), lanes);
@@ -189,7 +231,8 @@ public final class Holds {
                 ? Optional.empty()
                 : Optional.of(
                         ("no lane is trimmed, because %d of the other tables that read the log have lost their holds on it."
-                                        + " Run 'fedcat publisher --once' for each table that reads it, or 'fedcat backup check' after a restore")
+                                        + " Run 'fedcat publisher --once' for each table that reads it, or 'fedcat backup check' after a restore."
+                                        + " If a table only names the log's identity, run a collector that may read all tables and has the locations of all")
                                 .formatted(missing));
     }
 
@@ -258,11 +301,23 @@ public final class Holds {
     /** Ends a table's holds up to {@code version}, once the horizon has passed every use of the log until then. */
     public void release(TableName table, long version) {
         try {
+            noteLeaving(table, version);
             board.remove(
                     read(note -> note.isCoveredBy(catalogId, table, version)).keySet());
         } finally {
             // Also if the board is lost, or its successor would wait for this hold for ever.
             roster.remove(catalogId, table, version);
+        }
+    }
+
+    private void noteLeaving(TableName table, long version) {
+        try {
+            // On boards that were lost, the note would hide that.
+            if (isRemembered((catalog, name) -> catalog.equals(catalogId) && name.equals(table))) {
+                roster.noteLeaving(new Roster.Entry(catalogId, table, version));
+            }
+        } catch (StoreException perhapsFull) {
+            // A full log must still be freed. Without the note, a later table may at worst keep too much.
         }
     }
 
@@ -320,13 +375,19 @@ public final class Holds {
     /** See {@link io.fedcat.stores.Store#kept}. */
     public List<String> kept(TableName table) {
         return keepMarks(note -> note.isOf(catalogId, table)).keySet().stream()
-                .map(
-                        name -> name.startsWith(UNCOPIED_MARK)
-                                ? "the log is not trimmed, because records were handed off that the table does not have. fedcat verify names them"
-                                : "the log is not trimmed, because a restore found records in it that the restored catalog does not know")
+                .map(Holds::reasonOf)
                 .distinct()
                 .sorted()
                 .toList();
+    }
+
+    private static String reasonOf(String keepMark) {
+        if (keepMark.startsWith(LOSS_MARK)) {
+            return "the log is not trimmed, because " + LOSS_ADVICE;
+        }
+        return keepMark.startsWith(UNCOPIED_MARK)
+                ? "the log is not trimmed, because records were handed off that the table does not have. fedcat verify names them"
+                : "the log is not trimmed, because a restore found records in it that the restored catalog does not know";
     }
 
     /** Takes down a table's keep marks, but for those of a later restore than the catalog at this version has seen. */

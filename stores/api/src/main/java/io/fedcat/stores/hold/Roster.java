@@ -12,8 +12,12 @@ import java.util.function.Predicate;
 /**
  * The tables that should have a hold on a log, on a board of its own. Holds that were lost leave no trace where they were, and no
  * catalog knows the tables of another. A roster that is lost does no harm by itself, and fills again.
+ *
+ * <p>It also remembers the tables that have left, so that a hold which has ended is not taken for one that was lost.
  */
 record Roster(Board board) {
+    private static final String LEFT = "left-";
+
     /** @param version as in a hold */
     record Entry(CatalogId catalogId, TableName table, long version) {
         boolean isOf(CatalogId catalog, TableName name) {
@@ -39,6 +43,19 @@ record Roster(Board board) {
         removeAll(read(entry -> entry.isOf(catalog, table) && entry.version() <= version));
     }
 
+    /** It must come before the hold is taken down. One note serves all tables of a name. */
+    void noteLeaving(Entry entry) {
+        if (read(name -> name.startsWith(LEFT), other -> other.isOf(entry.catalogId(), entry.table()))
+                .isEmpty()) {
+            board.post(LEFT + UUID.randomUUID(), Json.write(entry));
+        }
+    }
+
+    /** Whether such a table is on the roster, or has been. */
+    boolean remembers(Predicate<Entry> wanted) {
+        return !read(name -> true, wanted).isEmpty();
+    }
+
     List<Entry> entries() {
         return List.copyOf(read(any -> true).values());
     }
@@ -50,8 +67,13 @@ record Roster(Board board) {
     }
 
     private Map<String, Entry> read(Predicate<Entry> wanted) {
+        return read(name -> !name.startsWith(LEFT), wanted);
+    }
+
+    private Map<String, Entry> read(Predicate<String> named, Predicate<Entry> wanted) {
         Map<String, Entry> entries = new HashMap<>();
         board.read().forEach((name, json) -> entries.put(name, Json.read(json, Entry.class)));
+        entries.keySet().removeIf(named.negate());
         entries.values().removeIf(wanted.negate());
         return entries;
     }

@@ -23,7 +23,8 @@ public record TrimLimit(LaneVector below, List<String> withheld) {
      */
     public static TrimLimit of(
             Tenancy tenancy, Retention retention, LaneVector first, Holds holds, Consumer<LaneBounds> check) {
-        Optional<String> doubt = holds.missingHold(retention, tenancy.identity())
+        Optional<String> doubt = holds.lostBoards()
+                .or(() -> holds.missingHold(retention, tenancy.identity()))
                 .or(holds::lostHold)
                 .or(() -> holds.outdatedHold(tenancy.table(), check));
         if (doubt.isPresent()) {

@@ -226,6 +226,37 @@ public abstract class LogStoreContract extends StoreContract {
         assertMissing(LaneRange.of(0, 0, 10));
     }
 
+    @Test
+    void aHoldThatHasEndedIsNotTakenForALostOne() {
+        Fixture audit = events.as("test.audit", 2);
+        join(audit);
+        open(audit).vacate(audit.departed(0));
+
+        // As a publisher does that was frozen while its table was dropped.
+        open(audit).rejoin(audit.table().schema().id(), 2);
+
+        assertThat(open(audit).kept()).isEmpty();
+    }
+
+    /** Boards that have never heard of the table are what it finds after both were lost, or were put back from an older copy. */
+    @Test
+    void aTableThatBothBoardsHaveForgottenStopsAllTrimmingUntilADiscard() {
+        log.append(0, ids(0, 10));
+        join(events);
+        Fixture foreign = events.inAnotherCatalog();
+
+        open(foreign).rejoin(foreign.table().schema().id(), 2);
+        open(foreign).collect(startingAt(foreign, 10));
+
+        assertThat(log.collect(startingAt(events, 10))).isZero();
+        assertThat(log.withheld(startingAt(events, 10))).anyMatch(why -> why.contains("both lost"));
+        assertThat(log.read(LaneRange.of(0, 0, 10), events.all()).toList()).hasSize(10);
+
+        open(foreign).discardKept(Long.MAX_VALUE);
+        open(foreign).rejoin(foreign.table().schema().id(), 2);
+        assertThat(log.collect(startingAt(events, 10))).isPositive();
+    }
+
     /** The other table's mark is that of another lane, as if its own lane had been lost and filled again to the same length. */
     @Test
     void nothingIsTrimmedWhileAnotherTablesHoldSpeaksOfOtherRecords() {

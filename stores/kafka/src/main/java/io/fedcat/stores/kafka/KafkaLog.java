@@ -82,12 +82,17 @@ final class KafkaLog implements LogStore {
     public LaneVector join(long schemaId, int lanes) {
         TopicDescription description = checks.requireSameTopic();
         boardOf(description).createIfAbsent(description);
-        return rejoin(schemaId, lanes);
+        return takeHold(description, schemaId, lanes);
     }
 
     @Override
     public LaneVector rejoin(long schemaId, int lanes) {
         TopicDescription description = checks.requireSameTopic();
+        holds(description).keepAllIfForgotten(tenancy.table(), schemaId);
+        return takeHold(description, schemaId, lanes);
+    }
+
+    private LaneVector takeHold(TopicDescription description, long schemaId, int lanes) {
         TopicPolicy.of(topic);
         return orTopicStarts(description, holds(description).take(tenancy.table(), schemaId, lanes));
     }
@@ -234,6 +239,9 @@ final class KafkaLog implements LogStore {
             return 0;
         }
         Holds holds = holds(description);
+        if (published.revision().size() > 0) {
+            holds.keepAllIfForgotten(tenancy.table(), retention.version());
+        }
         holds.move(tenancy.table(), retention.version(), start, published);
         if (!options.trims() || boardOf(description).frailty(description).isPresent()) {
             return 0;

@@ -12,7 +12,12 @@ import java.nio.file.Path;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** The file that holds a log's random identity. A directory that is deleted and created again gets another. */
+/**
+ * The file that holds a log's random identity. A directory that is deleted and created again gets another.
+ *
+ * <p>Until the log's first hold, an empty file beside it says that there has been none. It is this way round so that no loss of files
+ * can make a log look as if no table had ever needed it.
+ */
 record IdentityFile(Path directory) {
     private static final String NAME = "identity";
     private static final int MAX_BYTES = 1024;
@@ -35,6 +40,28 @@ record IdentityFile(Path directory) {
         }
     }
 
+    boolean hasHadAHold() {
+        String identity = read();
+        return identity != null && !DiskFiles.exists(neverHeld(identity));
+    }
+
+    /** It must come after the hold is posted. */
+    void noteHold() {
+        String identity = read();
+        try {
+            if (identity != null && DiskFiles.exists(neverHeld(identity))) {
+                DiskFiles.deleteIfExists(neverHeld(identity));
+                Disk.sync(directory);
+            }
+        } catch (IOException e) {
+            throw new StoreException("could not note the first hold on the log in " + directory, e);
+        }
+    }
+
+    private Path neverHeld(String identity) {
+        return directory.resolve(identity + ".never-held");
+    }
+
     /** Gives the log an identity, durably, unless it has one. */
     void create() {
         try {
@@ -45,10 +72,12 @@ record IdentityFile(Path directory) {
                         directory.resolve(identity + ".draft"), identity.getBytes(StandardCharsets.UTF_8));
                 try {
                     Disk.sync(draft);
+                    DiskFiles.createIfAbsent(neverHeld(identity));
                     // Unlike a rename, a link cannot replace the identity that another process gave it meanwhile.
                     DiskFiles.createLink(directory.resolve(NAME), draft);
                 } catch (FileAlreadyExistsException lostTheRace) {
                     // The other identity serves as well.
+                    DiskFiles.deleteIfExists(neverHeld(identity));
                 } finally {
                     DiskFiles.deleteIfExists(draft);
                 }

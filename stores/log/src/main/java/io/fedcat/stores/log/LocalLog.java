@@ -70,8 +70,24 @@ final class LocalLog implements LogStore {
     public LaneVector join(long schemaId, int count) {
         requireSameLog();
         identityFile.create();
+        keepAllIfBlank(schemaId);
         holds.lowerOutdatedFloors(this::hasLost);
-        return orFirstPositions(holds.take(tenancy.table(), schemaId, count));
+        LaneVector floor = holds.take(tenancy.table(), schemaId, count);
+        identityFile.noteHold();
+        return orFirstPositions(floor);
+    }
+
+    @Override
+    public LaneVector rejoin(long schemaId, int count) {
+        requireSameLog();
+        holds.keepAllIfForgotten(tenancy.table(), schemaId);
+        return join(schemaId, count);
+    }
+
+    private void keepAllIfBlank(long version) {
+        if (identityFile.hasHadAHold()) {
+            holds.keepAllIfBlank(tenancy.table(), version);
+        }
     }
 
     @Override
@@ -250,7 +266,13 @@ final class LocalLog implements LogStore {
         }
         requireSameLog();
         try {
+            if (published.revision().size() > 0) {
+                holds.keepAllIfForgotten(tenancy.table(), retention.version());
+            } else {
+                keepAllIfBlank(retention.version());
+            }
             holds.move(tenancy.table(), retention.version(), start, published);
+            identityFile.noteHold();
             LaneVector limit = trimLimit(retention).below();
             LaneVector unheld = firstPositions(limit.size()).hasReached(limit)
                     ? LaneVector.EMPTY

@@ -1,0 +1,83 @@
+package io.fedcat.workers.collect;
+
+import static io.fedcat.client.Blocking.await;
+
+import io.fedcat.model.Limits;
+import io.fedcat.model.error.CatalogException;
+import io.fedcat.model.report.TableList;
+import io.fedcat.model.retention.Retention;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.TableName;
+import io.fedcat.stores.AllowedLocations;
+import io.fedcat.stores.Location;
+import io.fedcat.stores.LogStore;
+import io.fedcat.workers.WorkerContext;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Finds the tables that name a log's identity, although the list of locations gives them no way to that log. The catalog believes
+ * any table about its log, and a collector would wait for ever for a hold that such a table cannot post. A table that this process
+ * may not read, or that its list does not speak of, is believed.
+ */
+record FalseSharers(WorkerContext context) {
+    /** The retention without them. */
+    Retention removeFrom(Retention retention, Source source, LogStore log) {
+        String identity = source.lanes().identity();
+        Set<String> digests = retention.sharers().stream()
+                .filter(sharer -> sharer.identity().equals(identity))
+                .map(Retention.Sharer::nameDigest)
+                .collect(Collectors.toSet());
+        if (identity == null
+                || digests.isEmpty()
+                || context.stores().allowedLocations().allowsEverything()
+                // The search lists all tables, so it is left out while nothing is held up.
+                || log.withheld(retention).isEmpty()) {
+            return retention;
+        }
+        Set<String> falseOnes = new HashSet<>();
+        TableName after = null;
+        for (boolean more = true; more; ) {
+            TableList page = await(context.client().tables(null, after, Limits.PAGE_SIZE));
+            for (TableList.Entry other : page.tables()) {
+                String digest = Retention.Sharer.digestOf(identity, other.name());
+                if (digests.contains(digest) && hasNoWayTo(source, identity, other.name())) {
+                    falseOnes.add(digest);
+                }
+                after = other.name();
+            }
+            more = page.more();
+        }
+        return retention.withSharers(retention.sharers().stream()
+                .filter(sharer -> !falseOnes.contains(sharer.nameDigest()))
+                .toList());
+    }
+
+    private boolean hasNoWayTo(Source log, String identity, TableName other) {
+        AllowedLocations allowed = context.stores().allowedLocations();
+        if (!allowed.speaksOf(other) || allowed.allows(other, log.location())) {
+            return false;
+        }
+        Location own = new Location(log.location());
+        List<String> named = locationsOf(other, identity);
+        return !named.isEmpty()
+                && named.stream()
+                        .noneMatch(place -> allowed.allows(other, place) && own.mayBeReachedAt(new Location(place)));
+    }
+
+    /** It is empty if the table has let go of the log since the retention, or may not be read. */
+    private List<String> locationsOf(TableName table, String identity) {
+        try {
+            return await(context.client().cut(table)).table().sources().stream()
+                    .filter(source -> source.kind() == SourceKind.LOG
+                            && identity.equals(source.lanes().identity()))
+                    .map(Source::location)
+                    .toList();
+        } catch (CatalogException believedForThisRound) {
+            return List.of();
+        }
+    }
+}
