@@ -176,14 +176,11 @@ class FullHeapIT {
     private static void leaveWhatIsNeverRefused(FedcatClient client, int roundsOfDrops) {
         List<ColumnSpec> columns = List.of(new ColumnSpec("id", LONG, true));
         for (int round = 0; round < roundsOfDrops; round++) {
-            Outcome<Receipt.Committed> created = client.submit(commitOf(
+            long schemaId = client.submit(commitOf(
                             25, i -> new CreateTable(new TableName("gone", "t" + i), columns, logsAt("/" + LONG_TEXT))))
-                    .join();
-            if (round >= 8 && created instanceof Outcome.Refused) {
-                assertRefused(created, ErrorCode.OVER_BUDGET);
-                break;
-            }
-            long schemaId = created.orThrow().version();
+                    .join()
+                    .orThrow()
+                    .version();
             client.submit(commitOf(25, i -> new DropTable(new TableName("gone", "t" + i), schemaId)))
                     .join()
                     .orThrow();
