@@ -36,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -268,14 +269,25 @@ public final class WorkerPool implements AutoCloseable {
 
     /** Sources and move policies change only with the schema id. */
     private void replan(Map<TableName, TableList.Entry> listed) {
-        Map<PooledTable, CompletableFuture<PinnedCut>> cuts = new HashMap<>();
+        Map<TableName, CompletableFuture<Table>> definitions = new HashMap<>();
         held.forEach((table, pooled) -> {
             if (Objects.requireNonNull(listed.get(table)).schemaId() > pooled.schemaId()
                     || (pooled.isDeclined() && LaneBudget.admits(pooled.charge(), pooled.id(), held.values()))) {
-                cuts.put(pooled, client.cut(table));
+                definitions.put(table, client.cut(table).thenApply(PinnedCut::table));
             }
         });
-        cuts.forEach((pooled, cut) -> plan(pooled, await(cut).table()));
+        forEachReadable(definitions, table -> plan(Objects.requireNonNull(held.get(table.name())), table));
+    }
+
+    /** A table whose cut fails keeps its workers until the next look. It may fail for good, so it must not end this look for the others. */
+    static void forEachReadable(Map<TableName, CompletableFuture<Table>> definitions, Consumer<Table> plan) {
+        definitions.forEach((table, definition) -> {
+            try {
+                plan.accept(await(definition));
+            } catch (CatalogException e) {
+                LOG.warn("Could not read the new definition of {}: {}", table, e.getMessage());
+            }
+        });
     }
 
     private record Acquired(Table table, HeldClaim claim) {}

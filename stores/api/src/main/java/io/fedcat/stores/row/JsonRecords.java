@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import io.fedcat.model.codec.Utf8;
 import io.fedcat.model.error.CatalogException;
@@ -27,7 +28,12 @@ import org.jspecify.annotations.Nullable;
  * threads.
  */
 public final class JsonRecords {
-    private static final JsonFactory JSON = new JsonFactory();
+    /** The log bounds a record's size. Any lower limit here would leave a confirmed value unreadable. */
+    private static final JsonFactory JSON = JsonFactory.builder()
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxStringLength(Integer.MAX_VALUE)
+                    .build())
+            .build();
 
     /** What a record may hold for a field besides a value. The last two fit no column, and name themselves in errors. */
     private enum Special {

@@ -28,6 +28,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class JsonRecordsTest {
+    @Test
+    void readsAValueOfAnyLengthThatALogTakes() {
+        int length = 21_000_000;
+
+        Row row = decode(oneColumn("string", false), "{\"v\":\"" + "x".repeat(length) + "\"}");
+
+        assertThat(Values.text(Objects.requireNonNull(row.get(0))).length()).isEqualTo(length);
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             boolean      | "true"                             | true
