@@ -286,7 +286,6 @@ any kind. The bugs that are still open are the README's [known issues](../README
 | N168 | [The schema storm could not know a field's salt](the-schema-storm-could-not-know-a-salt.md) |
 | N169 | [A date could begin with a sign and a zero](a-date-could-begin-with-a-sign-and-a-zero.md) |
 | N170 | [A damaged copy of an attached file was served for good](a-damaged-copy-was-served-for-good.md) |
-| N171 | [DuckDB's threads had no class loader](duckdbs-threads-had-no-class-loader.md) |
 
 ## Decisions and measurements
 

@@ -1,6 +1,6 @@
 # DuckDB's threads had no class loader
 
-Bug N171. Found by an independent test of the queries.
+Bug N213. Found by an independent test of the queries.
 
 **How it showed.** A query with a bare `LIMIT` on local files could print `Could not load 'org-xerial-snappy.properties'` with a `NullPointerException`.
 On S3 the same cause failed such a query, which was mended earlier by making the store's client when the store is opened.
