@@ -49,6 +49,14 @@ final class RelocationCheck {
                     listed.limit(SAMPLED_FILES).forEach(file -> files.check(file, noColumns));
                 }
             }
+            if (!relocated.showsAttachedTable()
+                    && wasSalvaged(stores, table, relocated.name())
+                    && !store.isSalvaged()) {
+                throw new StoreException(
+                        ("expected the mark by which a salvage keeps the sources of the rows that it gave up; found it only at the old location."
+                                        + " Copy all of the store, or first run: fedcat backup discard %s --yes")
+                                .formatted(table.name()));
+            }
             // Listing a file store reads its manifests.
             splits.forEach(split -> {
                 if (split instanceof Split.OfLane one) {
@@ -60,6 +68,15 @@ final class RelocationCheck {
         } catch (StoreException e) {
             throw new StoreException("'%s' was not relocated, because its data is not at '%s': %s"
                     .formatted(relocated.name(), relocated.location(), e.getMessage()));
+        }
+    }
+
+    private static boolean wasSalvaged(Stores stores, Table table, String name) {
+        Source old = table.source(name);
+        try {
+            return old.kind() != SourceKind.LOG && stores.open(table, old).isSalvaged();
+        } catch (StoreException perhapsWhyItIsRelocated) {
+            return false;
         }
     }
 

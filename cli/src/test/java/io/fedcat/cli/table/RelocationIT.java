@@ -10,9 +10,13 @@ import io.fedcat.model.change.CreateTable;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.row.Projection;
+import io.fedcat.stores.row.RowReader;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.ingest.Ingester;
 import java.io.IOException;
@@ -55,6 +59,37 @@ class RelocationIT {
             assertThat(client.cut(NAME).join().table().source("rows").location())
                     .isEqualTo(link.toString());
             assertThat(client.claims(NAME).join().claims()).isEmpty();
+        }
+    }
+
+    @Test
+    void aSalvagedStoreIsNotRelocatedWithoutItsKeepMark(@TempDir Path dir) throws IOException {
+        Path old = dir.resolve("old");
+        try (LocalCluster cluster =
+                        LocalCluster.in(dir.resolve("cluster")).nodes(1).start();
+                FedcatClient client = FedcatClient.connect(cluster.clientOptions());
+                Stores stores = new Stores()) {
+            client.submit(Commit.of(
+                            "test",
+                            new CreateTable(
+                                    NAME,
+                                    List.of(new ColumnSpec("id", ColumnType.parse("long"), true)),
+                                    List.of(SourceSpec.files("files", old.toString())))))
+                    .join()
+                    .orThrow();
+            Table table = client.cut(NAME).join().table();
+            Source files = table.source("files");
+            Source withoutTheMark = files.at(dir.resolve("new").toString());
+            stores.files(table, files).salvage(1, Projection.all(table, files), files.files(), RowReader.of(List.of()));
+
+            assertThatExceptionOfType(StoreException.class)
+                    .isThrownBy(() -> RelocationCheck.require(table, withoutTheMark))
+                    .withMessageContaining("backup discard");
+
+            RelocationCheck.require(
+                    table, files.at(copy(old, dir.resolve("copy")).toString()));
+            stores.files(table, files).discardKept(1);
+            RelocationCheck.require(table, withoutTheMark);
         }
     }
 
