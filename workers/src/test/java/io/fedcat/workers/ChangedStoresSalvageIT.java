@@ -8,13 +8,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.fedcat.engines.restore.Quarantine;
+import io.fedcat.engines.restore.StoreCheck;
 import io.fedcat.local.ClusterBuilder;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.model.change.AttachSource;
 import io.fedcat.model.change.RelocateSource;
+import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.DataFile;
+import io.fedcat.stores.FileStore;
+import io.fedcat.workers.correct.Correction;
 import io.fedcat.workers.fixture.Shipments;
 import io.fedcat.workers.fold.Folder;
+import io.fedcat.workers.ingest.Ingester;
 import io.fedcat.workers.publish.Publisher;
 import io.fedcat.workers.salvage.Salvager;
 import io.fedcat.workers.salvage.TableSalvager;
@@ -23,8 +31,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -41,7 +51,17 @@ class ChangedStoresSalvageIT {
         ATTACHED_FILES,
         ATTACHED_ROWS,
         GONE_STORE,
-        RELOCATED_EARLIER
+        RELOCATED_EARLIER,
+        GONE_BACK,
+        GONE_BACK_MIDWAY,
+        GONE_BACK_TO_LATER_ROWS,
+        WIDENED,
+        NARROWED,
+        NARROWED_AND_MOVED,
+        UNCHANGED_BETWEEN_BACKUPS,
+        RESTORED_OLDER_FIRST,
+        SALVAGED_EARLIER,
+        SALVAGED_LATER
     }
 
     @TempDir
@@ -49,6 +69,7 @@ class ChangedStoresSalvageIT {
 
     private static final Map<Case, Shipments> TABLES = new HashMap<>();
     private static LocalCluster restored;
+    private static Table asRestored;
 
     @BeforeAll
     static void restoreAnOldBackup() throws IOException {
@@ -58,24 +79,85 @@ class ChangedStoresSalvageIT {
                 TABLES.put(each, new Shipments(cluster, dir.resolve(each.name())));
                 beforeTheBackup(each, table(each));
             }
+            copyTheRowStore(Case.GONE_BACK);
+            copyTheRowStore(Case.GONE_BACK_MIDWAY);
+            Shipments twice = table(Case.RESTORED_OLDER_FIRST);
+            Files.write(dir.resolve("older"), twice.client().cluster().backup().join());
+            twice.alter(new SchemaEdit.Add("port", ColumnType.parse("string"), false));
+            twice.ingest(ROWS, 10);
             Files.write(
                     backup, table(Case.GONE_STORE).client().cluster().backup().join());
             for (Case each : Case.values()) {
                 afterTheBackup(each, table(each));
             }
-            TABLES.values().forEach(ChangedStoresSalvageIT::collect);
+            TABLES.values().stream().filter(other -> !other.equals(twice)).forEach(ChangedStoresSalvageIT::collect);
         }
+        runTheOlderBackup();
         restored = oneNode("restored").restoring(backup).start();
         TABLES.replaceAll((each, original) -> {
             try (original) {
                 return new Shipments(restored, original);
             }
         });
+        asRestored = table(Case.RELOCATED_EARLIER).table();
+    }
+
+    private static void runTheOlderBackup() {
+        try (LocalCluster cluster =
+                        oneNode("older-one").restoring(dir.resolve("older")).start();
+                Shipments shipments = new Shipments(cluster, table(Case.RESTORED_OLDER_FIRST))) {
+            Quarantine.of(shipments.client()).orElseThrow().accept(shipments.name());
+            shipments.alter(new SchemaEdit.Add("berth", ColumnType.parse("string"), false));
+            shipments.correct(Correction.update(Map.of("id", 3L), Map.of("berth", "north")));
+            collect(shipments);
+            try (Shipments unchanged = new Shipments(cluster, table(Case.UNCHANGED_BETWEEN_BACKUPS))) {
+                Quarantine.of(unchanged.client()).orElseThrow().accept(unchanged.name());
+                unchanged.moveEverythingToFiles();
+                collect(unchanged);
+            }
+        }
+    }
+
+    /** The files that it was made of stay, and so does their snapshot. */
+    private static void loseACompactedFile(Case each) throws IOException {
+        Shipments shipments = table(each);
+        shipments.fold();
+        Table table = shipments.table();
+        FileStore store = shipments.stores().files(table, table.source(FILES));
+        List<DataFile> files = store.remains(table.source(FILES).files()).files();
+        assertThat(files).hasSize(1);
+        Files.delete(Path.of(files.get(0).path()));
+        salvage(shipments);
     }
 
     private static void beforeTheBackup(Case each, Shipments shipments) throws IOException {
         switch (each) {
-            case ATTACHED_FILES -> shipments.ingest(ROWS, 10);
+            case ATTACHED_FILES, GONE_BACK, GONE_BACK_MIDWAY, RESTORED_OLDER_FIRST -> shipments.ingest(ROWS, 10);
+            case WIDENED -> shipments.alter(new SchemaEdit.Add("volume", ColumnType.parse("float"), false));
+            case NARROWED, NARROWED_AND_MOVED -> {
+                // A compaction would take the column from these rows too, whose records are trimmed.
+                if (each == Case.NARROWED) {
+                    shipments.handOff(10);
+                }
+                shipments.produce(10);
+                publish(shipments);
+                shipments.move(LOG, ROWS);
+                // These keep the segment of the records that have moved.
+                shipments.produce(10);
+            }
+            case SALVAGED_EARLIER -> {
+                shipments.handOff(10);
+                shipments.handOff(10);
+                loseACompactedFile(each);
+                shipments.expectLost(0, 20);
+                shipments.handOff(5);
+                shipments.fold();
+            }
+            case SALVAGED_LATER -> {
+                shipments.handOff(10);
+                shipments.handOff(10);
+                shipments.ingest(ROWS, 5);
+            }
             case RELOCATED_EARLIER -> {
                 relocate(each, FILES, LATER);
                 shipments.ingest(LOG, 10);
@@ -102,6 +184,32 @@ class ChangedStoresSalvageIT {
             case ATTACHED_ROWS -> {
                 attach(each, SourceSpec.rows(LATER, place(each, LATER).toString(), 2));
                 shipments.move(LOG, LATER);
+            }
+            case GONE_BACK_TO_LATER_ROWS -> {
+                shipments.move(LOG, ROWS);
+                copyTheRowStore(each);
+            }
+            case WIDENED -> {
+                shipments.alter(new SchemaEdit.Widen("volume", ColumnType.parse("double")));
+                Map<String, Object> row = Map.of("id", 1000L, "volume", 0.123456789012);
+                shipments.expect(row);
+                new Ingester(shipments.context("ingest"), LOG).write(List.of(row));
+                shipments.move(LOG, ROWS);
+            }
+            case NARROWED -> shipments.alter(new SchemaEdit.Drop("weight"));
+            case NARROWED_AND_MOVED -> {
+                shipments.alter(new SchemaEdit.Drop("weight"));
+                shipments.move(ROWS, FILES);
+                shipments.fold();
+            }
+            case RESTORED_OLDER_FIRST, UNCHANGED_BETWEEN_BACKUPS -> {}
+            case SALVAGED_EARLIER -> {
+                shipments.handOff(5);
+                shipments.fold();
+            }
+            case SALVAGED_LATER -> {
+                loseACompactedFile(each);
+                shipments.moveEverythingToFiles();
             }
             default -> shipments.moveEverythingToFiles();
         }
@@ -171,6 +279,116 @@ class ChangedStoresSalvageIT {
         assertSalvagedWhole(accepted(Case.RELOCATED_EARLIER));
     }
 
+    @Test
+    void rowsThatCameBackShowOnceAfterTheirRowStoreHasGoneBackAndIsSalvagedAgain() {
+        Shipments shipments = accepted(Case.GONE_BACK);
+        salvage(shipments);
+
+        putTheCopyBack(Case.GONE_BACK);
+
+        assertSalvagedWhole(shipments);
+    }
+
+    @Test
+    void rowsThatCameBackShowOnceIfTheirRowStoreIsPutBackBeforeItsLanesAreSalvaged() {
+        Shipments shipments = accepted(Case.GONE_BACK_MIDWAY);
+        new TableSalvager(shipments.context("operator"), null).salvage(false);
+
+        putTheCopyBack(Case.GONE_BACK_MIDWAY);
+
+        shipments.assertExact();
+    }
+
+    @Test
+    void aCopyOfTheRowStoreFromAfterTheBackupDoublesNoRowThatCameBack() {
+        Shipments shipments = accepted(Case.GONE_BACK_TO_LATER_ROWS);
+        salvage(shipments);
+        // They take the positions at which the copy has the rows that came back.
+        shipments.ingest(ROWS, 10);
+
+        putTheCopyBack(Case.GONE_BACK_TO_LATER_ROWS);
+
+        shipments.expectLost(10, 20);
+        assertSalvagedWhole(shipments);
+    }
+
+    @Test
+    void aSalvageRoundsNoValueOfAFloatThatWasWidenedAfterTheBackup() {
+        Shipments shipments = accepted(Case.WIDENED);
+        assertThatThrownBy(() -> salvage(shipments)).hasMessageContainingAll("'volume'", "widen-column");
+
+        shipments.alter(new SchemaEdit.Widen("volume", ColumnType.parse("double")));
+
+        assertSalvagedWhole(shipments);
+    }
+
+    @Test
+    void aColumnThatWasCollectedFromTheBackupsRowsStopsNoSalvageAndKeepsItsOtherValues() {
+        assertSalvagedWhole(accepted(Case.NARROWED));
+    }
+
+    @Test
+    void aDroppedColumnGetsItsValuesFromRecordsThatHadMovedBeforeTheBackup() {
+        assertSalvagedWhole(accepted(Case.NARROWED_AND_MOVED));
+    }
+
+    @Test
+    void rowsComeBackThatTheRestoreOfAnOlderBackupMovedIfTheTableWasTheSameInBoth() {
+        assertSalvagedWhole(accepted(Case.UNCHANGED_BETWEEN_BACKUPS));
+    }
+
+    @Test
+    void aColumnDoesNotShowWhatTheRestoreOfAnOlderBackupWroteUnderItsId() {
+        Shipments shipments = accepted(Case.RESTORED_OLDER_FIRST);
+
+        salvage(shipments);
+
+        assertThat(shipments.scan(shipments.table()))
+                .containsKey(3L)
+                .allSatisfy((id, row) -> assertThat(row).doesNotContainKey("port"));
+    }
+
+    @Test
+    void rowsThatWereGivenUpBeforeTheBackupStayOut() {
+        assertSalvagedWhole(accepted(Case.SALVAGED_EARLIER));
+    }
+
+    @Test
+    void rowsComeBackThatMovedAfterALossThoughAnEarlierSnapshotIsFuller() {
+        Shipments shipments = accepted(Case.SALVAGED_LATER);
+        relocate(Case.SALVAGED_LATER, ROWS, "empty");
+
+        assertSalvagedWhole(shipments);
+    }
+
+    @Test
+    void theCheckAdvisesASalvageForRecordsThatHaveMovedAndNoDiscard() {
+        assertThat(StoreCheck.ofRows(table(Case.RELOCATED_EARLIER).stores(), asRestored)
+                        .missing())
+                .anyMatch(finding -> finding.contains("were deleted") && finding.contains("fedcat salvage"))
+                .noneMatch(finding -> finding.contains("--discard"));
+    }
+
+    private static void copyTheRowStore(Case each) throws IOException {
+        Path rows = place(each, ROWS);
+        try (Stream<Path> paths = Files.walk(rows)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, place(each, "copy").resolve(rows.relativize(path)));
+            }
+        }
+    }
+
+    /** A relocation spares the test from replacing databases that it has open. */
+    private static void putTheCopyBack(Case each) {
+        relocate(each, ROWS, "copy");
+    }
+
+    private static void publish(Shipments shipments) {
+        try (Publisher publisher = new Publisher(shipments.context("publisher"), LOG, Duration.ZERO)) {
+            publisher.round();
+        }
+    }
+
     private static void assertStopsFor(Case each, String advice) {
         assertThatThrownBy(() -> salvage(table(each)))
                 .hasMessageContainingAll(
@@ -179,9 +397,7 @@ class ChangedStoresSalvageIT {
 
     private static void assertSalvagedWhole(Shipments shipments) {
         salvage(shipments);
-        try (Publisher publisher = new Publisher(shipments.context("publisher"), LOG, Duration.ZERO)) {
-            publisher.round();
-        }
+        publish(shipments);
         shipments.assertExact();
         shipments.ingest(ROWS, 8);
         shipments.assertExact();

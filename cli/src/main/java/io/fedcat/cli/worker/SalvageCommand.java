@@ -17,6 +17,7 @@ import io.fedcat.workers.salvage.TableSalvager;
 import io.fedcat.workers.turn.Untouched;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -99,6 +100,7 @@ public final class SalvageCommand extends StoreCommand {
         }
         losses.describe().forEach(this::note);
         whole.spareSnapshots(losses).forEach(this::note);
+        whole.snapshotsOfOlderRestores(losses).forEach(this::note);
         if (!acceptLoss || ignoreOtherStores) {
             // Otherwise the salvage stops, and says the same.
             whole.otherStores(losses.table()).forEach(this::note);
@@ -107,7 +109,7 @@ public final class SalvageCommand extends StoreCommand {
 
         // A lane's salvage is a write, after which no rows can be brought back.
         TableSalvager.Result result = losses.isEmpty() && !Untouched.is(losses.table())
-                ? new TableSalvager.Result(0, List.of())
+                ? new TableSalvager.Result(0, List.of(), Map.of())
                 : whole.salvage(keepLastWrite);
         result.remarks().forEach(this::note);
         List<String> done = new ArrayList<>();
@@ -126,8 +128,9 @@ public final class SalvageCommand extends StoreCommand {
         long givenUp = 0;
         for (BrokenStore store : broken) {
             long positions = store.lanes().keySet().stream()
-                    .mapToLong(lane -> store.salvager().salvage(lane, keepLastWrite))
-                    .sum();
+                            .mapToLong(lane -> store.salvager().salvage(lane, keepLastWrite))
+                            .sum()
+                    + result.positionsLeftOut().getOrDefault(store.source(), 0L);
             givenUp += positions;
             done.add("Salvaged %s of '%s', and gave up %s. Corrections that the store lost must be made again."
                     .formatted(

@@ -150,6 +150,9 @@ public interface FileStore extends Store {
      */
     Snapshot salvage(long token, Projection columns, FileBounds bounds, RowReader added);
 
+    /** The token of the last salvage or takeover up to this token, of those whose files are still {@linkplain #kept kept}, or 0. */
+    long lastKeptUpTo(long token);
+
     /** Notes which backup a restored catalog began from, for the salvage of a later restore. Doing it again does no harm. */
     void noteRestore(long restoredAt, long backupVersion);
 

@@ -32,11 +32,16 @@ public record LogErrors(Tenancy tenancy) {
     }
 
     public MissingDataException deleted(int lane, long needed, long first) {
+        // A discard would bring no moved row back, and would drop the records that are left.
+        String wayOn = tenancy.restoredAt() > 0
+                ? "they had moved after the backup that was restored, or somebody else deleted them: run 'fedcat salvage %s'"
+                        .formatted(tenancy.table())
+                : "the log's own retention or somebody else deleted them: %s, and attach it with a later start"
+                        .formatted(discard());
         return new MissingDataException(
                 ("expected lane %d of '%s' to have its records from %d on; found that those below %d were deleted. If the"
-                                + " cut outlived its pin, take a new one. Otherwise the log's own retention or somebody"
-                                + " else deleted them: %s, and attach it with a later start")
-                        .formatted(lane, tenancy.location(), needed, first, discard()));
+                                + " cut outlived its pin, take a new one. Otherwise %s")
+                        .formatted(lane, tenancy.location(), needed, first, wayOn));
     }
 
     MissingDataException unmarked(int lane) {

@@ -121,9 +121,15 @@ public interface RowStore extends LaneStore {
      * @param keepLastWrite whether to keep the last staging that reached the store, if the committed revision is lost. The
      *     store cannot tell whether that staging was committed.
      * @param columns all of the table's columns
+     * @param doubled the positions of those {@linkplain #readSurvivors survivors} that the table has elsewhere. They are given up too.
      * @return how many positions were given up
      */
-    long salvage(long token, LaneRange shown, boolean keepLastWrite, Projection columns);
+    long salvage(long token, LaneRange shown, boolean keepLastWrite, Projection columns, Set<Long> doubled);
+
+    /** A salvage of a lane whose rows the table has nowhere else. */
+    default long salvage(long token, LaneRange shown, boolean keepLastWrite, Projection columns) {
+        return salvage(token, shown, keepLastWrite, columns, Set.of());
+    }
 
     /** Streams the rows that a {@link #salvage} of the lane would keep. */
     RowReader readSurvivors(LaneRange shown, boolean keepLastWrite, Projection columns);

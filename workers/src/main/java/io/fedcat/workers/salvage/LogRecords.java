@@ -8,6 +8,7 @@ import io.fedcat.model.table.MarkChain;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Projection;
@@ -16,6 +17,7 @@ import io.fedcat.workers.origin.FittingRows;
 import io.fedcat.workers.origin.MappingNotes;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -171,12 +173,57 @@ final class LogRecords {
         return filled;
     }
 
-    private boolean has(String log, Projection columns, Row row, Projection read) {
-        boolean hasKey = columns.columns().stream().anyMatch(Column::key);
-        Row record = recordAt(log, row.origin(), columns).orElse(null);
-        if (record == null) {
-            return false;
+    /**
+     * As {@link #fillNulls}, for a row that had left its log before the backup. Its nulls may be corrections, so only the dropped columns
+     * are filled. Nothing says any more how its record was read then, so each must have had its field since the log was attached.
+     *
+     * @param row with a value for each of the table's columns
+     * @return the row, if it changed any
+     */
+    Optional<Row> fillDropped(Row row, Collection<String> dropped) {
+        String log = row.origin().source();
+        Projection columns = columnsOf.get(log);
+        if (columns == null) {
+            return Optional.empty();
         }
+        Source source = table.source(log);
+        long attachedAt =
+                columns.fields().stream().mapToLong(Field::since).min().orElse(0);
+        Row record = recordThatHadMoved(log, row.origin(), columns)
+                .filter(some -> matches(some, columns, row, Projection.all(table, source)))
+                .orElse(null);
+        List<@Nullable Object> values = new ArrayList<>(row.values());
+        boolean filled = false;
+        for (int i = 0; record != null && i < columns.size(); i++) {
+            Column column = columns.columns().get(i);
+            Field field = columns.fields().get(i);
+            int index = table.schema().columns().indexOf(column);
+            boolean isAsAttached = field.exposed() && field.keptFrom() == null && field.since() == attachedAt;
+            if (isAsAttached && dropped.contains(column.name()) && values.get(index) == null && record.get(i) != null) {
+                values.set(index, record.get(i));
+                filled = true;
+            }
+        }
+        return filled ? Optional.of(row.with(values)) : Optional.empty();
+    }
+
+    /** The table does not need such a record, so its loss stops nothing. */
+    private Optional<Row> recordThatHadMoved(String log, Origin origin, Projection columns) {
+        try {
+            return recordAt(log, origin, columns, 0);
+        } catch (MissingDataException gone) {
+            return Optional.empty();
+        }
+    }
+
+    private boolean has(String log, Projection columns, Row row, Projection read) {
+        return recordAt(log, row.origin(), columns)
+                .filter(record -> matches(record, columns, row, read))
+                .isPresent();
+    }
+
+    private static boolean matches(Row record, Projection columns, Row row, Projection read) {
+        boolean hasKey = columns.columns().stream().anyMatch(Column::key);
         boolean sharesValue = false;
         boolean lacksValue = false;
         for (int i = 0; i < columns.size(); i++) {
@@ -197,6 +244,12 @@ final class LogRecords {
     }
 
     private Optional<Row> recordAt(String log, Origin origin, Projection columns) {
+        LaneVector start = table.source(log).lanes().start();
+        int lane = origin.lane();
+        return recordAt(log, origin, columns, lane >= 0 && lane < start.size() ? start.get(lane) : 0);
+    }
+
+    private Optional<Row> recordAt(String log, Origin origin, Projection columns, long start) {
         Source source = table.source(log);
         LaneVector first = losses.firstOf(log);
         int lane = origin.lane();
@@ -204,7 +257,6 @@ final class LogRecords {
             return Optional.empty();
         }
         long position = origin.position();
-        long start = lane < source.lanes().count() ? source.lanes().start().get(lane) : 0;
         long end = Objects.requireNonNull(ends.get(log)).get(lane);
         if (position < Math.max(start, first.get(lane)) || position >= end) {
             return Optional.empty();

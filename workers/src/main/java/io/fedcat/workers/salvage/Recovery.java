@@ -30,6 +30,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -46,11 +47,12 @@ final class Recovery {
     private final Losses losses;
     private final List<RestoreList.Restore> restores;
     private final RowCounts counts;
-    private final long backupVersion;
+    private final Lineage lineage;
 
     /** Of the rows that the table will show anyway, and of those that have been brought back. */
     private final Origins present = new Origins();
 
+    private final SurvivingRows survivors;
     private final Set<String> remarks = new TreeSet<>();
     private final LogRecords logRecords;
     private int fileStoresAsked;
@@ -60,14 +62,15 @@ final class Recovery {
      * @param losses of all of the table's sources
      * @param survivors gives the rows that a lane of a row store will have after its own salvage
      */
-    Recovery(WorkerContext context, Losses losses, Survivors survivors) {
+    Recovery(WorkerContext context, Losses losses, SurvivingRows survivors) {
+        this.survivors = survivors;
         this.stores = context.stores();
         this.table = losses.table();
         this.losses = losses;
         this.restores = await(context.client().cluster().restores(null)).restores();
         this.counts = await(context.client().rowCounts(table.name()));
         this.logRecords = new LogRecords(stores, losses, this::oldColumns);
-        this.backupVersion = restores.get(restores.size() - 1).backupVersion();
+        this.lineage = Lineage.of(context, table);
         losses.files().forEach((name, remains) -> {
             Source source = table.source(name);
             Projection none = Projection.of(table, source, List.of());
@@ -76,28 +79,29 @@ final class Recovery {
         });
         for (Source source : rowStores()) {
             for (int lane = 0; lane < source.lanes().count(); lane++) {
-                present.addAll(survivors.read(source, lane, oldColumns(source)));
+                if (!survivors.mustLeave(source, lane)) {
+                    present.addAll(readSurvivors(source, lane, oldColumns(source)));
+                }
             }
         }
     }
 
-    interface Survivors {
-        RowReader read(Source source, int lane, Projection columns);
-    }
-
     /** The rows to add to one of the file stores, with a value for each column. The last to ask also gets those of the lanes. */
     RowReader rowsFor(Source files) {
-        List<LongPredicate> catalogs = catalogsThatWentOn(stores.files(table, files));
+        List<LongPredicate> catalogs = lineage.catalogsThatWentOn(stores.files(table, files));
         List<Supplier<RowReader>> parts = new ArrayList<>();
         List<SpareSnapshot> spares = catalogs.stream()
-                .flatMap(catalog -> fullestOf(files, catalog).stream())
+                .flatMap(catalog -> sparesOf(files, catalog).stream())
+                .distinct()
                 // A row's first copy is taken, and only some of the catalogs may have dropped a column.
                 .sorted(Comparator.comparingInt(spare -> spare.absentColumns().size()))
                 .toList();
         spares.forEach(this::requireFit);
         for (SpareSnapshot spare : spares) {
             List<Supplier<RowReader>> own = partsOf(files, spare);
-            parts.add(() -> droppedFrom(spare, files, spares).fill(RowReader.concat(own, Supplier::get)));
+            parts.add(() -> refilled(
+                    droppedFrom(spare, files, spares).fill(RowReader.concat(own, Supplier::get)),
+                    spare.absentColumns()));
         }
         // A row's copy in any file store is its latest, and may have been corrected.
         if (++fileStoresAsked == losses.files().size()) {
@@ -107,19 +111,26 @@ final class Recovery {
     }
 
     /**
-     * Tells the tokens of the catalog that was backed up, and of each that an earlier restore made of the same backup or a later one.
-     * A restore of an older backup has rows that were deleted before this one.
+     * A catalog's fullest snapshot has all of its rows, unless it lost some. Those that the backup had given up must stay out, and
+     * those that moved after a later loss are only in smaller snapshots.
      */
-    private List<LongPredicate> catalogsThatWentOn(FileStore store) {
-        // The cut's own writer counts too, in case this backup is of a restored catalog that had written nothing.
-        List<LongPredicate> catalogs = new ArrayList<>(List.of(
-                store.tokensOfCatalogAt(backupVersion).or(store.tokensOfCatalogAt(Untouched.lastWrite(table)))));
-        store.restores().headMap(table.restoredAt()).forEach((restoredAt, itsBackup) -> {
-            if (itsBackup >= backupVersion && catalogs.stream().anyMatch(catalog -> catalog.test(itsBackup))) {
-                catalogs.add(store.tokensOfCatalogAt(restoredAt));
+    private List<SpareSnapshot> sparesOf(Source files, LongPredicate isOfTheCatalog) {
+        Snapshot backedUp = files.files().snapshot();
+        long salvagedAt =
+                backedUp == null ? 0 : stores.files(table, files).lastKeptUpTo(Snapshot.tokenIn(backedUp.metadata()));
+        Optional<SpareSnapshot> next = fullestOf(files, isOfTheCatalog.and(token -> token >= salvagedAt))
+                .or(() -> fullestOf(files, isOfTheCatalog));
+        List<SpareSnapshot> spares = new ArrayList<>();
+        while (next.isPresent()) {
+            SpareSnapshot spare = next.get();
+            if (spares.isEmpty()
+                    || spare.remains().rows()
+                            < spares.get(spares.size() - 1).remains().rows()) {
+                spares.add(spare);
             }
-        });
-        return catalogs;
+            next = fullestOf(files, isOfTheCatalog.and(token -> token > Snapshot.tokenIn(spare.metadata())));
+        }
+        return spares;
     }
 
     private Optional<SpareSnapshot> fullestOf(Source files, LongPredicate isOfTheCatalog) {
@@ -162,11 +173,25 @@ final class Recovery {
         List<Supplier<RowReader>> parts = new ArrayList<>();
         for (Source source : rowStores()) {
             RowStore rows = stores.rows(table, source);
+            IntStream.range(0, source.lanes().count())
+                    .filter(lane -> survivors.mustLeave(source, lane))
+                    .forEach(lane -> {
+                        Projection left = without(rows.collectedFields(lane), oldColumns(source), source);
+                        remarks.add(
+                                "rows of '%s' that had lost a column were moved to the files, and can no longer be corrected"
+                                        .formatted(source.name()));
+                        List<String> dropped = oldColumns(source).columns().stream()
+                                .filter(column -> !left.columns().contains(column))
+                                .map(Column::name)
+                                .toList();
+                        parts.add(() -> refilled(lacking(readSurvivors(source, lane, left), left), dropped));
+                    });
             rows.writtenAfterBackup(source.lanes()).stream()
                     .filter(range -> wentOnFromTheBackup.test(range.revision()))
                     .forEach(range -> {
                         Projection old = without(
                                 rows.collectedFields(range.lane()), columnsKnownTo(range.revision(), source), source);
+                        requireOnlyFloats(source, old, doubles -> rows.read(range, doubles));
                         parts.add(() -> lacking(rows.read(range, old), old));
                     });
         }
@@ -179,6 +204,30 @@ final class Recovery {
                             parts.add(() -> lacking(stores.log(table, source).read(range, old), old)));
         }
         return parts;
+    }
+
+    private RowReader readSurvivors(Source source, int lane, Projection columns) {
+        requireOnlyFloats(source, columns, doubles -> survivors.read(source, lane, doubles));
+        return survivors.read(source, lane, columns);
+    }
+
+    /** A row store keeps floats and doubles alike, so the values of a column that was widened after the backup would just be rounded. */
+    private void requireOnlyFloats(Source source, Projection columns, Function<Projection, RowReader> read) {
+        Projection doubles = Projection.ofFloatsAsDoubles(table, source, columns.columns());
+        if (doubles.size() == 0) {
+            return;
+        }
+        try (RowReader rows = read.apply(doubles)) {
+            for (Row row = rows.next(); row != null; row = rows.next()) {
+                for (int i = 0; i < doubles.size(); i++) {
+                    if (row.get(i) instanceof Double value && Double.compare(value, value.floatValue()) != 0) {
+                        throw new StoreException(
+                                "expected '%s' to have only floats in '%s'; found a double, as after a widening. Run fedcat schema widen-column first"
+                                        .formatted(doubles.columns().get(i).name(), source.name()));
+                    }
+                }
+            }
+        }
     }
 
     /** To fail on a column that was dropped after the backup would leave only the way of dropping it again, with all its other values. */
@@ -272,6 +321,31 @@ final class Recovery {
                 rows.close();
             }
         };
+    }
+
+    /** It comes last, since any other copy of a value may have been corrected. */
+    private RowReader refilled(RowReader rows, List<String> droppedColumns) {
+        return droppedColumns.isEmpty()
+                ? rows
+                : new RowReader() {
+                    @Override
+                    public @Nullable Row next() {
+                        Row row = rows.next();
+                        Optional<Row> filled =
+                                row == null ? Optional.empty() : logRecords.fillDropped(row, droppedColumns);
+                        if (filled.isPresent()) {
+                            remarks.add(
+                                    "values of %s were taken from the log, so corrections of them are undone, also those from before the backup"
+                                            .formatted(droppedColumns));
+                        }
+                        return filled.orElse(row);
+                    }
+
+                    @Override
+                    public void close() {
+                        rows.close();
+                    }
+                };
     }
 
     private boolean belongsInFiles(Row row, Projection read) {

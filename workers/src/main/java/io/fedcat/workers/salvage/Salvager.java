@@ -14,7 +14,9 @@ import io.fedcat.model.table.Table;
 import io.fedcat.stores.RowStore;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Projection;
+import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.ingest.IngestNotes;
@@ -23,12 +25,14 @@ import io.fedcat.workers.turn.ConfirmedRows;
 import io.fedcat.workers.turn.RowWriter;
 import io.fedcat.workers.turn.TableClient;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -42,11 +46,13 @@ public final class Salvager {
     private final WorkerContext context;
     private final TableClient catalog;
     private final String source;
+    private final RowsElsewhere otherSources;
 
     public Salvager(WorkerContext context, String source) {
         this.context = context;
         this.catalog = new TableClient(context);
         this.source = source;
+        this.otherSources = new RowsElsewhere(context.stores());
     }
 
     /** Reads the whole store, and returns the lanes that cannot be read, each with the reason. It changes nothing. */
@@ -110,10 +116,9 @@ public final class Salvager {
         AtomicLong givenUp = new AtomicLong();
         RowWriter.untilSaved(context, () -> {
             try (RowWriter writer = RowWriter.await(context, catalog.table(), source, List.of(lane))) {
-                givenUp.set(writer.salvage(
-                        lane,
-                        keepLastWrite || lastWriteInDoubt(writer.table(), lane).isEmpty()));
                 Table table = writer.table();
+                boolean keep = keepLastWrite || lastWriteInDoubt(table, lane).isEmpty();
+                givenUp.set(writer.salvage(lane, keep, findDoubled(writer, lane, keep)));
                 LaneRange shown = LaneRange.shownBy(writer.source(), lane);
                 // A publish and not a correction, since a hand-off that was copied before the loss has the better rows.
                 Publish noRows = new Publish(
@@ -137,6 +142,32 @@ public final class Salvager {
         context.stores().requireMarker(table, rows);
         boolean keep = keepLastWrite || lastWriteInDoubt(table, lane).isEmpty();
         return context.stores().rows(table, rows).readSurvivors(LaneRange.shownBy(rows, lane), keep, columns);
+    }
+
+    /**
+     * A copy of a lane from before a restore may have rows that a salvage has brought back into the files since, or that the restored
+     * table takes from its log again.
+     */
+    private Set<Long> findDoubled(RowWriter writer, int lane, boolean keepLastWrite) {
+        Table table = writer.table();
+        Set<Long> doubled = new HashSet<>();
+        if (table.restoredAt() == 0
+                || writer.store().confirmedRevisions(table.restoredAt()).containsKey(lane)) {
+            return doubled;
+        }
+        writer.turn().rest();
+        try (RowReader rows =
+                readSurvivors(table, lane, keepLastWrite, Projection.of(table, writer.source(), List.of()))) {
+            Row row = rows.next();
+            Predicate<Origin> isElsewhere = row == null ? any -> false : otherSources.of(table);
+            for (; row != null; row = rows.next()) {
+                if (isElsewhere.test(row.origin())) {
+                    doubled.add(row.position());
+                }
+            }
+        }
+        writer.turn().resume();
+        return doubled;
     }
 
     private Optional<RowStore.LastWrite> lastWriteInDoubt(Table table, int lane) {
@@ -179,5 +210,13 @@ public final class Salvager {
         LaneRange shown = LaneRange.shownBy(rows, lane);
         store.requireRevision(lane, shown.revision());
         FittingRows.readAll(shown, range -> store.read(range, Projection.all(table, rows)));
+        // A salvage has moved such a lane's rows to the files, and was then interrupted.
+        if (table.restoredAt() > 0
+                && store.firstPosition(lane) < shown.from()
+                && SurvivingRows.lacksAColumn(store, rows, lane)) {
+            throw new MissingDataException(
+                    "lane %d takes no write, since a column that came back with the backup had been collected from it"
+                            .formatted(lane));
+        }
     }
 }

@@ -30,7 +30,9 @@ import io.fedcat.workers.turn.ConfirmedRows;
 import io.fedcat.workers.turn.TableClient;
 import io.fedcat.workers.turn.Untouched;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -48,8 +50,9 @@ public final class TableSalvager {
     /**
      * @param recovered how many rows were brought back
      * @param remarks what an operator should know of those
+     * @param positionsLeftOut for a row store, how many it no longer had at the start of its lanes. Their rows may have come back.
      */
-    public record Result(long recovered, List<String> remarks) {}
+    public record Result(long recovered, List<String> remarks, Map<String, Long> positionsLeftOut) {}
 
     /** @param source the only one to mend, if not all. An untouched table is always mended as a whole. */
     public TableSalvager(WorkerContext context, @Nullable String source) {
@@ -77,6 +80,11 @@ public final class TableSalvager {
         Losses losses = Losses.find(context, table, scopeIn(table));
         losses.requireWholeLogs(context);
         return losses;
+    }
+
+    /** Says, for people, where the restore of an older backup has left rows that a salvage does not take. */
+    public List<String> snapshotsOfOlderRestores(Losses losses) {
+        return losses.bringsRowsBack() ? Lineage.of(context, losses.table()).describeOthers() : List.of();
     }
 
     /** Says, for people, to which stores rows may have moved after the backup without the table's knowing, and how to tell it. */
@@ -125,26 +133,33 @@ public final class TableSalvager {
             Losses losses = Losses.find(context, table, scopeIn(table));
             List<Change> changes = new ArrayList<>();
             losses.floors().keySet().forEach(log -> changes.addAll(skipTrimmed(turns, losses, table.source(log))));
+            SurvivingRows survivors = new SurvivingRows(context, table, keepLastWrite);
             Optional<Recovery> recovery = Optional.of(losses)
                     .filter(Losses::bringsRowsBack)
-                    .map(found -> new Recovery(
-                            context,
-                            found,
-                            (source, lane, columns) -> new Salvager(context, source.name())
-                                    .readSurvivors(table, lane, keepLastWrite, columns)));
+                    .map(found -> new Recovery(context, found, survivors));
             losses.files().forEach((name, remains) -> {
                 if (recovery.isPresent() || !remains.lost().isEmpty()) {
                     changes.add(rebuild(turns, table, table.source(name), recovery));
                 }
             });
             long recovered = recovery.map(Recovery::recovered).orElse(0L);
+            Map<String, Long> leftOut = new HashMap<>();
+            for (Source source : table.sources()) {
+                // If no row came back, a better copy of the row store may still fill those positions.
+                if (source.kind() == SourceKind.ROWS
+                        && recovery.isPresent()
+                        && (recovered > 0 || survivors.mustAnyLeave(source))) {
+                    changes.addAll(leaveLanes(turns, table, source, survivors.leaving(source)));
+                    leftOut.put(source.name(), survivors.countGone(source));
+                }
+            }
             if (!changes.isEmpty()) {
                 changes.addAll(IngestNotes.doubting(context, "the table has been salvaged since"));
                 turns.any().commit(changes, recovered, "salvaged the table").ifPresent(refusal -> {
                     throw new CatalogException(refusal);
                 });
             }
-            return new Result(recovered, recovery.map(Recovery::remarks).orElse(List.of()));
+            return new Result(recovered, recovery.map(Recovery::remarks).orElse(List.of()), leftOut);
         }
     }
 
@@ -217,6 +232,19 @@ public final class TableSalvager {
                 // Where rows are brought back, nothing tells any more which of the other positions had a record.
                 losses.bringsRowsBack() ? RowCounts.UNCOUNTED : 0));
         return changes;
+    }
+
+    /** It is in the commit that brings their rows back, so that no copy of the row store that is put back can show them again. */
+    private static List<Change> leaveLanes(Turns turns, Table table, Source rows, List<LaneRange> ranges) {
+        return ranges.isEmpty()
+                ? List.of()
+                : List.of(new HandOff(
+                        table.name(),
+                        rows.name(),
+                        turns.token(rows, ClaimKind.MOVE),
+                        table.schema().id(),
+                        ranges,
+                        new Destination.Nowhere()));
     }
 
     private Fold rebuild(Turns turns, Table table, Source source, Optional<Recovery> recovery) {

@@ -178,12 +178,12 @@ public final class RowWriter implements AutoCloseable {
     }
 
     /** Stages what is left of a lane, and returns how many positions were given up. See {@link RowStore#salvage}. */
-    public long salvage(int lane, boolean keepLastWrite) {
+    public long salvage(int lane, boolean keepLastWrite, Set<Long> doubled) {
         // On an empty mount point, a salvage would give up every row.
         stores.requireMarker(table, source);
         staged.put(lane, LaneBounds.revisionAfter(source.lanes().revisionOf(lane), turn.token()));
         return store.salvage(
-                turn.token(), LaneRange.shownBy(source, lane), keepLastWrite, Projection.all(table, source));
+                turn.token(), LaneRange.shownBy(source, lane), keepLastWrite, Projection.all(table, source), doubled);
     }
 
     /**

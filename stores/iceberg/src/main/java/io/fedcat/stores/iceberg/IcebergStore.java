@@ -262,6 +262,11 @@ final class IcebergStore implements FileStore {
     }
 
     @Override
+    public long lastKeptUpTo(long token) {
+        return attempt("list", () -> fence.lastKeepMarkUpTo(token));
+    }
+
+    @Override
     public void noteRestore(long restoredAt, long backupVersion) {
         attempt("write to", () -> {
             fence.noteRestore(restoredAt, backupVersion);

@@ -69,6 +69,14 @@ record RestoreFence(SupportsPrefixOperations io, Layout layout) {
         return highestIn(layout.keepMarks());
     }
 
+    long lastKeepMarkUpTo(long token) {
+        return paths(layout.keepMarks())
+                .mapToLong(RestoreFence::tokenOf)
+                .filter(mark -> mark <= token)
+                .max()
+                .orElse(0);
+    }
+
     /** Only a salvage leaves a mark that has no fence. */
     boolean hasMarkOfSalvage() {
         List<Long> marks = paths(layout.keepMarks()).map(RestoreFence::tokenOf).toList();

@@ -74,7 +74,8 @@ final class Fields {
         if (is(field.name(), State.DROPPED)) {
             throw new MissingDataException(
                     ("the field '%s' has been collected. If its column came back with a backup, restore the store too,"
-                                    + " or give its values up: fedcat schema drop-column")
+                                    + " or move the lane's rows to the files without those values: fedcat salvage."
+                                    + " Where that cannot be done, give all of its values up: fedcat schema drop-column")
                             .formatted(field.name()));
         }
         return entries.containsKey(field.name()) ? quote(field.name()) : "NULL";
@@ -131,6 +132,10 @@ final class Fields {
                 .filter(field -> !names.contains(field.getKey()))
                 .map(field -> (long) field.getValue().number())
                 .collect(Collectors.toCollection(HashSet::new));
+    }
+
+    Set<Long> numbersAbove(long number) {
+        return numbersOfAllBut(Set.of()).stream().filter(own -> own > number).collect(Collectors.toSet());
     }
 
     Set<String> dropped() {

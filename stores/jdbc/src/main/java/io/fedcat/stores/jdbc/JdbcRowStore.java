@@ -288,13 +288,13 @@ final class JdbcRowStore implements RowStore {
     }
 
     @Override
-    public long salvage(long token, LaneRange shown, boolean keepLastWrite, Projection columns) {
+    public long salvage(long token, LaneRange shown, boolean keepLastWrite, Projection columns, Set<Long> doubled) {
         AtomicLong givenUp = new AtomicLong();
         long attempt = -LaneState.newAttempt();
         database.write(
                 shown.lane(),
                 connection -> givenUp.set(
-                        stagings(shown, connection).salvage(token, attempt, shown, keepLastWrite, columns)));
+                        stagings(shown, connection).salvage(token, attempt, shown, keepLastWrite, columns, doubled)));
         return givenUp.get();
     }
 

@@ -11,6 +11,7 @@ import java.util.Set;
 final class Rewinds {
     private static final String TABLE = "rewinds";
     private static final String UNDONE = "undone";
+    private static final String FIELDS = "rewound_fields";
 
     private Rewinds() {}
 
@@ -28,6 +29,22 @@ final class Rewinds {
         sql.execute("""
                 INSERT INTO %s SELECT fedcat_position, %s, min(fedcat_since) FROM versions
                 WHERE fedcat_position < ? AND fedcat_since > ? GROUP BY fedcat_position ON CONFLICT DO NOTHING""".formatted(UNDONE, restoredAt), end, surviving);
+    }
+
+    static void recordLastField(Transaction sql, long restoredAt, long number) throws SQLException {
+        sql.execute("CREATE TABLE IF NOT EXISTS " + FIELDS + " (restored BIGINT PRIMARY KEY, last_field BIGINT)");
+        sql.execute("INSERT INTO " + FIELDS + " VALUES (?, ?) ON CONFLICT DO NOTHING", restoredAt, number);
+    }
+
+    /** The number of the lane's last field when a restored catalog first wrote to it after this revision, or the largest number. */
+    static long lastFieldBeforeRewindOf(Transaction sql, long revision) throws SQLException {
+        if (!exists(sql, FIELDS)) {
+            return Long.MAX_VALUE;
+        }
+        return sql
+                .query(row -> row.getLong(1), "SELECT last_field FROM " + FIELDS + " WHERE restored > ?", revision)
+                .stream()
+                .reduce(Long.MAX_VALUE, Math::min);
     }
 
     /** The first position that may have been given to another row since this revision, or the largest number. */

@@ -84,13 +84,17 @@ final class Stagings {
     }
 
     /** See {@link io.fedcat.stores.RowStore#salvage}. */
-    long salvage(long token, long attempt, LaneRange shown, boolean keepLastWrite, Projection columns)
+    long salvage(
+            long token, long attempt, LaneRange shown, boolean keepLastWrite, Projection columns, Set<Long> doubled)
             throws SQLException {
         state.requireNotSucceeded(token);
         boolean collected = state.wasCollectedBeforeRestore(shown.revision());
         Held survivor = survivor(shown, keepLastWrite);
         long end = Math.min(survivor.end(), shown.to());
         keepAllAfter(token, Math.min(survivor.revision(), shown.revision()), end);
+        if (shown.length() == 0 && state.restored() > 0) {
+            forgetCollectedFields(token, shown.from(), columns.fields());
+        }
         if (state.isPending()) {
             settle(shown.revision(), survivor.revision(), shown.to(), columns.fields());
         }
@@ -101,6 +105,7 @@ final class Stagings {
 
         long revision = LaneBounds.revisionAfter(shown.revision(), token);
         Set<Long> givenUp = new TreeSet<>(undoneIn(shown));
+        givenUp.addAll(doubled);
         givenUp.addAll(versions.findDamage(new LaneRange(shown.lane(), shown.from(), shown.to(), revision), columns)
                 .keySet());
         sql.executeEach(
@@ -183,6 +188,22 @@ final class Stagings {
         state.save();
     }
 
+    /**
+     * Lets a lane that shows no rows take values again for the columns that a restore brought back after they had been collected. The
+     * rows that have left it go first, or an older cut would read their lost values as null.
+     */
+    private void forgetCollectedFields(long token, long start, List<Field> mapping) throws SQLException {
+        Set<Long> collected = new TreeSet<>(state.fields().numbersOfDropped());
+        collected.removeAll(
+                state.fields().numbersOfAllBut(mapping.stream().map(Field::name).collect(Collectors.toSet())));
+        if (!collected.isEmpty()) {
+            kept.copy("kept_" + token + "_moved", "fedcat_position < " + start);
+            sql.execute("DELETE FROM versions WHERE fedcat_position < ?", start);
+            state.keepFrom(start, state.keptRevision());
+            state.fields().forget(collected);
+        }
+    }
+
     /** What came after a revision at which the lane ended at {@code end} may have been saved, and may have no other copy. */
     private void keepAllAfter(long token, long revision, long end) throws SQLException {
         kept.copy("kept_" + token, "fedcat_position >= " + end + " OR fedcat_since > " + revision);
@@ -194,6 +215,7 @@ final class Stagings {
      * a value in it, which a pinned cut may read although its column has been dropped meanwhile.
      *
      * <p>A field that the old catalog dropped is forgotten too, unless a surviving row had a value in it, which must not read as null.
+     * So is one that an earlier restore added since the revision. If its backup was older, it may have given the name to another column.
      *
      * @param surviving the newest revision whose versions stay
      */
@@ -205,8 +227,10 @@ final class Stagings {
         state.fields().forget(versions.withoutValues(state.fields().numbersOfAllBut(restored), revision, end));
         state.fields()
                 .forget(versions.withoutValues(state.fields().numbersOfDropped(), Math.max(revision, surviving), end));
+        state.fields().forget(state.fields().numbersAbove(Rewinds.lastFieldBeforeRewindOf(sql, revision)));
         state.writeFrom(end);
         Rewinds.record(sql, state.restored(), surviving, end);
+        Rewinds.recordLastField(sql, state.restored(), state.fields().lastNumber());
         state.settle(revision);
     }
 
