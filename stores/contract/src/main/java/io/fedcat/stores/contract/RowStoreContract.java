@@ -91,6 +91,18 @@ public abstract class RowStoreContract extends StoreContract {
     }
 
     @Test
+    void itKeepsOnlyTheNewestNoteOfTheTablesPlaces() {
+        stage(5, 0, 0, rows(0, 1, "first"));
+        assertThat(store.notedPlaces()).isEmpty();
+
+        store.notePlaces(7, "older");
+        store.notePlaces(9, "newer");
+        store.notePlaces(8, "late");
+
+        assertThat(store.notedPlaces()).containsExactly("newer");
+    }
+
+    @Test
     void aClaimStagesALaneOnlyOnce() {
         stage(5, 0, 0, rows(0, 1, "first"));
 
