@@ -188,12 +188,33 @@ final class CopyCheck {
                 continue;
             }
             // The catalog may no longer say where it was attached, but a hold shows what was never let go.
-            Optional<LaneVector> from =
-                    former.takenFrom().size() > 0 ? Optional.of(former.takenFrom()) : log.heldFrom(end.size());
+            Optional<LaneVector> from = former.takenFrom().size() > 0
+                    ? Optional.of(former.takenFrom())
+                    : log.heldFrom(end.size()).map(held -> notBelowFirstAttachment(held, former, table, retention));
             if (from.isPresent() && !notedIn(log, source, from.get()).hasReached(end)) {
                 checkLog(table, source, from.get(), retention);
             }
         }
+    }
+
+    /**
+     * A hold keeps everything until a collector has moved it, also the records that the table never took. The source that resumed a log
+     * has inherited where that was first attached, unless it began beyond what had been taken.
+     */
+    private static LaneVector notBelowFirstAttachment(
+            LaneVector held, FormerSource former, Table table, Retention retention) {
+        LaneVector.Editor from = held.edit(held.size());
+        for (Retention.Store store : retention.stores()) {
+            if (store.tableId() == table.id()
+                    && former.identity() != null
+                    && former.identity().equals(store.identity())) {
+                LaneVector first = store.attachedAt();
+                IntStream.range(0, Math.min(held.size(), first.size()))
+                        .filter(lane -> first.get(lane) < former.takenBelow().get(lane))
+                        .forEach(lane -> from.set(lane, Math.max(held.get(lane), first.get(lane))));
+            }
+        }
+        return from.build();
     }
 
     private static Source asSource(Retention.Departed source, LaneBounds bounds) {
