@@ -27,7 +27,8 @@ So two bad disks still stop service, and lose nothing.
 In each case `waiting_for` names the command that ends the wait.
 
 - **The other of the two has restarted too, before anyone led again.** It has no proof. After a reboot it may be an old disk, which looks the same.
-  After a mere kill its witness could carry the proof, in a new format. We did not build that.
+  After a mere kill its witness could carry the proof, in a new format. So a fix may be possible for that half, and none has been tried.
+  It would put a second kind of claim into the witness, and a wrong one would let an empty voter elect an old disk. The wait loses nothing, and two voters tolerate no fault anyway, so we left it.
 - **Two of three have rebooted, and the third has lost an entry that was never saved.** Suppose instead that the entry was saved, and that a rebooted voter's disk went back to just before it.
   Every disk, witness and message is then the same. So any rule that resumes in the first story drops a saved commit in the second, silently, though a witness proves that something was lost.
   The second story has two bad disks, and breaks A1, but today it stops and names the loss. We keep that.

@@ -21,3 +21,12 @@ No leader warned of its heap, so that was not the cause there. The runs went thr
 The scenario needs a quiet machine, and a crowded one needs a longer `election_timeout_ms`.
 
 A script now shows this on an idle machine, by pausing each of three voters for up to 0.6 s again and again. They went through 18 terms in 20 s, and through none with an election timeout of 10 s.
+
+### Why the stop stays
+
+A voter that is starved and one that is frozen for good look the same until the first one wakes. So to hold no election through pauses of 0.6 s, voters must wait longer than that before they replace any leader,
+and most of the second that a real failover may take is gone. That is the trade that `election_timeout_ms` leaves to the operator, and no default serves both.
+
+A timeout that adapts could make that trade by itself, and that is not impossible. The followers' tolerance already doubles with each election, but only up to about the election timeout.
+[One attempt](quick-elections.md#needless-elections) to remember pauses of up to 200 ms spared most elections, but helped no client and made real failovers 100 ms slower.
+We have not tried to stretch the election timeout itself, which also decides when a leader steps down and when it takes a voter for dead. Needless elections [harm no data](overload-stops-service-but-harms-no-data.md), and the script's cluster serves again once its pauses end.
