@@ -3,7 +3,7 @@
 > **Question.** How does a node notice that its catalog differs from the others', and which node stops?
 > **Choice.** Every node chains entries and outcomes into a 64-bit hash. A read is served only if the node's hash equals the leader's. A node halts when a majority of the voters differ from it.
 > **Deciding fact.** If the log carries the leader's state, a wrong leader halts the healthy followers, and again at each restart. An existing check on ticks did exactly that in our test.
-> **Status.** Built. A leader that goes wrong while it runs can serve until the next comparison, normally within 100 ms.
+> **Status.** Built. A leader [reveals only what a majority has matched](a-leader-that-went-wrong-served-until-the-next-comparison.md).
 
 ## The problem
 
@@ -39,8 +39,6 @@ rejected the first option for this very flaw, and overlooked that ticks had it a
 
 ## Limits
 
-- A leader that diverges while it runs, through a bug in applying, serves until its next comparison. If it has gained a version by then,
-  a tick in that moment halts the followers too.
 - A node compares only while it is within 4,096 entries of a voter. Further behind, it serves nothing, and is compared when it has caught up.
 - A difference inside the catalog that no entry caused, such as a flipped bit in memory, shows only when it changes an outcome.
 - If most voters share the wrong history, the right one stops. Its disk is kept.

@@ -5,6 +5,7 @@ import static java.util.Map.entry;
 import io.fedcat.catalog.Catalog;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.server.audit.Auditor;
+import io.fedcat.server.audit.Corroboration;
 import io.fedcat.server.directory.NodeDirectory;
 import io.fedcat.server.election.ClassPreloader;
 import io.fedcat.server.election.LeaderFailureDetector;
@@ -76,10 +77,14 @@ final class Server {
         DiskState disk = new DiskState(directory.founders(), gate);
 
         RaftNode raft = RaftNode.start(config, directory, disk, gate, peers);
+        Corroboration corroboration =
+                new Corroboration(config.member(), peers, raft.machine(), raft.inbox()::learnCommitFrom);
+        corroboration.start();
         Auditor auditor = new Auditor(
                 config.member(),
                 peers,
                 raft.machine(),
+                corroboration,
                 disk::voters,
                 disk.position().index());
         ReadIndexProtocol readIndex = new ReadIndexProtocol(config.member(), peers, gate, disk, raft.machine());

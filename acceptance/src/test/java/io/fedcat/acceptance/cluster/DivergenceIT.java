@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -115,10 +114,6 @@ class DivergenceIT {
     }
 
     @Test
-    @EnabledIfSystemProperty(
-            named = "known.issue",
-            matches = "N150",
-            disabledReason = "harness/known-issues/run expects it to fail")
     void aLeaderThatGoesWrongWhileItRunsTellsNobody(@TempDir Path directory) throws IOException {
         LocalCluster cluster = testbed.cluster(builder -> builder.electionTimeout(Duration.ofSeconds(1)));
         for (LocalNode voter : cluster.nodes()) {

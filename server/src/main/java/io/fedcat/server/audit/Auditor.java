@@ -11,6 +11,7 @@ import io.fedcat.server.peer.Network;
 import io.fedcat.server.runtime.Halt;
 import io.fedcat.server.state.Checkpoint;
 import io.fedcat.server.state.ReplicatedCatalog;
+import io.fedcat.server.storage.Position;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -34,6 +35,7 @@ public final class Auditor {
     private static final long PERIOD_MS = 100;
     private static final long PERIOD_AT_START_MS = 20;
     private static final long TIMEOUT_MS = 1000;
+    private static final long NO_TERM = 0;
 
     /** The result of comparing with one voter, at the last entry that both nodes had applied. */
     private record Comparison(long index, boolean equal) {}
@@ -41,6 +43,7 @@ public final class Auditor {
     private final Member self;
     private final Network peers;
     private final ReplicatedCatalog machine;
+    private final Corroboration corroboration;
     private final Supplier<List<Member>> voters;
     private final Map<Member, Comparison> latest = new HashMap<>();
     private final Set<Member> asking = new HashSet<>();
@@ -52,7 +55,13 @@ public final class Auditor {
 
     /** @param loadedIndex the last entry on this node's disk when it started; 0 if it has none */
     public Auditor(
-            Member self, Network peers, ReplicatedCatalog machine, Supplier<List<Member>> voters, long loadedIndex) {
+            Member self,
+            Network peers,
+            ReplicatedCatalog machine,
+            Corroboration corroboration,
+            Supplier<List<Member>> voters,
+            long loadedIndex) {
+        this.corroboration = corroboration;
         this.self = self;
         this.peers = peers;
         this.machine = machine;
@@ -65,12 +74,20 @@ public final class Auditor {
         peers.loop().execute(this::askAll);
     }
 
-    /** Gives the checkpoint at the asker's last applied entry, or at this node's own if that is earlier. */
-    public CompletableFuture<byte[]> answer(Member unusedAsker, byte[] question) {
-        long index = Math.min(new ByteReader(question).number(), machine.appliedIndex());
-        Checkpoint checkpoint = machine.checkpoints().at(index).orElse(Checkpoint.NONE);
-        return CompletableFuture.completedFuture(
-                checkpoint.write(new ByteWriter()).toArray());
+    /**
+     * Gives the checkpoint at the asker's last applied entry, or at this node's own if that is earlier. A question that names
+     * a term is a leader's {@link Corroboration}, which shares this connection because a new leader finds it open.
+     */
+    public CompletableFuture<byte[]> answer(Member asker, byte[] question) {
+        ByteReader in = new ByteReader(question);
+        long index = in.number();
+        long term = in.number();
+        CompletableFuture<Checkpoint> checkpoint = term == NO_TERM
+                ? CompletableFuture.completedFuture(machine.checkpoints()
+                        .at(Math.min(index, machine.appliedIndex()))
+                        .orElse(Checkpoint.NONE))
+                : corroboration.answer(asker, new Position(term, index));
+        return checkpoint.thenApply(found -> found.write(new ByteWriter()).toArray());
     }
 
     private void askAll() {
@@ -80,7 +97,8 @@ public final class Auditor {
             // voters.
             unmatchedIndex = Math.min(unmatchedIndex, machine.appliedIndex());
         }
-        byte[] question = new ByteWriter().number(machine.appliedIndex()).toArray();
+        byte[] question =
+                new ByteWriter().number(machine.appliedIndex()).number(NO_TERM).toArray();
         for (Member voter : voters.get()) {
             if (!voter.equals(self) && asking.add(voter)) {
                 peers.call(voter, MessageType.AUDIT, question, TIMEOUT_MS).whenComplete((answer, failure) -> {

@@ -10,7 +10,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Travels with an entry on the leader, so that its requests need not be parsed again and its proposer hears the result. */
-record Proposal(List<Submission> parsed, CompletableFuture<List<Result>> results) implements Closure {
+record Proposal(List<Submission> parsed, Runnable onApplied, CompletableFuture<List<Result>> results)
+        implements Closure {
     /** The library calls this when it gives up on the entry, which a later leader may still commit. */
     @Override
     public void run(Status status) {

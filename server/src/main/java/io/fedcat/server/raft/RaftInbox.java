@@ -146,6 +146,13 @@ public final class RaftInbox {
         }
     }
 
+    /** Likewise, but only on the word of the leader of that entry's term. */
+    public void learnCommitFrom(Member sender, Position committed) {
+        if (isLedBy(sender, committed.term())) {
+            learnCommit(committed);
+        }
+    }
+
     private boolean deliver(Position committed) {
         if (lastHeard.getTerm() != committed.term()) {
             return false;

@@ -169,12 +169,17 @@ public final class RaftNode {
 
     /** Appends an entry, only if this node still leads in that term. A failure leaves open whether it will apply. */
     public CompletableFuture<List<Result>> propose(Leadership leadership, byte[] entry) {
-        return propose(leadership, entry, List.of());
+        return propose(leadership, entry, List.of(), () -> {});
     }
 
-    /** Likewise, for an entry of clients' requests, which this node has parsed already. */
-    public CompletableFuture<List<Result>> propose(Leadership leadership, byte[] entry, List<Submission> parsed) {
-        Proposal proposal = new Proposal(parsed, new CompletableFuture<>());
+    /**
+     * Likewise, for an entry of clients' requests, which this node has parsed already.
+     *
+     * @param onApplied runs on the apply thread. The results come later, once the entry is revealed
+     */
+    public CompletableFuture<List<Result>> propose(
+            Leadership leadership, byte[] entry, List<Submission> parsed, Runnable onApplied) {
+        Proposal proposal = new Proposal(parsed, onApplied, new CompletableFuture<>());
         node.apply(new Task(ByteBuffer.wrap(entry), proposal, leadership.term()));
         return proposal.results();
     }

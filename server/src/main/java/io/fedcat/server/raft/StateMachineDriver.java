@@ -61,6 +61,10 @@ final class StateMachineDriver extends StateMachineAdapter {
     private final Executor snapshotThread =
             Executors.newSingleThreadExecutor(new DefaultThreadFactory("fedcat-snapshot", true));
 
+    /** Entries are revealed on the peer loop, which must not encode the next entry. */
+    private final Executor resultsThread =
+            Executors.newSingleThreadExecutor(new DefaultThreadFactory("fedcat-results", true));
+
     private Set<PeerId> committedVoters = Set.of();
     private long commandsSinceSnapshot;
     private long bytesSinceSnapshot;
@@ -134,8 +138,26 @@ final class StateMachineDriver extends StateMachineAdapter {
         commandsSinceSnapshot += commands.size();
         List<Result> results = machine.apply(entry.getTerm(), entry.getIndex(), entry.getData(), commands);
         if (own != null) {
-            own.results().complete(results);
+            answerOnceRevealed(own, entry.getTerm(), results);
+            own.onApplied().run();
         }
+    }
+
+    /** A leader that is handing over still applies its own entries, but reveals none. */
+    private void answerOnceRevealed(Proposal proposal, long term, List<Result> results) {
+        Leadership leadership = machine.leadership();
+        CompletableFuture<Void> revealed = leadership != null && leadership.term() == term
+                ? leadership.onceAllIsRevealed()
+                : CompletableFuture.failedFuture(Leadership.lost());
+        var unused = revealed.whenCompleteAsync(
+                (nothing, failure) -> {
+                    if (failure == null) {
+                        proposal.results().complete(results);
+                    } else {
+                        proposal.results().completeExceptionally(failure);
+                    }
+                },
+                resultsThread);
     }
 
     /** The catalog is an immutable value, so another thread can write it out while entries go on being applied. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.sun.management.ThreadMXBean;
 import io.fedcat.server.state.Applied;
 import io.fedcat.server.state.Checkpoint;
+import io.fedcat.server.state.Leadership;
 import io.fedcat.server.state.ReplicatedCatalog;
 import io.netty.channel.EventLoop;
 import java.lang.management.ManagementFactory;
@@ -12,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shares rounds among all the requests that wait on this node, so that consensus costs the same at any read rate. A
@@ -127,7 +129,7 @@ public final class ReadBarrier {
         while (!unapplied.isEmpty() && unapplied.getFirst().index <= recent.newestIndex()) {
             Confirmed oldest = unapplied.removeFirst();
             Applied kept = oldest.index < fresh.index() ? null : recent.advanceTo(oldest.index);
-            Applied confirmed = kept == null && oldest.index <= fresh.index() ? fresh : kept;
+            Applied confirmed = kept != null ? kept : revealedFrom(oldest.index);
             if (confirmed == null) {
                 // This node has only later catalogs. Another round will find one of them revealed.
                 ticket();
@@ -139,5 +141,18 @@ public final class ReadBarrier {
             }
         }
         return passed > before;
+    }
+
+    /** A catalog that is known to be revealed, at that entry or a later one. A leader always holds the newest. */
+    private @Nullable Applied revealedFrom(long index) {
+        if (index <= fresh.index()) {
+            return fresh;
+        }
+        Leadership leadership = machine.leadership();
+        return leadership != null
+                        && leadership.isEstablished()
+                        && leadership.revealed().index() >= index
+                ? leadership.revealed()
+                : null;
     }
 }

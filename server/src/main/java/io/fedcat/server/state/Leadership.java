@@ -7,10 +7,15 @@ import io.fedcat.model.cluster.Member;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.server.admission.RecentRate;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** What a node knows as the leader of one term. */
 public final class Leadership {
+    private record Unrevealed(Applied entry, CompletableFuture<Void> revealed) {}
+
     private final long term;
     private final long clockAtStartMs;
     private final long startNanos = System.nanoTime();
@@ -22,6 +27,9 @@ public final class Leadership {
 
     /** The time that the clock has waited for the log. It is never made up. Guarded by this. */
     private long lostMs;
+
+    /** The entries that have been applied since {@link #revealed}, the oldest first. Guarded by this. */
+    private final Deque<Unrevealed> unrevealed = new ArrayDeque<>();
 
     Leadership(long term, Applied atStart, List<Member> voters) {
         this.term = term;
@@ -64,8 +72,8 @@ public final class Leadership {
     }
 
     /**
-     * The last entry that this leader has applied, which is the newest that any node may serve. A follower can apply an entry
-     * sooner, but must not serve it before then, or the next read through the leader would go back.
+     * The last entry that this leader has applied and a majority has matched, which is the newest that any node may serve. A
+     * node applies an entry sooner, but must not serve it before then, or the next read through the leader would go back.
      */
     public Applied revealed() {
         return revealed;
@@ -89,10 +97,30 @@ public final class Leadership {
         committedIndex = index;
     }
 
+    /** Completes once the last entry that this leader has applied is revealed, and fails if it stops leading first. */
+    public synchronized CompletableFuture<Void> onceAllIsRevealed() {
+        return unrevealed.isEmpty() ? CompletableFuture.completedFuture(null) : unrevealed.getLast().revealed;
+    }
+
+    /** Reveals what this leader has applied, up to that entry. */
+    public synchronized void reveal(long index) {
+        while (!unrevealed.isEmpty() && unrevealed.getFirst().entry.index() <= index) {
+            Unrevealed next = unrevealed.removeFirst();
+            // Under the old stamp, or the time that a stall has taken would count after all.
+            stampMs();
+            revealed = next.entry;
+            established = true;
+            next.revealed.complete(null);
+        }
+    }
+
     synchronized void applied(Applied entry) {
-        // Under the old stamp, or the time that a stall has taken would count after all.
-        stampMs();
-        revealed = entry;
-        established = true;
+        unrevealed.add(new Unrevealed(entry, new CompletableFuture<>()));
+    }
+
+    /** The entries that are left are committed, so a retry learns their outcomes from the next leader. */
+    synchronized void end() {
+        unrevealed.forEach(left -> left.revealed.completeExceptionally(lost()));
+        unrevealed.clear();
     }
 }

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.ObjLongConsumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,6 +47,7 @@ public final class ReplicatedCatalog {
     private volatile Runnable applyListener = () -> {};
 
     private volatile @Nullable ChangeListener changeListener;
+    private volatile @Nullable ObjLongConsumer<Leadership> corroborator;
     private volatile Applied applied = Applied.NOTHING;
     private volatile @Nullable CatalogTag tag;
     private volatile boolean corroborated = true;
@@ -167,6 +169,15 @@ public final class ReplicatedCatalog {
         applyListener = listener;
     }
 
+    /**
+     * From now on, a leader does not {@link Leadership#reveal} an entry just because it has applied it.
+     *
+     * @param corroborator is told of each entry that this node begins to apply as the leader, on the apply thread
+     */
+    public void revealOnlyWhenTold(ObjLongConsumer<Leadership> corroborator) {
+        this.corroborator = corroborator;
+    }
+
     public void onChange(ChangeListener listener) {
         changeListener = listener;
     }
@@ -179,8 +190,12 @@ public final class ReplicatedCatalog {
     public List<Result> apply(long term, long index, ByteBuffer logged, List<Command> commands) {
         Leadership current = leadership;
         Leadership own = current != null && current.term() == term ? current : null;
+        ObjLongConsumer<Leadership> asking = corroborator;
         if (own != null) {
             own.applying(index);
+            if (asking != null) {
+                asking.accept(own, index);
+            }
         }
         List<Result> results = new ArrayList<>(commands.size());
         List<TableName> changed = new ArrayList<>(commands.size());
@@ -205,6 +220,9 @@ public final class ReplicatedCatalog {
         }
         if (own != null) {
             own.applied(entry);
+            if (asking == null) {
+                own.reveal(index);
+            }
         }
         publish(entry);
         changed.forEach(watchers::wake);
@@ -231,15 +249,23 @@ public final class ReplicatedCatalog {
 
     /** Every entry of earlier terms has been applied by now, so the catalog's clock is the last stamp in the log. */
     public void lead(long term, List<Member> voters) {
-        leadership = new Leadership(term, applied, voters);
+        replaceLeadership(new Leadership(term, applied, voters));
         LOG.info("Leading in term {}", term);
         changeLeader(self);
     }
 
     public void follow(@Nullable Member newLeader) {
-        leadership = null;
+        replaceLeadership(null);
         LOG.info("Following {}", newLeader == null ? "nobody" : newLeader.name());
         changeLeader(newLeader);
+    }
+
+    private void replaceLeadership(@Nullable Leadership next) {
+        Leadership ended = leadership;
+        leadership = next;
+        if (ended != null) {
+            ended.end();
+        }
     }
 
     private void publish(Applied entry) {

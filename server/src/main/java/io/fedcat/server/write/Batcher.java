@@ -42,7 +42,8 @@ final class Batcher {
     private static final long MAX_BYTES_FOR_SLOW_DISKS = 4 << 20;
 
     interface Log {
-        CompletableFuture<List<Result>> propose(Leadership leadership, byte[] entry, List<Submission> parsed);
+        CompletableFuture<List<Result>> propose(
+                Leadership leadership, byte[] entry, List<Submission> parsed, Runnable onApplied);
     }
 
     private record Awaited(AttributedRequest sent, CompletableFuture<Result> result) {
@@ -61,14 +62,20 @@ final class Batcher {
 
     /**
      * The requests in the queue or under way. A retry shares the place of its earlier attempt, so that retries cannot fill the
-     * queue and the log while the disks are slow. Their entry is applied after both arrived, so the answer is as fresh as if
+     * queue and the log while the disks are slow. Their entry is revealed after both arrived, so the answer is as fresh as if
      * each had its own.
      */
     private final Map<RequestId, Awaited> waitingById = new HashMap<>();
 
     private final Executor outcomes =
             Executors.newSingleThreadExecutor(new DefaultThreadFactory("fedcat-outcomes", true));
+
+    /** The entries that have not been applied. */
     private int underWay;
+
+    /** Those, and the entries that wait to be revealed. */
+    private int unanswered;
+
     private long bytesUnderWay;
 
     /** @param onQueued told of each request that takes a place of its own, with its weight */
@@ -104,7 +111,7 @@ final class Batcher {
     }
 
     private void proposeWhatMayGo() {
-        while (queue.count() > 0 && underWay < mostUnderWay()) {
+        while (queue.count() > 0 && hasRoom()) {
             List<Awaited> batch = queue.take();
             Leadership leadership = leading.get();
             if (leadership == null) {
@@ -114,6 +121,15 @@ final class Batcher {
                 propose(leadership, batch);
             }
         }
+    }
+
+    /**
+     * An applied entry makes room at once, or a write behind a slow link would wait for two round trips of another before its
+     * own. But entries must not pile up while the followers store them and are slow to apply them.
+     */
+    private boolean hasRoom() {
+        long most = mostUnderWay();
+        return underWay < most && unanswered < 2 * most;
     }
 
     private long mostUnderWay() {
@@ -132,15 +148,20 @@ final class Batcher {
         byte[] entry = Entries.submit(stampMs, requests);
         int bytes = entry.length;
         underWay++;
+        unanswered++;
         bytesUnderWay += bytes;
-        var unused = log.propose(leadership, entry, parsed).whenComplete((results, failure) -> {
-            entryEnded(batch, bytes);
-            if (failure != null) {
-                fail(batch, failure);
-            } else {
-                outcomes.execute(() -> complete(batch, results));
-            }
-        });
+        CompletableFuture<Void> appliedOrFailed = new CompletableFuture<>();
+        var unusedRoom = appliedOrFailed.thenRun(this::makeRoom);
+        var unused = log.propose(leadership, entry, parsed, () -> appliedOrFailed.complete(null))
+                .whenComplete((results, failure) -> {
+                    entryEnded(batch, bytes);
+                    appliedOrFailed.complete(null);
+                    if (failure != null) {
+                        fail(batch, failure);
+                    } else {
+                        outcomes.execute(() -> complete(batch, results));
+                    }
+                });
     }
 
     private static void complete(List<Awaited> batch, List<Result> results) {
@@ -149,10 +170,15 @@ final class Batcher {
         }
     }
 
+    private synchronized void makeRoom() {
+        underWay--;
+        proposeWhatMayGo();
+    }
+
     private synchronized void entryEnded(List<Awaited> batch, int bytes) {
         forget(batch);
         bytesUnderWay -= bytes;
-        underWay--;
+        unanswered--;
         proposeWhatMayGo();
     }
 

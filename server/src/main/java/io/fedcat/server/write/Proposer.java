@@ -135,7 +135,7 @@ public final class Proposer {
         // The version first: the tick says that the versions before it were superseded by the time of its stamp.
         // A version from a catalog that has diverged would halt the healthy followers, which lack it.
         long version =
-                machine.isCorroborated() ? leadership.revealed().catalog().version() : 0;
+                leadership.isEstablished() ? leadership.revealed().catalog().version() : 0;
         Capacity limits = capacity.get();
         long sealAtBytes = Math.min(segmentBytes, limits.unsealedHistoryBytes());
         Command.Tick tick =

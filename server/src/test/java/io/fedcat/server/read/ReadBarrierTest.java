@@ -121,6 +121,21 @@ class ReadBarrierTest {
         assertThat(barrier.fresh().index()).isZero();
     }
 
+    @Test
+    void aLeaderServesWhatItHasRevealedHoweverLongItsLaterEntriesWait() throws InterruptedException {
+        machine.lead(1, List.of());
+        apply(1);
+        machine.revealOnlyWhenTold((leadership, index) -> {});
+        apply(2);
+        Thread.sleep(350); // With no readers, the barrier then forgets the first entry.
+        apply(3);
+        long ticket = barrier.ticket();
+
+        confirm(1);
+
+        assertServed(ticket, 1);
+    }
+
     private void apply(long index) {
         machine.apply(1, index, ByteBuffer.allocate(0), List.of());
     }

@@ -67,6 +67,11 @@ final class Cluster {
         return nodes.get(member.name().charAt(0) - 'a');
     }
 
+    /** Until this is called, a leader reveals each entry as it applies it, which keeps the other stories short. */
+    void corroborate() {
+        nodes.forEach(Node::corroborate);
+    }
+
     List<Node> up() {
         return nodes.stream().filter(Node::isUp).toList();
     }

@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeConfig;
+import io.fedcat.server.audit.Auditor;
+import io.fedcat.server.audit.Corroboration;
 import io.fedcat.server.peer.MessageType;
 import io.fedcat.server.peer.Network;
 import io.fedcat.server.read.Confirmation;
@@ -53,6 +55,12 @@ final class Incarnation implements Network {
     final Recovery recovery;
     final Recount recount;
     final Raft raft;
+    final Corroboration corroboration;
+
+    /** Whether it applies entries otherwise than the others do. */
+    boolean diverged;
+
+    private final Auditor auditor;
 
     private final ReadIndexProtocol readIndex;
     private final Wire wire;
@@ -75,6 +83,11 @@ final class Incarnation implements Network {
         recount = new Recount(self, this, disk);
         raft = new Raft(this, new Storage(disks, disk), wire, ledger);
         readIndex = new ReadIndexProtocol(self, this, gate, disk, machine);
+        corroboration = new Corroboration(self, this, machine, (leader, committed) -> {
+            raft.learnCommit(committed);
+            raft.apply();
+        });
+        auditor = new Auditor(self, this, machine, corroboration, disk::voters, 0);
         recovery = new Recovery(config, this, gate, disk, readIndex);
         gate.start(disk.term(), disk.position(), disk.voters().isEmpty());
         recovery.start();
@@ -83,6 +96,10 @@ final class Incarnation implements Network {
     /** Lets the pause pass after which recovery sends its next round of queries. */
     void waitAWhile() {
         loop.advanceTimeBy(1, SECONDS);
+        runLoop();
+    }
+
+    void runLoop() {
         loop.runPendingTasks();
     }
 
@@ -145,9 +162,12 @@ final class Incarnation implements Network {
     }
 
     private Optional<byte[]> answer(Member asker, MessageType verb, byte[] request) {
-        CompletableFuture<byte[]> answer =
-                verb == MessageType.REPORT ? recovery.answer(asker, request) : readIndex.answer(asker, request);
-        return answer.isCompletedExceptionally() ? Optional.empty() : Optional.of(answer.join());
+        CompletableFuture<byte[]> answer = switch (verb) {
+            case REPORT -> recovery.answer(asker, request);
+            case AUDIT -> auditor.answer(asker, request);
+            default -> readIndex.answer(asker, request);
+        };
+        return answer.isDone() && !answer.isCompletedExceptionally() ? Optional.of(answer.join()) : Optional.empty();
     }
 
     @Override

@@ -24,6 +24,7 @@ final class Node {
     private final List<Disk> disks = new ArrayList<>();
     private @Nullable Incarnation running;
     private boolean wentBack;
+    private boolean corroborates;
     private int host;
 
     /** The contents of the witnesses that it has left on other hosts. */
@@ -44,6 +45,13 @@ final class Node {
     @Nullable
     Incarnation running() {
         return running;
+    }
+
+    void corroborate() {
+        corroborates = true;
+        if (running != null) {
+            running.corroboration.start();
+        }
     }
 
     boolean isUp() {
@@ -158,6 +166,9 @@ final class Node {
             running = new Incarnation(config, disks, wire, ledger);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+        if (corroborates) {
+            corroborate();
         }
     }
 

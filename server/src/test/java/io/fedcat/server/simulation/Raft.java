@@ -144,9 +144,12 @@ final class Raft {
             Entry entry = log.at(++applied);
             boolean own = leads() && entry.term() == term();
             if (!entry.configures()) {
-                node.machine.apply(entry.term(), applied, ByteBuffer.allocate(0), List.of(new Command.Tick(0, 0, 1)));
-                if (own) {
-                    ledger.show(applied);
+                ByteBuffer logged = ByteBuffer.allocate(node.diverged ? 1 : 0);
+                node.machine.apply(entry.term(), applied, logged, List.of(new Command.Tick(0, 0, 1)));
+                Leadership leadership = node.machine.leadership();
+                if (own && leadership != null) {
+                    long index = applied;
+                    leadership.onceAllIsRevealed().thenRun(() -> ledger.show(index));
                 }
             } else if (own) {
                 configured(entry.voters());

@@ -65,6 +65,25 @@ class RandomWalksTest {
         assertThat(badDisks).isPositive();
     }
 
+    @ParameterizedTest(name = "{0} founders")
+    @ValueSource(ints = {1, 2, 3, 5})
+    void noPromiseBreaksWhileLeadersWaitForMatchingHashes(int founders, @TempDir Path witnesses) {
+        long shown = 0;
+        for (long seed = 0; seed < WALKS / 5; seed++) {
+            Walk walk = new Walk(seed, founders, seed % 4 > 1, witnesses).withReplicas();
+            walk.cluster.corroborate();
+            try {
+                walk.run();
+                shown += walk.cluster.ledger.shown();
+                assertResumes(walk.cluster, seed % 3 == 0);
+            } catch (AssertionError | RuntimeException e) {
+                throw new AssertionError("With seed " + seed + ": " + e.getMessage() + walk.cluster, e);
+            }
+            walk.cluster.nodes.forEach(Node::kill);
+        }
+        assertThat(shown).isPositive();
+    }
+
     private static void walk(int founders, boolean movesHosts, Path witnesses) {
         long reads = 0;
         long leaderlessReads = 0;

@@ -17,7 +17,8 @@ final class Wire {
         VOTE,
         APPEND,
         REPORT,
-        CONFIRM
+        CONFIRM,
+        AUDIT
     }
 
     record Message(Kind kind, Member from, Member to, Runnable arrival, Runnable loss) {}

@@ -27,6 +27,7 @@ class BatcherTest {
 
     private final ReplicatedCatalog machine = new ReplicatedCatalog(SELF);
     private final List<CompletableFuture<List<Result>>> underWay = new ArrayList<>();
+    private final List<Runnable> appliers = new ArrayList<>();
     private final List<Long> counted = new ArrayList<>();
 
     @Test
@@ -41,6 +42,22 @@ class BatcherTest {
         machine.lead(1, List.of(SELF));
         submitHeavy(batcher(5), 6);
         assertThat(underWay).hasSize(2);
+    }
+
+    @Test
+    void anAppliedEntryMakesRoomUntilTooManyWaitToBeRevealed() {
+        machine.lead(1, List.of(SELF));
+        submitHeavy(batcher(5), 6);
+        appliers.get(0).run();
+        assertThat(underWay).hasSize(3);
+
+        for (int entry = 1; entry < appliers.size(); entry++) {
+            appliers.get(entry).run();
+        }
+        assertThat(underWay).hasSize(4);
+
+        underWay.get(0).completeExceptionally(Leadership.lost());
+        assertThat(underWay).hasSize(5);
     }
 
     @Test
@@ -76,7 +93,8 @@ class BatcherTest {
     private Batcher batcher(long syncMs) {
         return new Batcher(
                 machine::leadership,
-                (leadership, entry, parsed) -> {
+                (leadership, entry, parsed, onApplied) -> {
+                    appliers.add(onApplied);
                     underWay.add(new CompletableFuture<>());
                     return underWay.get(underWay.size() - 1);
                 },
