@@ -11,6 +11,9 @@ A relocated row store, and a row or file store that was attached after the backu
 The salvage reads the last such note from after its backup. If that names a store which the table lacks, it changes nothing, and gives the command that relocates or attaches it.
 `--ignore-other-stores` goes on without a store that is gone. The salvage does not follow a note by itself, since whoever shares a log can post one.
 
+An independent test then found that a column which was added before the store was attached again showed a lost column's values. The salvage now leaves such a column out.
+The note has no mapping, so a column that was remapped in that store after the backup must be remapped again before the salvage.
+
 A first attempt had `table relocate` leave the note. It was given up, and would have missed every change that was made through the API.
 
 **Test.** `ChangedStoresSalvageIT`, the four tests named `theOperatorIsLedTo…`, and the finder's script.

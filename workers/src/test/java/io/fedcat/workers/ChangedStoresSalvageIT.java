@@ -178,6 +178,9 @@ class ChangedStoresSalvageIT {
             }
             case ATTACHED_FILES -> {
                 attach(each, SourceSpec.files(LATER, place(each, LATER).toString()));
+                shipments.alter(new SchemaEdit.Add("port", ColumnType.parse("string"), false));
+                shipments.correct(Correction.update(Map.of("id", 3L), Map.of("port", "Oslo")));
+                shipments.expectNoValuesOf("port");
                 shipments.move(ROWS, LATER);
                 new Folder(shipments.context("folder"), LATER, Duration.ZERO, Folder.DEFAULT_TARGET_BYTES).drain();
             }
@@ -245,6 +248,8 @@ class ChangedStoresSalvageIT {
     void theOperatorIsLedToAFileStoreThatWasAttached() {
         Shipments shipments = accepted(Case.ATTACHED_FILES);
         assertStopsFor(Case.ATTACHED_FILES, "{name: later, kind: files, ");
+        // It gets the id, and so the field, of the column that was lost.
+        shipments.alter(new SchemaEdit.Add("berth", ColumnType.parse("string"), false));
 
         attach(
                 Case.ATTACHED_FILES,

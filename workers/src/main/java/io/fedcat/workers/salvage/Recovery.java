@@ -5,6 +5,7 @@ import static io.fedcat.client.Blocking.await;
 import io.fedcat.model.report.RestoreList;
 import io.fedcat.model.report.RowCounts;
 import io.fedcat.model.schema.Column;
+import io.fedcat.model.table.Field;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
@@ -286,9 +287,20 @@ final class Recovery {
                 source,
                 IntStream.range(0, columns.size())
                         .filter(i -> source.mapping().get(i).choice().since() < end
-                                || source.mapping().get(i).choice().exposed())
+                                || readsOldValuesOnPurpose(source, i, end))
                         .mapToObj(columns::get)
                         .toList());
+    }
+
+    /** A remap asks for what a field holds. To attach a store again does not ask for that in a column which came after a catalog's end. */
+    private boolean readsOldValuesOnPurpose(Source source, int column, long end) {
+        Field.Choice choice = source.mapping().get(column).choice();
+        boolean isFromAttaching = source.kind() != SourceKind.LOG
+                && source.mapping().stream().allMatch(field -> field.choice().since() >= choice.since());
+        boolean wasAddedLater = table.sources().stream()
+                .map(any -> any.mapping().get(column).choice())
+                .anyMatch(added -> !added.exposed() && added.since() >= end);
+        return choice.exposed() && !(isFromAttaching && wasAddedLater);
     }
 
     private RowReader lacking(RowReader rows, Projection read) {
