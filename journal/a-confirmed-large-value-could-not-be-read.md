@@ -6,8 +6,9 @@ Bug N212. Found by an independent test of the clients.
 
 **Cause.** The JSON library reads strings of 20 million characters at most by default, and writes any.
 
-**Fix.** Records are read with no such limit, since the log bounds their size. That also frees the rows that were stuck.
+**Fix.** A longer value is refused before anything is written. A reader takes a longer one, up to a 64th of its heap, which frees rows that were stuck.
+The first fix lifted the reader's limit altogether. An independent test of it then ended a shared pool with one very large value, again after each restart.
 
-**Test.** `JsonRecordsTest.readsAValueOfAnyLengthThatALogTakes`.
+**Test.** `JsonRecordsTest.writesOnlyValuesThatEveryReaderTakes`.
 
-**Cost.** A reader needs a few times such a value's size in its heap.
+**Cost.** The library refuses such values.

@@ -79,6 +79,18 @@ class VerifyIT extends OnOneNode {
     }
 
     @Test
+    void aRowStoreThatHasLostWritesFailsEvenIfItShowsNoRows() throws IOException {
+        moveToTheRowStore();
+        Mover mover = new Mover(context, Route.of("rows", "files").every(Duration.ZERO));
+        await().atMost(Duration.ofMinutes(1)).until(mover::round);
+        assertThat(verify("").text()).contains("rows 0", "files 10", "No gap");
+
+        Files.move(home.resolve("rows"), home.resolve("lost"));
+
+        assertThat(faults()).contains("'rows' is not sound");
+    }
+
+    @Test
     void aMoverThatCopiedTooLittleLeavesAGap() {
         handOff(0, 4, 6);
 

@@ -112,9 +112,11 @@ final class HeldTables {
     private static long bytesOf(Table table) {
         long bytes = PackedList.of(Column.PACKING, table.schema().columns()).bytes();
         for (Source source : table.sources()) {
-            bytes += PackedList.of(Field.PACKING, source.mapping()).bytes();
+            bytes += PackedList.of(Field.PACKING, source.mapping()).bytes()
+                    + source.marks().bytes();
             bytes += source.kind() == SourceKind.FILES
                     ? (long) MANIFEST_BYTES * source.files().manifests().size()
+                            + source.files().bytesOfNames()
                     : (long) LANE_BYTES * source.lanes().count();
         }
         return bytes;

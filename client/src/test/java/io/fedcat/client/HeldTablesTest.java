@@ -9,6 +9,10 @@ import io.fedcat.model.delta.TableDelta;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.Schema;
+import io.fedcat.model.table.FileBounds;
+import io.fedcat.model.table.Manifest;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import java.util.List;
@@ -45,6 +49,20 @@ class HeldTablesTest {
                 .toList();
         IntStream.range(0, 4)
                 .forEach(number -> receive(new Table(name(number), number + 1, 1, new Schema(1, columns), List.of())));
+
+        assertThat(held.get(name(0)).changedAt()).isZero();
+        assertThat(held.get(name(3)).changedAt()).isOne();
+    }
+
+    @Test
+    void soDoTablesWhoseManifestsHaveLongNames() {
+        List<Manifest> manifests = IntStream.range(0, 500)
+                .mapToObj(number -> new Manifest("t1-" + number + "x".repeat(990), 1, 1))
+                .toList();
+        Source files = new Source("files", SourceKind.FILES, "/files", 0, List.of(), new FileBounds(null, manifests));
+        IntStream.range(0, 4)
+                .forEach(number ->
+                        receive(new Table(name(number), number + 1, 1, new Schema(1, List.of()), List.of(files))));
 
         assertThat(held.get(name(0)).changedAt()).isZero();
         assertThat(held.get(name(3)).changedAt()).isOne();

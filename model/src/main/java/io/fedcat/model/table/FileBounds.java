@@ -19,4 +19,11 @@ public record FileBounds(@Omittable @Nullable Snapshot snapshot, List<Manifest> 
                 ? manifests
                 : List.copyOf(manifests);
     }
+
+    /** Roughly the memory that the manifests' names take. A writer chooses them, and they may be long. It unpacks none. */
+    public long bytesOfNames() {
+        return manifests instanceof PackedList<Manifest> packed
+                ? packed.bytes()
+                : 2 * ManifestList.lengthOfPaths(manifests);
+    }
 }

@@ -22,6 +22,10 @@ final class Footprint {
         return FIXED_BYTES
                 + schemaBytes(table) * (1 + table.sources().size())
                 + MANIFEST_BYTES * manifests(table)
+                + table.sources().stream()
+                        .filter(source -> source.kind() == SourceKind.FILES)
+                        .mapToLong(source -> source.files().bytesOfNames())
+                        .sum()
                 + LANE_BYTES * lanes;
     }
 

@@ -5,6 +5,7 @@ import io.fedcat.engines.splits.TableScan;
 import io.fedcat.engines.verify.Census.Lane;
 import io.fedcat.engines.verify.Finding.Kind;
 import io.fedcat.engines.verify.Runs.Run;
+import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.report.RowCounts;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
@@ -58,6 +59,9 @@ public final class Verifier {
         table.sources().stream()
                 .filter(source -> source.kind() == SourceKind.LOG)
                 .forEach(verifier::checkLog);
+        table.sources().stream()
+                .filter(source -> source.kind() == SourceKind.ROWS)
+                .forEach(verifier::checkEmptyLanes);
         verifier.list().parallelStream().forEach(verifier::read);
         verifier.overlaps
                 .findings()
@@ -103,6 +107,20 @@ public final class Verifier {
             stores.log(scan.table(), log).check(log.lanes());
         } catch (StoreException e) {
             census.report(Kind.MISSING, 0, "'%s' is not sound: %s".formatted(log.name(), e.getMessage()));
+        }
+    }
+
+    /** A lane that shows no rows has no split, but its store may have lost writes all the same. */
+    private void checkEmptyLanes(Source rows) {
+        try {
+            for (int lane = 0; lane < rows.lanes().count(); lane++) {
+                LaneRange shown = LaneRange.shownBy(rows, lane);
+                if (shown.from() == shown.to() && shown.revision() > 0) {
+                    stores.rows(scan.table(), rows).requireHeld(shown);
+                }
+            }
+        } catch (StoreException e) {
+            census.report(Kind.MISSING, 0, "'%s' is not sound: %s".formatted(rows.name(), e.getMessage()));
         }
     }
 

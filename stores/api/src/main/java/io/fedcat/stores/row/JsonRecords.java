@@ -28,10 +28,16 @@ import org.jspecify.annotations.Nullable;
  * threads.
  */
 public final class JsonRecords {
-    /** The log bounds a record's size. Any lower limit here would leave a confirmed value unreadable. */
+    /** Every reader takes a value of this many characters, so no longer one is written. */
+    private static final int MAX_WRITTEN_LENGTH = 20_000_000;
+
+    /** Another producer's value may be longer. Reading it takes many times its size, and must not end a process that tables share. */
+    private static final int MAX_READ_LENGTH = (int) Math.min(
+            Integer.MAX_VALUE, Math.max(MAX_WRITTEN_LENGTH, Runtime.getRuntime().maxMemory() / 64));
+
     private static final JsonFactory JSON = JsonFactory.builder()
             .streamReadConstraints(StreamReadConstraints.builder()
-                    .maxStringLength(Integer.MAX_VALUE)
+                    .maxStringLength(MAX_READ_LENGTH)
                     .build())
             .build();
 
@@ -199,7 +205,12 @@ public final class JsonRecords {
         } else if (value instanceof Number number && Double.isFinite(number.doubleValue())) {
             json.writeNumber(number.toString());
         } else {
-            json.writeString(Values.text(value));
+            String text = Values.text(value);
+            if (text.length() > MAX_WRITTEN_LENGTH) {
+                throw new StoreException("expected a value of at most %d characters, which is 15 MB of binary; found %d"
+                        .formatted(MAX_WRITTEN_LENGTH, text.length()));
+            }
+            json.writeString(text);
         }
     }
 }

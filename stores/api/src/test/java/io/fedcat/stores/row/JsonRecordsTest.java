@@ -17,6 +17,7 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.error.MisfitException;
+import io.fedcat.stores.error.StoreException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
@@ -29,12 +30,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class JsonRecordsTest {
     @Test
-    void readsAValueOfAnyLengthThatALogTakes() {
-        int length = 21_000_000;
+    void writesOnlyValuesThatEveryReaderTakes() {
+        JsonRecords records = new JsonRecords(oneColumn("string", false));
+        String longest = "x".repeat(20_000_000);
 
-        Row row = decode(oneColumn("string", false), "{\"v\":\"" + "x".repeat(length) + "\"}");
+        byte[] record = records.encode(List.of(longest));
 
-        assertThat(Values.text(Objects.requireNonNull(row.get(0))).length()).isEqualTo(length);
+        assertThat(longest.equals(records.decode(0, 0, record, 0, record.length).get(0)))
+                .isTrue();
+        assertThatExceptionOfType(StoreException.class).isThrownBy(() -> records.encode(List.of(longest + "x")));
     }
 
     @ParameterizedTest
