@@ -43,6 +43,7 @@ any kind. The bugs that are still open are the README's [known issues](../README
 | A33 | [A collector trimmed the rows of a table whose hold was lost](a-lost-hold-went-unnoticed.md) |
 | A34 | [After a row store was salvaged, the collector trimmed the log that had its rows](a-salvaged-row-stores-log-was-trimmed.md) |
 | A35 | [The collector freed rows that a mover had not copied](the-collector-freed-rows-that-a-mover-had-not-copied.md) |
+| A36 | [A salvage missed a store that came after its backup](a-salvage-missed-a-store-that-came-after-its-backup.md) |
 | B1 | [A timestamp that was bound through JDBC arrived in January 1970](a-bound-timestamp-arrived-in-1970.md) |
 | B2 | [The Spark plugin decoded a renamed column with the type of its successor](spark-decoded-a-renamed-column-with-another-type.md) |
 | B3 | [JDBC read another instant outside UTC](jdbc-read-another-instant-outside-utc.md) |
@@ -91,8 +92,10 @@ any kind. The bugs that are still open are the README's [known issues](../README
 | B45 | [JDBC read another day, or another time](jdbc-read-another-day-or-time.md) |
 | B46 | [Trino lost a float that was -0.0](trino-lost-a-float-that-was-negative-zero.md) |
 | B47 | [A salvage doubled rows after a remap](a-salvage-doubled-rows-after-a-remap.md) |
+| B48 | [Nothing says which column a producer meant](nothing-says-which-column-a-producer-meant.md) |
 | B49 | [`verify` never counted a topic again](verify-never-counted-a-topic-again.md) |
 | B50 | [A salvage undid corrections from before its backup](a-salvage-undid-corrections-from-before-its-backup.md) |
+| B51 | [A second salvage doubled rows](a-second-salvage-doubled-rows.md) |
 | C1 | [The SQL server handed out its freed memory](the-sql-server-handed-out-freed-memory.md) |
 | C2 | [Shared processes opened any store that a tenant named](shared-processes-opened-any-store.md) |
 | C3 | [A tenant's links were followed](a-tenants-links-were-followed.md) |
@@ -117,6 +120,7 @@ any kind. The bugs that are still open are the README's [known issues](../README
 | C21 | [A raced link had SQLite delete another lane's rows](a-raced-link-deleted-another-lanes-rows.md) |
 | C22 | [A read replica's certificate was sent the operator's key](a-replicas-certificate-was-sent-the-operators-key.md) |
 | C23 | [The writer of one table used up the history and the grants of its namespace](the-writer-of-one-table-used-up-its-namespaces-history.md) |
+| C24 | [A former reader stopped the trimming of another tenant's log](a-former-reader-stopped-the-trimming-of-a-log.md) |
 | D1 | [A follower refused what it had applied](a-follower-refused-what-it-had-applied.md) |
 | D2 | [A newcomer counted before it could vote](a-newcomer-counted-before-it-could-vote.md) |
 | D3 | [A leader's damaged snapshot spread to its followers](a-damaged-snapshot-spread-to-followers.md) |
@@ -133,6 +137,9 @@ any kind. The bugs that are still open are the README's [known issues](../README
 | D15 | [A removal counted on a voter that stored nothing](a-removal-counted-on-a-voter-that-stored-nothing.md) |
 | D16 | [Writes queued behind a slow disk](writes-queued-behind-a-slow-disk.md) |
 | D17 | [A halt in the fuzz test is still unexplained](a-halt-in-the-fuzz-test-is-unexplained.md) |
+| D18 | [A sole voter without its file of votes led in an old term](a-sole-voter-without-its-vote-file-led-in-an-old-term.md) |
+| D19 | [A removed voter of the same name outdated its successor's witness](a-removed-namesake-outdated-the-witness.md) |
+| D20 | [A late removal undid an add that had changed nothing](a-late-removal-undid-an-add-that-changed-nothing.md) |
 | E1 | [The demo passed and never exited](the-demo-waited-for-a-stranger.md) |
 | E2 | [The first use of S3 failed on another library's thread](the-first-use-of-s3-failed-on-a-foreign-thread.md) |
 | E3 | [Backlogs of large rows, and wide tables, ended every pool](backlogs-and-wide-tables-ended-pools.md) |
@@ -270,6 +277,7 @@ any kind. The bugs that are still open are the README's [known issues](../README
 | N143 | [A killed process left copies of rows on the disk](a-killed-process-left-copies-of-rows.md) |
 | N144 | [A first file store of its own closed a table to the front](a-first-own-file-store-closed-the-front.md) |
 | N145 | [A tenant's metadata file ended the pool and the front](a-tenants-metadata-file-ended-the-pool-and-the-front.md) |
+| N146 | [A forged manifest or footer could fill the heap](a-forged-manifest-or-footer-could-fill-the-heap.md) |
 | N147 | [DuckDB rewrote two rare filters wrongly](duckdb-rewrote-two-rare-filters-wrongly.md) |
 | N151 | [A removed voter of the same name shared the witness](a-removed-namesake-shared-the-witness.md) |
 | N152 | [A late removal undid an add that was confirmed afterwards](a-late-removal-undid-a-confirmed-add.md) |
@@ -286,6 +294,27 @@ any kind. The bugs that are still open are the README's [known issues](../README
 | N168 | [The schema storm could not know a field's salt](the-schema-storm-could-not-know-a-salt.md) |
 | N169 | [A date could begin with a sign and a zero](a-date-could-begin-with-a-sign-and-a-zero.md) |
 | N170 | [A damaged copy of an attached file was served for good](a-damaged-copy-was-served-for-good.md) |
+| N171 | [A salvage rounded a float that was widened after the backup](a-salvage-rounded-a-widened-float.md) |
+| N172 | [A collected column stopped a salvage](a-collected-column-stopped-a-salvage.md) |
+| N173 | [A check advised discarding a log that a salvage needed](a-check-advised-discarding-a-log.md) |
+| N174 | [A column showed what the restore of an older backup wrote under its id](a-column-showed-an-older-restores-values.md) |
+| N175 | [A salvage took a snapshot from before a loss](a-salvage-took-a-snapshot-from-before-a-loss.md) |
+| N176 | [A salvage left nulls that the log could fill](a-salvage-left-nulls-that-the-log-could-fill.md) |
+| N177 | [A salvage left out what the restore of an older backup had moved](a-salvage-left-out-what-an-older-restore-moved.md) |
+| N178 | [A salvage revived the lost catalog's rows](a-salvage-revived-the-lost-catalogs-rows.md) |
+| N180 | [A replacement that had added a voter said that nothing had changed](a-replacement-that-had-added-a-voter-said-that-nothing-had-changed.md) |
+| N190 | [A salvage left rows to a log that had gone back and grown again](a-salvage-left-rows-to-a-log-that-had-grown-again.md) |
+| N192 | [A relocation ended what a salvage kept](a-relocation-ended-what-a-salvage-kept.md) |
+| N193 | [A renamed log was kept for records that its table never took](a-renamed-log-was-kept-for-records-that-it-never-took.md) |
+| N200 | [JDBC bound the next day](jdbc-bound-the-next-day.md) |
+| N201 | [Stock Spark fails on a reserved name](stock-spark-fails-on-a-reserved-name.md) |
+| N210 | [An earlier reader of binary cuts decoded another table](an-earlier-reader-decoded-another-table.md) |
+| N211 | [One table stopped a pool's planning for all](one-table-stopped-a-pools-planning.md) |
+| N212 | [A confirmed large value could not be read](a-confirmed-large-value-could-not-be-read.md) |
+| N213 | [DuckDB's threads had no class loader](duckdbs-threads-had-no-class-loader.md) |
+| N214 | [Long names of manifests filled a pool](long-names-of-manifests-filled-a-pool.md) |
+| N215 | [Verify passed an empty lane that had lost writes](verify-passed-an-empty-lane-that-had-lost-writes.md) |
+| N216 | [A failback revived rows that were given up](a-failback-revived-rows-that-were-given-up.md) |
 
 ## Decisions and measurements
 
