@@ -1,10 +1,10 @@
 # The journal
 
-## Bugs that were fixed
+## Bugs
 
 Each file says who found the bug, how it showed, its cause, the fix, its test and its cost. The letter of an id is its kind: **A** lost data,
 **B** a wrong answer, **C** a security hole, **D** a stop of the catalog, **E** a stop of workers, queries or clients. **N** marks later finds of
-any kind. The bugs that are still open are the README's [known issues](../README.md#known-issues).
+any kind. All were fixed, except for the README's [known issues](../README.md#known-issues).
 
 | Id | What went wrong |
 |---|---|
@@ -318,6 +318,7 @@ any kind. The bugs that are still open are the README's [known issues](../README
 
 ## Decisions and measurements
 
+- [The check of the promises misjudged two runs](the-check-of-the-promises-misjudged-two-runs.md)
 - [What a key that may only read can still do](hostile-readers.md)
 - [A leader that goes wrong serves until the next comparison](a-leader-that-went-wrong-served-until-the-next-comparison.md)
 - [Overload stops service, but harms no data](overload-stops-service-but-harms-no-data.md)
