@@ -1391,6 +1391,16 @@ components:
               identity: {type: string, description: "Of a log, if it is known."}
               taken_below: {type: array, items: {$ref: "#/components/schemas/Number"}, description: "For each lane of a log, the position below which rows entered by it."}
               taken_from: {type: array, items: {$ref: "#/components/schemas/Number"}, description: "Where each lane of a log was attached. Left out once it has been attached again."}
+        backed_up:
+          description: For each restore that the table has come through, the lanes of its row stores as the backup had them. A salvage tells a lost catalog's writes by them. Left out if there is none.
+          type: array
+          items:
+            type: object
+            required: [restored_at, ends, revisions]
+            properties:
+              restored_at: {$ref: "#/components/schemas/Number", description: The version with which the restored catalog began.}
+              ends: {type: object, additionalProperties: {type: array, items: {$ref: "#/components/schemas/Number"}}}
+              revisions: {type: object, additionalProperties: {type: array, items: {$ref: "#/components/schemas/Number"}}}
     ProgressList:
       type: object
       required: [table_id, restored_at, notes]

@@ -302,6 +302,7 @@ any kind. All were fixed, except for the README's [known issues](../README.md#kn
 | N176 | [A salvage left nulls that the log could fill](a-salvage-left-nulls-that-the-log-could-fill.md) |
 | N177 | [A salvage left out what the restore of an older backup had moved](a-salvage-left-out-what-an-older-restore-moved.md) |
 | N178 | [A salvage revived the lost catalog's rows](a-salvage-revived-the-lost-catalogs-rows.md) |
+| N179 | [A salvage was stuck after two other salvages](a-salvage-was-stuck-after-two-other-salvages.md) |
 | N180 | [A replacement that had added a voter said that nothing had changed](a-replacement-that-had-added-a-voter-said-that-nothing-had-changed.md) |
 | N190 | [A salvage left rows to a log that had gone back and grown again](a-salvage-left-rows-to-a-log-that-had-grown-again.md) |
 | N192 | [A relocation ended what a salvage kept](a-relocation-ended-what-a-salvage-kept.md) |

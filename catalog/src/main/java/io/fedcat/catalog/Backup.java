@@ -117,7 +117,7 @@ public final class Backup {
         }
         return new Catalog(new State(
                 nowMs,
-                tables.withIdsAfter(first)
+                tables.restoredAt(first)
                         .with(tables.departures().afterRestore(label.clockMs, nowMs, label.retentionMs))
                         .forgetOld(first, first, nowMs),
                 Versions.after(first - 1).plus(VersionEntry.encode(first, nowMs, "a restore", null, List.of())),

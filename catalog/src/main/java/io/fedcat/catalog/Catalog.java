@@ -257,7 +257,8 @@ public final class Catalog implements CatalogView {
                 found.tally().notIngested(),
                 found.tally().skipped(),
                 found.tally().countedFrom(),
-                found.formerSources());
+                found.formerSources(),
+                found.tally().backedUp());
     }
 
     public PinList pins() {

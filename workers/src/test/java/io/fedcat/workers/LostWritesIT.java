@@ -108,6 +108,32 @@ class LostWritesIT extends OnOneTable {
     }
 
     @Test
+    void aFailbackRevivesNoRowThatASalvageGaveUp() throws IOException {
+        shipments.ingest(ROWS, 10);
+        copy(dir.resolve(ROWS), dir.resolve("first standby"));
+        shipments.ingest(ROWS, 10);
+        copy(dir.resolve(ROWS), dir.resolve("second standby"));
+        shipments.ingest(ROWS, 10);
+        copy(dir.resolve(ROWS), dir.resolve("primary"));
+        replaceStoreWith(dir.resolve("second standby"));
+        assertThat(salvage()).isEqualTo(10);
+        replaceStoreWith(dir.resolve("first standby"));
+        salvage();
+        shipments.expectLost(10, 30);
+
+        replaceStoreWith(dir.resolve("primary"));
+
+        assertThat(new Salvager(shipments.context("operator"), ROWS).unwantedRows(0))
+                .singleElement()
+                .asString()
+                .contains("--forget salvage:rows:0");
+        assertThat(salvage()).isEqualTo(20);
+        shipments.assertExact();
+        shipments.ingest(ROWS, 10);
+        shipments.assertExact();
+    }
+
+    @Test
     void theNewestCopyMendsAStoreThatWasEmptied() throws IOException {
         shipments.ingest(LOG, 20);
         shipments.move(LOG, ROWS);

@@ -200,8 +200,20 @@ public final class Tables {
         return new Tables(catalogId, live, names, dropped, more, lastId, charges);
     }
 
-    public Tables withIdsAfter(long id) {
-        return new Tables(catalogId, live, names, dropped, departures, id, charges);
+    /** The tables with which a restored catalog begins at this version. New ones get higher ids. */
+    public Tables restoredAt(long version) {
+        List<TableState> states = names.stream()
+                .map(this::get)
+                .map(state -> state.with(state.tally().afterRestore(version, state.table())))
+                .toList();
+        return new Tables(
+                catalogId,
+                ShardedMap.of(states, state -> state.table().name()),
+                names,
+                dropped,
+                departures,
+                version,
+                charges);
     }
 
     public Tables forgetOld(long formerHorizon, long horizon, long clockMs) {

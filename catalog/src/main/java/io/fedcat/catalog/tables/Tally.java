@@ -2,39 +2,61 @@ package io.fedcat.catalog.tables;
 
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.report.BackedUpLanes;
 import io.fedcat.model.report.RowCounts;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
 import io.fedcat.model.table.VectorDelta;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.pcollections.TreePMap;
 
-/** A table's {@link RowCounts}. They are in no cut, since only {@code verify} needs them. */
+/** A table's {@link RowCounts}. They are in no cut, since no query needs them. */
 public record Tally(
         long deleted,
         TreePMap<String, Long> notIngested,
         TreePMap<String, Long> skipped,
-        TreePMap<String, LaneVector> countedFrom) {
-    static final Tally NONE = new Tally(0, TreePMap.empty(), TreePMap.empty(), TreePMap.empty());
+        TreePMap<String, LaneVector> countedFrom,
+        List<BackedUpLanes> backedUp) {
+    static final Tally NONE = new Tally(0, TreePMap.empty(), TreePMap.empty(), TreePMap.empty(), List.of());
 
     public Tally plusDeleted(long rows) {
-        return new Tally(add(deleted, rows), notIngested, skipped, countedFrom);
+        return new Tally(add(deleted, rows), notIngested, skipped, countedFrom, backedUp);
     }
 
     public Tally plusNotIngested(String rowStore, LongStream positions) {
-        return new Tally(deleted, plus(notIngested, rowStore, positions), skipped, countedFrom);
+        return new Tally(deleted, plus(notIngested, rowStore, positions), skipped, countedFrom, backedUp);
     }
 
     public Tally plusSkipped(String log, LongStream positions) {
-        return new Tally(deleted, notIngested, plus(skipped, log, positions), countedFrom);
+        return new Tally(deleted, notIngested, plus(skipped, log, positions), countedFrom, backedUp);
     }
 
     /** Gives up the count of a log's earlier positions, so that the later ones can still be accounted for. */
     public Tally countingAnew(String log, LaneVector from) {
-        return new Tally(deleted, notIngested, skipped.minus(log), countedFrom.plus(log, from));
+        return new Tally(deleted, notIngested, skipped.minus(log), countedFrom.plus(log, from), backedUp);
+    }
+
+    /** @param table as the backup has it */
+    Tally afterRestore(long restoredAt, Table table) {
+        Map<String, LaneVector> ends = new HashMap<>();
+        Map<String, LaneVector> revisions = new HashMap<>();
+        for (Source source : table.sources()) {
+            if (source.kind() == SourceKind.ROWS) {
+                ends.put(source.name(), source.lanes().end());
+                revisions.put(source.name(), source.lanes().revision());
+            }
+        }
+        List<BackedUpLanes> all = Stream.concat(
+                        backedUp.stream(), Stream.of(new BackedUpLanes(restoredAt, ends, revisions)))
+                .toList();
+        return new Tally(deleted, notIngested, skipped, countedFrom, all);
     }
 
     /** For a backup of an earlier release, which stopped counting a log for good. */
@@ -60,7 +82,12 @@ public record Tally(
     }
 
     public Tally without(String source) {
-        return new Tally(deleted, notIngested.minus(source), skipped.minus(source), countedFrom.minus(source));
+        return new Tally(
+                deleted,
+                notIngested.minus(source),
+                skipped.minus(source),
+                countedFrom.minus(source),
+                backedUp.stream().map(lanes -> lanes.without(source)).toList());
     }
 
     /** For a table from a backup that has no counts. They are as high as they can have been, so that no sound table fails. */
@@ -88,8 +115,25 @@ public record Tally(
         notIngested.forEach((rowStore, positions) -> out.text(rowStore).number(positions));
         out.number(skipped.size());
         skipped.forEach((log, positions) -> out.text(log).number(positions));
-        out.number(countedFrom.size());
-        countedFrom.forEach((log, from) -> VectorDelta.write(out.text(log), LaneVector.EMPTY, from));
+        writeVectors(out, countedFrom);
+        out.list(backedUp, (item, lanes) -> {
+            writeVectors(item.number(lanes.restoredAt()), lanes.ends());
+            writeVectors(item, lanes.revisions());
+        });
+    }
+
+    private static void writeVectors(ByteWriter out, Map<String, LaneVector> bySource) {
+        out.number(bySource.size());
+        new TreeMap<>(bySource)
+                .forEach((source, vector) -> VectorDelta.write(out.text(source), LaneVector.EMPTY, vector));
+    }
+
+    private static TreePMap<String, LaneVector> readVectors(ByteReader in) {
+        TreePMap<String, LaneVector> bySource = TreePMap.empty();
+        for (long left = in.number(); left > 0; left--) {
+            bySource = bySource.plus(in.text(), VectorDelta.read(in, LaneVector.EMPTY));
+        }
+        return bySource;
     }
 
     static Tally read(ByteReader in) {
@@ -100,11 +144,11 @@ public record Tally(
         for (long left = in.number(); left > 0; left--) {
             tally = tally.plusSkipped(in.text(), LongStream.of(in.number()));
         }
-        TreePMap<String, LaneVector> countedFrom = TreePMap.empty();
-        for (long left = in.isBeforeFormat(10) ? 0 : in.number(); left > 0; left--) {
-            countedFrom = countedFrom.plus(in.text(), VectorDelta.read(in, LaneVector.EMPTY));
-        }
-        return new Tally(tally.deleted, tally.notIngested, tally.skipped, countedFrom);
+        TreePMap<String, LaneVector> countedFrom = in.isBeforeFormat(10) ? TreePMap.empty() : readVectors(in);
+        List<BackedUpLanes> backedUp = in.isBeforeFormat(10)
+                ? List.of()
+                : List.copyOf(in.list(item -> new BackedUpLanes(item.number(), readVectors(item), readVectors(item))));
+        return new Tally(tally.deleted, tally.notIngested, tally.skipped, countedFrom, backedUp);
     }
 
     private static boolean startsAboveZero(Source log) {

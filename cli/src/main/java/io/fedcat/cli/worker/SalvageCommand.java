@@ -169,7 +169,10 @@ public final class SalvageCommand extends StoreCommand {
     private void requireConsent(List<BrokenStore> broken) {
         boolean inDoubt = false;
         for (BrokenStore store : broken) {
-            store.lanes().values().forEach(this::note);
+            store.lanes().forEach((lane, reason) -> {
+                note(reason);
+                store.salvager().unwantedRows(lane).forEach(this::note);
+            });
             inDoubt |= noteLastWrites(store.salvager(), store.lanes().keySet());
         }
         broken.stream()

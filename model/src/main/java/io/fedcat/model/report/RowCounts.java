@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param countedFrom for a log whose earlier positions nobody counted, where the count of {@code skipped} begins in each lane. An
  *     earlier release moved those records, or a salvage brought them back.
  * @param formerSources the logs and row stores that were detached, and that rows of the table may have entered by
+ * @param backedUp one for each restore that the table has come through, the oldest first. An earlier release kept none.
  */
 public record RowCounts(
         long tableId,
@@ -25,7 +26,8 @@ public record RowCounts(
         Map<String, Long> notIngested,
         Map<String, Long> skipped,
         @Omittable Map<String, LaneVector> countedFrom,
-        @Omittable List<FormerSource> formerSources) {
+        @Omittable List<FormerSource> formerSources,
+        @Omittable List<BackedUpLanes> backedUp) {
     /** In place of a count that nobody knows. After a hand-off that gives it, the log is counted anew from its lanes' starts. */
     public static final long UNCOUNTED = Long.MAX_VALUE;
 
@@ -34,6 +36,7 @@ public record RowCounts(
         skipped = Map.copyOf(skipped);
         countedFrom = Map.copyOf(countedFrom);
         formerSources = List.copyOf(formerSources);
+        backedUp = List.copyOf(backedUp);
     }
 
     /** The first position of a lane of a log that {@code skipped} covers. */

@@ -118,18 +118,30 @@ public interface RowStore extends LaneStore {
      *
      * @param token of the write claim on the lane
      * @param shown all that the lane should show, read after the claim was granted
+     * @param shared what to go on from, as far as the lane has it. It is {@code shown}, or what a backup showed of that if the
+     *     lane's later revisions are a lost catalog's.
      * @param keepLastWrite whether to keep the last staging that reached the store, if the committed revision is lost. The
      *     store cannot tell whether that staging was committed.
      * @param columns all of the table's columns
-     * @param doubled the positions of those {@linkplain #readSurvivors survivors} that the table has elsewhere. They are given up too.
-     * @return how many positions were given up
+     * @param unwanted the positions of those {@linkplain #readSurvivors survivors} that the table has elsewhere, or gave up
+     *     before. They are given up too.
+     * @return the positions that were given up
      */
-    long salvage(long token, LaneRange shown, boolean keepLastWrite, Projection columns, Set<Long> doubled);
+    Set<Long> salvage(
+            long token,
+            LaneRange shown,
+            LaneRange shared,
+            boolean keepLastWrite,
+            Projection columns,
+            Set<Long> unwanted);
 
-    /** A salvage of a lane whose rows the table has nowhere else. */
+    /** A salvage of a lane whose rows and revisions are all the table's own. It returns how many positions were given up. */
     default long salvage(long token, LaneRange shown, boolean keepLastWrite, Projection columns) {
-        return salvage(token, shown, keepLastWrite, columns, Set.of());
+        return salvage(token, shown, shown, keepLastWrite, columns, Set.of()).size();
     }
+
+    /** The revision that a {@link #salvage} of the lane would go on from. It is 0 if the lane does not exist. */
+    long survivingRevision(LaneRange shown, boolean keepLastWrite);
 
     /** Streams the rows that a {@link #salvage} of the lane would keep. */
     RowReader readSurvivors(LaneRange shown, boolean keepLastWrite, Projection columns);

@@ -2,6 +2,7 @@ package io.fedcat.workers.salvage;
 
 import static io.fedcat.client.Blocking.await;
 
+import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.report.RestoreList;
 import io.fedcat.model.report.RowCounts;
 import io.fedcat.model.schema.Column;
@@ -16,12 +17,14 @@ import io.fedcat.stores.FileStore;
 import io.fedcat.stores.RowStore;
 import io.fedcat.stores.SpareSnapshot;
 import io.fedcat.stores.Stores;
+import io.fedcat.stores.error.DamagedRecordException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
 import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.origin.FittingRows;
 import io.fedcat.workers.origin.Origins;
 import io.fedcat.workers.turn.Untouched;
 import java.util.ArrayList;
@@ -192,8 +195,9 @@ final class Recovery {
                     .forEach(range -> {
                         Projection old = without(
                                 rows.collectedFields(range.lane()), columnsKnownTo(range.revision(), source), source);
-                        requireOnlyFloats(source, old, doubles -> rows.read(range, doubles));
-                        parts.add(() -> lacking(rows.read(range, old), old));
+                        remarkOnDamage(source, range, old);
+                        requireOnlyFloats(source, old, doubles -> rows.readSurvivors(range, true, doubles));
+                        parts.add(() -> lacking(rows.readSurvivors(range, true, old), old));
                     });
         }
         // These come last, since the other copies may have been corrected.
@@ -205,6 +209,18 @@ final class Recovery {
                             parts.add(() -> lacking(stores.log(table, source).read(range, old), old)));
         }
         return parts;
+    }
+
+    /** Nothing could mend these positions, so they must not stop the salvage. That of another backup may have erased their rows. */
+    private void remarkOnDamage(Source source, LaneRange later, Projection columns) {
+        try {
+            FittingRows.readAll(later, range -> stores.rows(table, source).read(range, columns));
+        } catch (DamagedRecordException e) {
+            remarks.add(
+                    ("lane %d of '%s' has missing or damaged rows among those that came after the backup, from position %d on."
+                                    + " They were left out, unless another store had them")
+                            .formatted(later.lane(), source.name(), e.position()));
+        }
     }
 
     private RowReader readSurvivors(Source source, int lane, Projection columns) {

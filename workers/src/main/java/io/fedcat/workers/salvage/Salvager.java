@@ -7,6 +7,8 @@ import io.fedcat.model.change.Change;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.change.Publish;
 import io.fedcat.model.report.History;
+import io.fedcat.model.report.ProgressList;
+import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
@@ -21,6 +23,7 @@ import io.fedcat.stores.row.RowReader;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.ingest.IngestNotes;
 import io.fedcat.workers.origin.FittingRows;
+import io.fedcat.workers.progress.Note;
 import io.fedcat.workers.turn.ConfirmedRows;
 import io.fedcat.workers.turn.RowWriter;
 import io.fedcat.workers.turn.TableClient;
@@ -34,6 +37,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Puts a row store that has lost writes, or has damaged rows, back into service with the rows that it still has. The table
@@ -79,7 +83,25 @@ public final class Salvager {
      * refused it, or have saved it before the horizon.
      */
     public Optional<RowStore.LastWrite> lastWriteInDoubt(int lane) {
-        return lastWriteInDoubt(catalog.table(), lane);
+        return lastWriteInDoubt(copyOf(catalog.table(), lane));
+    }
+
+    /** Says, for people, which rows a broken lane may have that its salvage will give up all the same. */
+    public List<String> unwantedRows(int lane) {
+        Table table = catalog.table();
+        LaneCopy copy = copyOf(table, lane);
+        List<String> lines = new ArrayList<>();
+        if (!copy.shared().equals(LaneRange.shownBy(table.source(source), lane))) {
+            lines.add("lane %d is a copy that went on with a lost catalog, so it goes back to what the backup had"
+                    .formatted(lane));
+        }
+        if (!copy.unknownLosses(true).stretches().isEmpty()) {
+            lines.add(
+                    ("lane %d is a copy from before its last salvage. The rows that were given up stay out, since they may have been"
+                                    + " sent again. If none were, this lets them come back: fedcat ingest %s --forget %s < /dev/null")
+                            .formatted(lane, table.name(), GivenUp.noteId(source, lane)));
+        }
+        return lines;
     }
 
     /**
@@ -117,8 +139,10 @@ public final class Salvager {
         RowWriter.untilSaved(context, () -> {
             try (RowWriter writer = RowWriter.await(context, catalog.table(), source, List.of(lane))) {
                 Table table = writer.table();
-                boolean keep = keepLastWrite || lastWriteInDoubt(table, lane).isEmpty();
-                givenUp.set(writer.salvage(lane, keep, findDoubled(writer, lane, keep)));
+                LaneCopy copy = copyOf(table, lane);
+                boolean keep = keepLastWrite || lastWriteInDoubt(copy).isEmpty();
+                Set<Long> positions = writer.salvage(copy.shared(), keep, findUnwanted(writer, copy, keep));
+                givenUp.set(positions.size());
                 LaneRange shown = LaneRange.shownBy(writer.source(), lane);
                 // A publish and not a correction, since a hand-off that was copied before the loss has the better rows.
                 Publish noRows = new Publish(
@@ -130,6 +154,9 @@ public final class Salvager {
                 // An unfinished ingest into any source may have rows that had moved here, and that are given up now.
                 List<Change> changes = new ArrayList<>(List.of(noRows));
                 changes.addAll(IngestNotes.doubting(context, "'%s' has been salvaged since".formatted(source)));
+                if (!positions.isEmpty()) {
+                    changes.add(noteGivenUp(shown, writer.turn().token(), positions));
+                }
                 return writer.turn().commit(changes, givenUp.get(), "salvaged lane " + lane);
             }
         });
@@ -138,43 +165,72 @@ public final class Salvager {
 
     /** Streams the rows that {@link #salvage} would leave in a lane, which may be sound. */
     RowReader readSurvivors(Table table, int lane, boolean keepLastWrite, Projection columns) {
-        Source rows = table.source(source);
-        context.stores().requireMarker(table, rows);
-        boolean keep = keepLastWrite || lastWriteInDoubt(table, lane).isEmpty();
-        return context.stores().rows(table, rows).readSurvivors(LaneRange.shownBy(rows, lane), keep, columns);
+        context.stores().requireMarker(table, table.source(source));
+        LaneCopy copy = copyOf(table, lane);
+        boolean keep = keepLastWrite || lastWriteInDoubt(copy).isEmpty();
+        GivenUp earlier = copy.unknownLosses(keep);
+        RowReader rows = copy.store().readSurvivors(copy.shared(), keep, columns);
+        return new RowReader() {
+            @Override
+            public @Nullable Row next() {
+                Row row = rows.next();
+                while (row != null && earlier.contains(row.position())) {
+                    row = rows.next();
+                }
+                return row;
+            }
+
+            @Override
+            public void close() {
+                rows.close();
+            }
+        };
     }
 
     /**
-     * A copy of a lane from before a restore may have rows that a salvage has brought back into the files since, or that the restored
-     * table takes from its log again.
+     * A copy of a lane from before a salvage has the rows that were given up. One from before a restore may have rows that a salvage
+     * has brought back into the files since, or that the restored table takes from its log again.
      */
-    private Set<Long> findDoubled(RowWriter writer, int lane, boolean keepLastWrite) {
+    private Set<Long> findUnwanted(RowWriter writer, LaneCopy copy, boolean keepLastWrite) {
         Table table = writer.table();
-        Set<Long> doubled = new HashSet<>();
-        if (table.restoredAt() == 0
-                || writer.store().confirmedRevisions(table.restoredAt()).containsKey(lane)) {
-            return doubled;
+        GivenUp earlier = copy.unknownLosses(keepLastWrite);
+        boolean mayDouble = table.restoredAt() > 0
+                && !writer.store()
+                        .confirmedRevisions(table.restoredAt())
+                        .containsKey(copy.shared().lane());
+        Set<Long> unwanted = new HashSet<>();
+        if (!mayDouble && earlier.stretches().isEmpty()) {
+            return unwanted;
         }
         writer.turn().rest();
-        try (RowReader rows =
-                readSurvivors(table, lane, keepLastWrite, Projection.of(table, writer.source(), List.of()))) {
+        Projection none = Projection.of(table, writer.source(), List.of());
+        try (RowReader rows = copy.store().readSurvivors(copy.shared(), keepLastWrite, none)) {
             Row row = rows.next();
-            Predicate<Origin> isElsewhere = row == null ? any -> false : otherSources.of(table);
+            Predicate<Origin> isElsewhere = row != null && mayDouble ? otherSources.of(table) : any -> false;
             for (; row != null; row = rows.next()) {
-                if (isElsewhere.test(row.origin())) {
-                    doubled.add(row.position());
+                if (earlier.contains(row.position()) || isElsewhere.test(row.origin())) {
+                    unwanted.add(row.position());
                 }
             }
         }
         writer.turn().resume();
-        return doubled;
+        return unwanted;
     }
 
-    private Optional<RowStore.LastWrite> lastWriteInDoubt(Table table, int lane) {
-        Source rows = table.source(source);
-        return context.stores()
-                .rows(table, rows)
-                .lastWriteInDoubt(LaneRange.shownBy(rows, lane))
+    private Change noteGivenUp(LaneRange shown, long token, Set<Long> positions) {
+        ProgressList notes = catalog.progress();
+        GivenUp all = GivenUp.in(notes, source, shown.lane())
+                .plus(LaneBounds.revisionAfter(shown.revision(), token), positions, shown.from());
+        return Note.in(notes, GivenUp.noteId(source, shown.lane()), context).change(all);
+    }
+
+    private LaneCopy copyOf(Table table, int lane) {
+        return LaneCopy.of(context, table, table.source(source), lane);
+    }
+
+    private Optional<RowStore.LastWrite> lastWriteInDoubt(LaneCopy copy) {
+        return copy.store()
+                .lastWriteInDoubt(copy.shared())
                 .filter(write -> write.token() == 0 || !wasSaved(write.token()));
     }
 

@@ -177,13 +177,19 @@ public final class RowWriter implements AutoCloseable {
         }
     }
 
-    /** Stages what is left of a lane, and returns how many positions were given up. See {@link RowStore#salvage}. */
-    public long salvage(int lane, boolean keepLastWrite, Set<Long> doubled) {
+    /** Stages what is left of a lane, and returns the positions that were given up. See {@link RowStore#salvage}. */
+    public Set<Long> salvage(LaneRange shared, boolean keepLastWrite, Set<Long> unwanted) {
+        int lane = shared.lane();
         // On an empty mount point, a salvage would give up every row.
         stores.requireMarker(table, source);
         staged.put(lane, LaneBounds.revisionAfter(source.lanes().revisionOf(lane), turn.token()));
         return store.salvage(
-                turn.token(), LaneRange.shownBy(source, lane), keepLastWrite, Projection.all(table, source), doubled);
+                turn.token(),
+                LaneRange.shownBy(source, lane),
+                shared,
+                keepLastWrite,
+                Projection.all(table, source),
+                unwanted);
     }
 
     /**

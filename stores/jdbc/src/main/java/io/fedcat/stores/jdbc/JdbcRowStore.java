@@ -27,12 +27,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -201,12 +203,16 @@ final class JdbcRowStore implements RowStore {
     }
 
     @Override
+    public long survivingRevision(LaneRange shown, boolean keepLastWrite) {
+        return database.exists(shown.lane()) ? surviving(shown, keepLastWrite).revision() : 0;
+    }
+
+    @Override
     public RowReader readSurvivors(LaneRange shown, boolean keepLastWrite, Projection columns) {
         if (!database.exists(shown.lane())) {
             return RowReader.of(List.of());
         }
-        LaneRange left = database.read(
-                shown.lane(), connection -> stagings(shown.lane(), connection).surviving(shown, keepLastWrite));
+        LaneRange left = surviving(shown, keepLastWrite);
         Set<Long> undone = database.read(
                 shown.lane(), connection -> stagings(shown.lane(), connection).undoneIn(shown));
         return new PagedReader(
@@ -288,14 +294,20 @@ final class JdbcRowStore implements RowStore {
     }
 
     @Override
-    public long salvage(long token, LaneRange shown, boolean keepLastWrite, Projection columns, Set<Long> doubled) {
-        AtomicLong givenUp = new AtomicLong();
+    public Set<Long> salvage(
+            long token,
+            LaneRange shown,
+            LaneRange shared,
+            boolean keepLastWrite,
+            Projection columns,
+            Set<Long> unwanted) {
+        AtomicReference<Set<Long>> givenUp = new AtomicReference<>(Set.of());
         long attempt = -LaneState.newAttempt();
         database.write(
                 shown.lane(),
-                connection -> givenUp.set(
-                        stagings(shown, connection).salvage(token, attempt, shown, keepLastWrite, columns, doubled)));
-        return givenUp.get();
+                connection -> givenUp.set(stagings(shown, connection)
+                        .salvage(token, attempt, shown, shared, keepLastWrite, columns, unwanted)));
+        return Objects.requireNonNull(givenUp.get());
     }
 
     @Override
@@ -440,6 +452,11 @@ final class JdbcRowStore implements RowStore {
             state.takeOver(restoredAt, shown);
             state.save();
         }
+    }
+
+    private LaneRange surviving(LaneRange shown, boolean keepLastWrite) {
+        return database.read(
+                shown.lane(), connection -> stagings(shown.lane(), connection).surviving(shown, keepLastWrite));
     }
 
     private Map<Integer, LaneState> statesOfLanes() {

@@ -84,19 +84,25 @@ final class Stagings {
     }
 
     /** See {@link io.fedcat.stores.RowStore#salvage}. */
-    long salvage(
-            long token, long attempt, LaneRange shown, boolean keepLastWrite, Projection columns, Set<Long> doubled)
+    Set<Long> salvage(
+            long token,
+            long attempt,
+            LaneRange shown,
+            LaneRange shared,
+            boolean keepLastWrite,
+            Projection columns,
+            Set<Long> unwanted)
             throws SQLException {
         state.requireNotSucceeded(token);
         boolean collected = state.wasCollectedBeforeRestore(shown.revision());
-        Held survivor = survivor(shown, keepLastWrite);
-        long end = Math.min(survivor.end(), shown.to());
-        keepAllAfter(token, Math.min(survivor.revision(), shown.revision()), end);
-        if (shown.length() == 0 && state.restored() > 0) {
+        Held survivor = survivor(shared, keepLastWrite);
+        long end = Math.min(survivor.end(), shared.to());
+        keepAllAfter(token, Math.min(survivor.revision(), shared.revision()), end);
+        if (shared.length() == 0 && state.restored() > 0) {
             forgetCollectedFields(token, shown.from(), columns.fields());
         }
         if (state.isPending()) {
-            settle(shown.revision(), survivor.revision(), shown.to(), columns.fields());
+            settle(shared.revision(), survivor.revision(), shared.to(), columns.fields());
         }
         state.admit(token, attempt, collected ? state.keptRevision() : shown.revision(), columns.schemaId());
         state.writeFrom(shown.from());
@@ -104,8 +110,8 @@ final class Stagings {
         eraseAfter(survivor.revision(), end, true);
 
         long revision = LaneBounds.revisionAfter(shown.revision(), token);
-        Set<Long> givenUp = new TreeSet<>(undoneIn(shown));
-        givenUp.addAll(doubled);
+        Set<Long> givenUp = new TreeSet<>(undoneIn(shared));
+        givenUp.addAll(unwanted);
         givenUp.addAll(versions.findDamage(new LaneRange(shown.lane(), shown.from(), shown.to(), revision), columns)
                 .keySet());
         sql.executeEach(
@@ -124,7 +130,7 @@ final class Stagings {
         state.record(survivor.revision(), new Held(revision, shown.to()));
         state.markSalvaged(revision);
         state.save();
-        return givenUp.size();
+        return givenUp;
     }
 
     /** The positions in which a salvage may find rows, and the revision that it goes on from. */
