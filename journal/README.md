@@ -316,6 +316,7 @@ any kind. All were fixed, except for the README's [known issues](../README.md#kn
 | N214 | [Long names of manifests filled a pool](long-names-of-manifests-filled-a-pool.md) |
 | N215 | [Verify passed an empty lane that had lost writes](verify-passed-an-empty-lane-that-had-lost-writes.md) |
 | N216 | [A failback revived rows that were given up](a-failback-revived-rows-that-were-given-up.md) |
+| N220 | [A roster that was made again forgot the other tables](a-new-roster-forgot-the-other-tables.md) |
 
 ## Decisions and measurements
 

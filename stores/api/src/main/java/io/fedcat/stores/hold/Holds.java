@@ -132,12 +132,32 @@ public final class Holds {
      * @return for each lane, the position below which a collector may have trimmed, or may be about to
      */
     public LaneVector take(TableName table, long schemaId, int lanes) {
+        enterOtherHolders(table);
         roster.enter(new Roster.Entry(catalogId, table, schemaId), schemaId);
         if (read(note -> note.isOf(catalogId, table) && note.version() >= schemaId)
                 .isEmpty()) {
             post(new Note(catalogId, table, schemaId, LaneVector.EMPTY, LaneVector.EMPTY, LaneVector.EMPTY));
         }
         return floor(lanes);
+    }
+
+    /**
+     * Puts every other table that has a hold on the roster. It must come before a table writes there about itself: a roster that was
+     * lost, and then knew that table alone, would pass for whole once the holds are lost too.
+     */
+    private void enterOtherHolders(TableName own) {
+        List<Roster.Entry> listed = roster.entries();
+        for (Note hold : read(note -> !note.isOf(catalogId, own)).values()) {
+            CatalogId catalog = hold.catalogId();
+            TableName table = hold.table();
+            if (table != null && listed.stream().noneMatch(entry -> entry.isOf(catalog, table))) {
+                roster.enter(new Roster.Entry(catalog, table, hold.version()), 0);
+                // A release that came between the read and the entry has not seen the entry, which would stop all trimming.
+                if (read(note -> note.isOf(catalog, table)).isEmpty() && roster.hasLeft(catalog, table)) {
+                    roster.remove(catalog, table, hold.version());
+                }
+            }
+        }
     }
 
     /**
@@ -187,6 +207,7 @@ public final class Holds {
      * @param published the table's bounds, which the log has just been checked against
      */
     public void move(TableName table, long version, LaneVector start, LaneBounds published) {
+        enterOtherHolders(table);
         roster.enter(new Roster.Entry(catalogId, table, version), 0);
         replace(
                 read(note -> note.isCoveredBy(catalogId, table, version)),
@@ -314,6 +335,7 @@ public final class Holds {
         try {
             // On boards that were lost, the note would hide that.
             if (isRemembered((catalog, name) -> catalog.equals(catalogId) && name.equals(table))) {
+                enterOtherHolders(table);
                 roster.noteLeaving(new Roster.Entry(catalogId, table, version));
             }
         } catch (StoreException perhapsFull) {

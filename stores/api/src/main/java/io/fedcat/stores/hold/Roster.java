@@ -11,7 +11,7 @@ import java.util.function.Predicate;
 
 /**
  * The tables that should have a hold on a log, on a board of its own. Holds that were lost leave no trace where they were, and no
- * catalog knows the tables of another. A roster that is lost does no harm by itself, and fills again.
+ * catalog knows the tables of another. A roster that is lost does no harm by itself, and is filled again from the holds.
  *
  * <p>It also remembers the tables that have left, so that a hold which has ended is not taken for one that was lost.
  */
@@ -27,7 +27,7 @@ record Roster(Board board) {
 
     /**
      * It must come before the hold is posted, as {@link #remove} must come after the hold is taken down. However the two then
-     * interleave, no entry outlasts its hold.
+     * interleave, no entry that a table makes for itself outlasts its hold.
      *
      * @param since the lowest version that an entry may have to do in place of this one
      */
@@ -45,10 +45,14 @@ record Roster(Board board) {
 
     /** It must come before the hold is taken down. One note serves all tables of a name. */
     void noteLeaving(Entry entry) {
-        if (read(name -> name.startsWith(LEFT), other -> other.isOf(entry.catalogId(), entry.table()))
-                .isEmpty()) {
+        if (!hasLeft(entry.catalogId(), entry.table())) {
             board.post(LEFT + UUID.randomUUID(), Json.write(entry));
         }
+    }
+
+    boolean hasLeft(CatalogId catalog, TableName table) {
+        return !read(name -> name.startsWith(LEFT), entry -> entry.isOf(catalog, table))
+                .isEmpty();
     }
 
     /** Whether such a table is on the roster, or has been. */

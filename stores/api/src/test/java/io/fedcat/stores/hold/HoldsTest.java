@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HoldsTest {
     private static final TableName EVENTS = TableName.parse("test.events");
@@ -25,7 +26,9 @@ class HoldsTest {
 
     private final Interrupted board = new Interrupted();
     private final CatalogId catalogId = CatalogId.random();
-    private final Holds holds = new Holds(board, new Interrupted(), catalogId);
+    private final Interrupted roster = new Interrupted();
+    private final Holds holds = new Holds(board, roster, catalogId);
+    private final Holds ofAnotherCatalog = new Holds(board, roster, CatalogId.random());
 
     /** More than a collector takes, so that the last ones come after it has decided. */
     static IntStream steps() {
@@ -54,6 +57,39 @@ class HoldsTest {
         board.finish();
 
         assertThat(collect(AUDIT, 7, LaneVector.of(100)).get(0)).isBetween(20L, 30L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"take", "move", "release"})
+    void whoeverBeginsALostRosterAgainEntersTheOtherHolders(String firstWrite) {
+        ofAnotherCatalog.take(AUDIT, 7, 1);
+        holds.take(EVENTS, 5, 1);
+        roster.notes.clear();
+
+        switch (firstWrite) {
+            case "take" -> holds.take(EVENTS, 5, 1);
+            case "move" -> collect(EVENTS, 5, LaneVector.of(100));
+            default -> holds.release(EVENTS, 5);
+        }
+        board.notes.clear();
+        holds.take(EVENTS, 6, 1);
+
+        assertThat(holds.lostHold()).get().asString().contains("test.audit");
+        ofAnotherCatalog.take(AUDIT, 7, 1);
+        assertThat(holds.lostHold()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @MethodSource("steps")
+    void aTableThatLeavesWhileAnotherEntersItIsNotWaitedFor(int step) {
+        ofAnotherCatalog.take(AUDIT, 7, 1);
+        roster.notes.clear();
+        roster.before(step, () -> ofAnotherCatalog.release(AUDIT, 7));
+
+        holds.take(EVENTS, 5, 1);
+        roster.finish();
+
+        assertThat(holds.lostHold()).isEmpty();
     }
 
     @Test
