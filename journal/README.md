@@ -317,6 +317,7 @@ any kind. All were fixed, except for the README's [known issues](../README.md#kn
 | N215 | [Verify passed an empty lane that had lost writes](verify-passed-an-empty-lane-that-had-lost-writes.md) |
 | N216 | [A failback revived rows that were given up](a-failback-revived-rows-that-were-given-up.md) |
 | N220 | [A roster that was made again forgot the other tables](a-new-roster-forgot-the-other-tables.md) |
+| N221 | [Holds that were posted again forgot the missing tables](new-holds-forgot-the-missing-tables.md) |
 
 ## Decisions and measurements
 

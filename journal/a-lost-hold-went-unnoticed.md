@@ -20,7 +20,7 @@ Whoever notices posts a keep mark, which stops every catalog's collector until a
 
 **What is left.** A collector trims another catalog's rows if the boards have forgotten that table, and no table that they have forgotten runs a worker first. That takes one of these:
 both of Kafka's topics are lost, and a new table is the first to trim; a log is put back, with its boards, to a time before that table joined; or a local log also loses its identity.
-For boards that are lost one after the other, see [N220 and N221](a-new-roster-forgot-the-other-tables.md).
+For boards that are lost one after the other, see [N220](a-new-roster-forgot-the-other-tables.md), and [N221 and N222](new-holds-forgot-the-missing-tables.md).
 
 No collector can tell then. Take a second history, in which the forgotten table never joined. The collector's catalog is the same in both, since catalogs do not talk, and so is the log with its boards. In the second
 it must trim, so it trims in the first. Only a further witness would tell them apart. None survives a copy that is put back, and for the lost topics Kafka has no good one:

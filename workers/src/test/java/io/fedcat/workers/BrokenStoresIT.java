@@ -67,6 +67,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A store is down, has lost something or is not the one that was written to. The horizon follows within seconds. */
@@ -468,6 +469,24 @@ class BrokenStoresIT {
             publish(slow);
             assertThat(slow.scan(slow.table())).hasSize(20);
             assertThat(steps.of(Step.WITHHELD)).singleElement().asString().contains("both lost", "backup discard");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"roster, holds", "holds, roster"})
+    void aTableKeepsItsRecordsWhenTheHoldsAndTheRosterAreLostInTurn(String first, String second) throws IOException {
+        try (Shipments slow = new Shipments(cluster, dir)) {
+            publish(slow);
+            shipments.handOff(20);
+            Disk.deleteTree(dir.resolve(LOG).resolve(first));
+            publish(shipments);
+            Disk.deleteTree(dir.resolve(LOG).resolve(second));
+            awaitHorizon();
+
+            shipments.collect();
+
+            publish(slow);
+            assertThat(slow.scan(slow.table())).hasSize(20);
         }
     }
 

@@ -46,7 +46,7 @@ public final class Holds {
     private static final String UNCOPIED_MARK = KEEP_MARK + "uncopied-";
 
     /** Begins the name of a keep mark that stands in for holds which were lost together with the roster. */
-    private static final String LOSS_MARK = KEEP_MARK + "lost-";
+    static final String LOSS_MARK = KEEP_MARK + "lost-";
 
     private static final String LOSS_ADVICE = "the log's holds and its roster were both lost."
             + " First run 'fedcat publisher --once' for each table that reads the log, in every catalog";
@@ -132,7 +132,7 @@ public final class Holds {
      * @return for each lane, the position below which a collector may have trimmed, or may be about to
      */
     public LaneVector take(TableName table, long schemaId, int lanes) {
-        enterOtherHolders(table);
+        callRoll(table, schemaId);
         roster.enter(new Roster.Entry(catalogId, table, schemaId), schemaId);
         if (read(note -> note.isOf(catalogId, table) && note.version() >= schemaId)
                 .isEmpty()) {
@@ -141,23 +141,12 @@ public final class Holds {
         return floor(lanes);
     }
 
-    /**
-     * Puts every other table that has a hold on the roster. It must come before a table writes there about itself: a roster that was
-     * lost, and then knew that table alone, would pass for whole once the holds are lost too.
-     */
-    private void enterOtherHolders(TableName own) {
-        List<Roster.Entry> listed = roster.entries();
-        for (Note hold : read(note -> !note.isOf(catalogId, own)).values()) {
-            CatalogId catalog = hold.catalogId();
-            TableName table = hold.table();
-            if (table != null && listed.stream().noneMatch(entry -> entry.isOf(catalog, table))) {
-                roster.enter(new Roster.Entry(catalog, table, hold.version()), 0);
-                // A release that came between the read and the entry has not seen the entry, which would stop all trimming.
-                if (read(note -> note.isOf(catalog, table)).isEmpty() && roster.hasLeft(catalog, table)) {
-                    roster.remove(catalog, table, hold.version());
-                }
-            }
-        }
+    /** It must come before a table writes about itself on either board. */
+    private void callRoll(TableName table, long version) {
+        RollCall roll = new RollCall(this, roster);
+        roll.carryLossOver(new Roster.Entry(catalogId, table, version), () -> keepAll(table, version));
+        roll.noteAbsentees(catalogId, table);
+        roll.enterHolders(catalogId, table);
     }
 
     /**
@@ -174,17 +163,30 @@ public final class Holds {
     }
 
     private void keepAllUnlessRemembered(TableName table, long version, BiPredicate<CatalogId, TableName> expected) {
-        if (!isRemembered(expected)
-                && read(name -> name.startsWith(LOSS_MARK), mark -> true).isEmpty()) {
+        if (isHeld(expected)) {
+            return;
+        }
+        // First, since a roster that has vouched for this table may be lost before the table posts its hold.
+        new RollCall(this, roster).noteAbsentees(catalogId, table);
+        if (!isRemembered(expected)) {
+            keepAll(table, version);
+        }
+    }
+
+    private void keepAll(TableName table, long version) {
+        if (read(name -> name.startsWith(LOSS_MARK), mark -> true).isEmpty()) {
             post(LOSS_MARK, new Note(catalogId, table, version, LaneVector.EMPTY, LaneVector.EMPTY, LaneVector.EMPTY));
         }
     }
 
     /** The holds are read first, since the roster hears that one ends before it does. */
     private boolean isRemembered(BiPredicate<CatalogId, TableName> expected) {
+        return isHeld(expected) || roster.remembers(entry -> expected.test(entry.catalogId(), entry.table()));
+    }
+
+    private boolean isHeld(BiPredicate<CatalogId, TableName> expected) {
         return !read(note -> note.table() != null && expected.test(note.catalogId(), note.table()))
-                        .isEmpty()
-                || roster.remembers(entry -> expected.test(entry.catalogId(), entry.table()));
+                .isEmpty();
     }
 
     /** Says, for people, why nothing may be trimmed, if a table has found that both boards were lost. */
@@ -207,7 +209,7 @@ public final class Holds {
      * @param published the table's bounds, which the log has just been checked against
      */
     public void move(TableName table, long version, LaneVector start, LaneBounds published) {
-        enterOtherHolders(table);
+        callRoll(table, version);
         roster.enter(new Roster.Entry(catalogId, table, version), 0);
         replace(
                 read(note -> note.isCoveredBy(catalogId, table, version)),
@@ -262,14 +264,12 @@ public final class Holds {
      * not list: those of other catalogs, those that have published nothing, and those that only a pinned cut still has.
      */
     public Optional<String> lostHold() {
-        List<Roster.Entry> expected = roster.entries();
-        Collection<Note> holds = read(note -> !note.isFloor()).values();
-        return expected.stream()
-                .filter(entry -> holds.stream().noneMatch(hold -> hold.isOf(entry.catalogId(), entry.table())))
-                .findFirst()
+        return new RollCall(this, roster)
+                .absentee()
                 .map(entry ->
                         ("no lane is trimmed, because %s of the catalog %s has lost its hold on the log. Run its publisher or"
-                                        + " collector. If that catalog is gone for good, delete the log's roster once all others have theirs")
+                                        + " collector. If that catalog is gone for good, delete the log's roster once all others have theirs,"
+                                        + " and then do as the collector says")
                                 .formatted(entry.table(), entry.catalogId()));
     }
 
@@ -323,8 +323,10 @@ public final class Holds {
     public void release(TableName table, long version) {
         try {
             noteLeaving(table, version);
-            board.remove(
-                    read(note -> note.isCoveredBy(catalogId, table, version)).keySet());
+            board.remove(read(
+                            name -> isHoldOrFloor(name) || name.startsWith(RollCall.AWAITED),
+                            note -> note.isCoveredBy(catalogId, table, version))
+                    .keySet());
         } finally {
             // Also if the board is lost, or its successor would wait for this hold for ever.
             roster.remove(catalogId, table, version);
@@ -335,7 +337,7 @@ public final class Holds {
         try {
             // On boards that were lost, the note would hide that.
             if (isRemembered((catalog, name) -> catalog.equals(catalogId) && name.equals(table))) {
-                enterOtherHolders(table);
+                callRoll(table, version);
                 roster.noteLeaving(new Roster.Entry(catalogId, table, version));
             }
         } catch (StoreException perhapsFull) {
@@ -414,8 +416,14 @@ public final class Holds {
 
     /** Takes down a table's keep marks, but for those of a later restore than the catalog at this version has seen. */
     public void discardKept(TableName table, long version) {
-        board.remove(
-                keepMarks(note -> note.isCoveredBy(catalogId, table, version)).keySet());
+        Set<String> marks =
+                keepMarks(note -> note.isCoveredBy(catalogId, table, version)).keySet();
+        board.remove(marks);
+        if (marks.stream().anyMatch(name -> name.startsWith(LOSS_MARK))
+                && lostBoards().isEmpty()) {
+            // On a log that all tables have left, the next roll call would take this discard for another loss.
+            roster.removeLossNotes(roster.list().lossNotes());
+        }
     }
 
     private Map<String, Note> keepMarks(Predicate<Note> wanted) {
@@ -482,8 +490,15 @@ public final class Holds {
         board.post(prefix + UUID.randomUUID(), Json.write(note));
     }
 
-    private static boolean isHoldOrFloor(String name) {
-        return Stream.of(Board.INGEST_PREFIX, Board.MAPPING_PREFIX, Board.PLACES_PREFIX, KEEP_MARK, TAKEOVER, COPIED)
+    static boolean isHoldOrFloor(String name) {
+        return Stream.of(
+                        Board.INGEST_PREFIX,
+                        Board.MAPPING_PREFIX,
+                        Board.PLACES_PREFIX,
+                        KEEP_MARK,
+                        TAKEOVER,
+                        COPIED,
+                        RollCall.AWAITED)
                 .noneMatch(name::startsWith);
     }
 

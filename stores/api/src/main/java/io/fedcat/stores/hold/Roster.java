@@ -18,6 +18,12 @@ import java.util.function.Predicate;
 record Roster(Board board) {
     private static final String LEFT = "left-";
 
+    /** Begins the name of a note that the roster was begun after both boards were lost, and may lack tables. */
+    private static final String LOSS = "lost-";
+
+    /** The entries, and the names of the notes of a loss, at one moment. */
+    record Listing(List<Entry> entries, List<String> lossNotes) {}
+
     /** @param version as in a hold */
     record Entry(CatalogId catalogId, TableName table, long version) {
         boolean isOf(CatalogId catalog, TableName name) {
@@ -60,8 +66,22 @@ record Roster(Board board) {
         return !read(name -> true, wanted).isEmpty();
     }
 
-    List<Entry> entries() {
-        return List.copyOf(read(any -> true).values());
+    Listing list() {
+        Map<String, Entry> notes = read(name -> !name.startsWith(LEFT), any -> true);
+        List<String> lossNotes =
+                notes.keySet().stream().filter(name -> name.startsWith(LOSS)).toList();
+        lossNotes.forEach(notes::remove);
+        return new Listing(List.copyOf(notes.values()), lossNotes);
+    }
+
+    void noteLoss(Entry finder) {
+        board.post(LOSS + UUID.randomUUID(), Json.write(finder));
+    }
+
+    void removeLossNotes(List<String> names) {
+        if (!names.isEmpty()) {
+            board.remove(names);
+        }
     }
 
     private void removeAll(Map<String, Entry> entries) {
@@ -71,7 +91,7 @@ record Roster(Board board) {
     }
 
     private Map<String, Entry> read(Predicate<Entry> wanted) {
-        return read(name -> !name.startsWith(LEFT), wanted);
+        return read(name -> !name.startsWith(LEFT) && !name.startsWith(LOSS), wanted);
     }
 
     private Map<String, Entry> read(Predicate<String> named, Predicate<Entry> wanted) {

@@ -92,6 +92,131 @@ class HoldsTest {
         assertThat(holds.lostHold()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"take", "move"})
+    void aTableWhoseHoldIsLostIsNotForgottenWhenTheRosterIsLostToo(String firstWrite) {
+        loseTheHoldsOfTwoCatalogs();
+        if (firstWrite.equals("take")) {
+            holds.take(EVENTS, 5, 1);
+        } else {
+            holds.move(EVENTS, 5, LaneVector.of(100), LaneBounds.NONE);
+        }
+
+        roster.notes.clear();
+
+        assertThat(holds.lostHold()).get().asString().contains("test.audit");
+        assertThat(collect(EVENTS, 5, LaneVector.of(100))).isEqualTo(LaneVector.of(0));
+        assertThat(holds.lostBoards()).get().asString().contains("backup discard test.events");
+    }
+
+    @ParameterizedTest
+    @MethodSource("steps")
+    void aRosterThatIsLostWhileAHoldIsPostedAgainLetsNothingBeTrimmed(int step) {
+        loseTheHoldsOfTwoCatalogs();
+        roster.before(step, roster.notes::clear);
+
+        holds.keepAllIfForgotten(EVENTS, 5);
+        holds.take(EVENTS, 5, 1);
+        roster.finish();
+
+        assertThat(collect(EVENTS, 5, LaneVector.of(100))).isEqualTo(LaneVector.of(0));
+    }
+
+    @Test
+    void aCatalogIsGivenUpByDeletingTheRosterAndThenDiscarding() {
+        loseTheHoldsOfTwoCatalogs();
+        holds.take(EVENTS, 5, 1);
+        holds.discardKept(EVENTS, 5);
+        assertThat(holds.lostHold()).isPresent();
+
+        roster.notes.clear();
+        holds.take(EVENTS, 5, 1);
+        holds.discardKept(EVENTS, 5);
+
+        assertThat(collect(EVENTS, 5, LaneVector.of(100))).isEqualTo(LaneVector.of(100));
+        assertThat(holds.lostHold()).isEmpty();
+    }
+
+    @Test
+    void aHoldThatIsBackBeforeTheRosterIsLostNeedsNoDiscard() {
+        loseTheHoldsOfTwoCatalogs();
+        holds.take(EVENTS, 5, 1);
+        ofAnotherCatalog.move(AUDIT, 7, LaneVector.of(30), LaneBounds.NONE);
+        roster.notes.clear();
+
+        assertThat(collect(EVENTS, 5, LaneVector.of(100))).isEqualTo(LaneVector.of(30));
+        assertThat(board.notes.keySet()).allMatch(name -> name.startsWith("hold-") || name.startsWith("floor-"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("steps")
+    void aTableThatIsJoiningOrLeavingRaisesNoAlarm(int step) {
+        roster.before(step, () -> holds.take(EVENTS, 5, 1));
+        board.before(step, () -> holds.take(EVENTS, 5, 1));
+        ofAnotherCatalog.take(AUDIT, 7, 1);
+        ofAnotherCatalog.release(AUDIT, 7);
+        roster.finish();
+        board.finish();
+
+        assertThat(collect(EVENTS, 5, LaneVector.of(100))).isEqualTo(LaneVector.of(100));
+        assertThat(holds.lostHold()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @MethodSource("steps")
+    void aTableThatLeavesWhileItsLostHoldIsNotedIsNotWaitedFor(int step) {
+        loseTheHoldsOfTwoCatalogs();
+        board.before(step, () -> ofAnotherCatalog.release(AUDIT, 7));
+
+        holds.take(EVENTS, 5, 1);
+        board.finish();
+
+        assertThat(collect(EVENTS, 5, LaneVector.of(100))).isEqualTo(LaneVector.of(100));
+        assertThat(holds.lostHold()).isEmpty();
+    }
+
+    /** Each letter is a loss, of the holds, the roster or both. One table's collector runs after each. */
+    @ParameterizedTest
+    @ValueSource(strings = {"bh", "hrh", "hrrh", "rhrh", "brhrh", "hhrhh"})
+    void noRunOfLossesMakesTheBoardsForgetThatATableIsMissing(String losses) {
+        ofAnotherCatalog.take(AUDIT, 7, 1);
+        holds.take(EVENTS, 5, 1);
+
+        for (int loss : losses.chars().toArray()) {
+            if (loss != 'r') {
+                board.notes.clear();
+            }
+            if (loss != 'h') {
+                roster.notes.clear();
+            }
+            holds.keepAllIfForgotten(EVENTS, 5);
+            holds.move(EVENTS, 5, LaneVector.of(100), LaneBounds.NONE);
+        }
+
+        assertThat(holds.trimmable(LaneVector.of(100))).isEqualTo(LaneVector.of(0));
+        holds.discardKept(EVENTS, 5);
+        assertThat(collect(EVENTS, 5, LaneVector.of(100))).isEqualTo(LaneVector.of(100));
+        assertThat(roster.notes).hasSize(1);
+    }
+
+    @Test
+    void theDiscardOfALossLastsOnALogThatAllTablesHaveLeft() {
+        holds.keepAllIfForgotten(EVENTS, 5);
+        holds.take(EVENTS, 5, 1);
+        holds.release(EVENTS, 5);
+
+        holds.discardKept(EVENTS, 5);
+        holds.release(EVENTS, 5);
+
+        assertThat(holds.kept(EVENTS)).isEmpty();
+    }
+
+    private void loseTheHoldsOfTwoCatalogs() {
+        ofAnotherCatalog.take(AUDIT, 7, 1);
+        holds.take(EVENTS, 5, 1);
+        board.notes.clear();
+    }
+
     @Test
     void aRestoreTakesBackTheSearchForCopiesThatItsBackupDoesNotHave() {
         proofs(0).note(shownFrom(100, 5));

@@ -227,6 +227,21 @@ public abstract class LogStoreContract extends StoreContract {
     }
 
     @Test
+    void aTableThatHasLostItsHoldIsNoLongerWaitedForOnceItHasLeft() {
+        Fixture foreign = events.inAnotherCatalog();
+        log.append(0, ids(0, 10));
+        join(foreign);
+        log.board().remove(log.board().read().keySet());
+        join(events);
+        assertThat(log.board().read().keySet()).anyMatch(name -> name.startsWith("awaited-"));
+
+        open(foreign).vacate(foreign.departed(0));
+
+        log.collect(startingAt(events, 10));
+        assertMissing(LaneRange.of(0, 0, 10));
+    }
+
+    @Test
     void aHoldThatHasEndedIsNotTakenForALostOne() {
         Fixture audit = events.as("test.audit", 2);
         join(audit);
