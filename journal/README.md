@@ -318,6 +318,9 @@ any kind. All were fixed, except for the README's [known issues](../README.md#kn
 | N216 | [A failback revived rows that were given up](a-failback-revived-rows-that-were-given-up.md) |
 | N220 | [A roster that was made again forgot the other tables](a-new-roster-forgot-the-other-tables.md) |
 | N221 | [Holds that were posted again forgot the missing tables](new-holds-forgot-the-missing-tables.md) |
+| N225 | [A remapped new column showed a lost column's values](a-remapped-new-column-showed-a-lost-ones-values.md) |
+| N226 | [A detached store took the note of the table's places along](a-detached-store-took-the-note-of-places-along.md) |
+| N227 | [A salvage missed a field that came after its backup](a-salvage-missed-a-field-that-came-after-its-backup.md) |
 
 ## Decisions and measurements
 

@@ -12,7 +12,7 @@ The salvage reads the last such note from after its backup. If that names a stor
 `--ignore-other-stores` goes on without a store that is gone. The salvage does not follow a note by itself, since whoever shares a log can post one.
 
 An independent test then found that a column which was added before the store was attached again showed a lost column's values. The salvage now leaves such a column out.
-The note has no mapping, so a column that was remapped in that store after the backup must be remapped again before the salvage.
+[N225](a-remapped-new-column-showed-a-lost-ones-values.md), [N226](a-detached-store-took-the-note-of-places-along.md) and [N227](a-salvage-missed-a-field-that-came-after-its-backup.md) mend what this left.
 
 A first attempt had `table relocate` leave the note. It was given up, and would have missed every change that was made through the API.
 
@@ -20,4 +20,4 @@ A first attempt had `table relocate` leave the note. It was given up, and would 
 
 **Cost.** For a table whose definition has changed, each round of the collector reads each log's holds and one lane of each row store once more, and writes once after each change. Not measured.
 Whoever can read a log's holds sees where the table's other stores are. A store that is too full for the note is collected first.
-An earlier release left no notes, and a store that is dropped or lost takes its note with it. The runbook therefore still asks the operator to think of such changes.
+An earlier release left no notes, and a store that is deleted or lost takes its note with it. The runbook therefore still asks the operator to think of such changes.

@@ -12,10 +12,12 @@ import io.fedcat.engines.restore.StoreCheck;
 import io.fedcat.local.ClusterBuilder;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.model.change.AttachSource;
+import io.fedcat.model.change.DetachSource;
 import io.fedcat.model.change.RelocateSource;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.table.Field;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.FileStore;
@@ -39,6 +41,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** An old backup is salvaged, whose stores have changed their place or their shape since. Each case has a table, and all share one restore. */
 @SuppressWarnings("NullAway.Init") // JUnit fills the directory, and the first method the rest.
@@ -50,6 +54,12 @@ class ChangedStoresSalvageIT {
         RELOCATED_ROWS,
         ATTACHED_FILES,
         ATTACHED_ROWS,
+        DETACHED_ROWS,
+        DETACHED_LOG,
+        REMAPPED,
+        LOST_COLUMN,
+        LOST_COLUMN_WANTED,
+        LOST_COLUMN_IN_DOUBT,
         GONE_STORE,
         RELOCATED_EARLIER,
         GONE_BACK,
@@ -158,6 +168,15 @@ class ChangedStoresSalvageIT {
                 shipments.handOff(10);
                 shipments.ingest(ROWS, 5);
             }
+            case DETACHED_ROWS -> {
+                detach(each, LOG);
+                shipments.ingest(ROWS, 10);
+            }
+            case DETACHED_LOG -> {
+                detach(each, ROWS);
+                shipments.ingest(LOG, 10);
+            }
+            case LOST_COLUMN, LOST_COLUMN_WANTED, LOST_COLUMN_IN_DOUBT -> shipments.ingest(ROWS, 10);
             case RELOCATED_EARLIER -> {
                 relocate(each, FILES, LATER);
                 shipments.ingest(LOG, 10);
@@ -170,6 +189,25 @@ class ChangedStoresSalvageIT {
         switch (each) {
             case RELOCATED_FILES, GONE_STORE -> {
                 relocate(each, FILES, LATER);
+                shipments.moveEverythingToFiles();
+            }
+            case DETACHED_ROWS, DETACHED_LOG -> {
+                String source = each == Case.DETACHED_ROWS ? ROWS : LOG;
+                relocate(each, FILES, LATER);
+                shipments.move(source, FILES);
+                shipments.fold();
+                detach(each, source);
+            }
+            case REMAPPED -> {
+                shipments.alter(new SchemaEdit.Remap("status", ROWS, "state"));
+                shipments.move(LOG, ROWS);
+            }
+            case LOST_COLUMN, LOST_COLUMN_WANTED, LOST_COLUMN_IN_DOUBT -> {
+                shipments.alter(new SchemaEdit.Add("port", ColumnType.parse("string"), false));
+                shipments.correct(Correction.update(Map.of("id", 3L), Map.of("port", "Oslo")));
+                if (each != Case.LOST_COLUMN_WANTED) {
+                    shipments.expectNoValuesOf("port");
+                }
                 shipments.moveEverythingToFiles();
             }
             case RELOCATED_ROWS -> {
@@ -266,6 +304,60 @@ class ChangedStoresSalvageIT {
         attach(
                 Case.ATTACHED_ROWS,
                 SourceSpec.rows(LATER, place(Case.ATTACHED_ROWS, LATER).toString(), 2));
+
+        assertSalvagedWhole(shipments);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"DETACHED_ROWS", "DETACHED_LOG"})
+    void theOperatorIsLedOnByAStoreThatWasDetachedAndFreed(Case each) {
+        Shipments shipments = accepted(each);
+        TableSalvager salvager = new TableSalvager(shipments.context("operator"), null);
+        assertThat(salvager.otherStores(shipments.table()))
+                .singleElement()
+                .asString()
+                .contains("table relocate", place(each, LATER).toString());
+
+        relocate(each, FILES, LATER);
+        salvager.salvage(false);
+
+        assertThat(shipments.scan(shipments.table())).hasSize(10);
+    }
+
+    @Test
+    void theOperatorIsLedToTheFieldThatAColumnWasRemappedTo() {
+        Shipments shipments = accepted(Case.REMAPPED);
+        assertThatThrownBy(() -> salvage(shipments))
+                .hasMessageContaining("remap-column %s status %s 'state'", shipments.name(), ROWS);
+
+        shipments.alter(new SchemaEdit.Remap("status", ROWS, "state"));
+
+        assertSalvagedWhole(shipments);
+    }
+
+    @Test
+    void aNewColumnThatWasRemappedShowsNoValueOfALostOne() {
+        Shipments shipments = accepted(Case.LOST_COLUMN);
+        addAndRemap(shipments, "berth", FILES);
+
+        assertSalvagedWhole(shipments);
+    }
+
+    @Test
+    void aLostColumnThatIsAddedAgainAndRemappedGetsItsValues() {
+        Shipments shipments = accepted(Case.LOST_COLUMN_WANTED);
+        addAndRemap(shipments, "port", FILES);
+
+        assertSalvagedWhole(shipments);
+    }
+
+    @Test
+    void aSalvageStopsAtAColumnWhoseAgeNoFieldTells() {
+        Shipments shipments = accepted(Case.LOST_COLUMN_IN_DOUBT);
+        addAndRemap(shipments, "berth", LOG, ROWS, FILES);
+        assertThatThrownBy(() -> salvage(shipments)).hasMessageContainingAll("nothing was changed", "[berth]");
+
+        shipments.alter(new SchemaEdit.Drop("berth"));
 
         assertSalvagedWhole(shipments);
     }
@@ -428,6 +520,22 @@ class ChangedStoresSalvageIT {
                 shipments.table().schema().id(),
                 source,
                 place(each, to).toString()));
+    }
+
+    /** The column gets the id of the one that was lost, and is remapped to the fields that it has anyway. */
+    private static void addAndRemap(Shipments shipments, String column, String... sources) {
+        shipments.alter(new SchemaEdit.Add(column, ColumnType.parse("string"), false));
+        for (String source : sources) {
+            List<Field> fields = shipments.table().source(source).mapping();
+            shipments.alter(new SchemaEdit.Remap(
+                    column, source, fields.get(fields.size() - 1).name()));
+        }
+    }
+
+    private static void detach(Case each, String source) {
+        Shipments shipments = table(each);
+        shipments.commit(
+                new DetachSource(shipments.name(), shipments.table().schema().id(), source));
     }
 
     private static void attach(Case each, SourceSpec source) {

@@ -65,7 +65,7 @@ public final class SalvageCommand extends StoreCommand {
     // journal/a-salvage-missed-a-store-that-came-after-its-backup.md.
     @Option(
             names = "--ignore-other-stores",
-            description = "Go on without the stores that were relocated or attached after the backup.")
+            description = "Go on without the stores and fields that the table was given after the backup.")
     boolean ignoreOtherStores;
 
     @Mixin

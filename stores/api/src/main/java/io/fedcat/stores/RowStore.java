@@ -1,6 +1,7 @@
 package io.fedcat.stores;
 
 import io.fedcat.model.change.LaneRange;
+import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.Field;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.stores.row.Projection;
@@ -175,7 +176,13 @@ public interface RowStore extends LaneStore {
      */
     void notePlaces(long since, String note);
 
-    /** The {@linkplain #notePlaces notes} that the lanes have. */
+    /**
+     * Like {@link #vacate}, for a store whose table lives on. Such a {@linkplain #notePlaces note} stays in place of the lanes, since a
+     * backup may know no other store. A later {@link #vacate} deletes it.
+     */
+    long vacateLeavingPlaces(Retention.Departed source, long since, String note);
+
+    /** The {@linkplain #notePlaces notes} that the lanes have, or that were left in their place. */
     List<String> notedPlaces();
 
     /** The directory or schema that holds a lane, for an operator who must put it back from another copy. */

@@ -93,7 +93,7 @@ public final class Collector extends Worker {
             }
             if (!source.freed()) {
                 free(source.source(), retention, () -> vacateAndReport(source, retention));
-            } else if (found.isEmpty()) {
+            } else if (found.isEmpty() && !isTableRetained(source, retention)) {
                 vacateAgain(source, retention);
             }
         }
@@ -166,7 +166,7 @@ public final class Collector extends Worker {
             if (source.kind() == SourceKind.ROWS) {
                 copies.keepUncopied(table, source, retention);
             }
-            long bytes = notingPlaces(table, store, () -> store.collect(retention));
+            long bytes = PlaceNotes.around(table, store, () -> store.collect(retention));
             reportKept(source.name(), store);
             return bytes;
         }
@@ -187,21 +187,9 @@ public final class Collector extends Worker {
         }
         keepOlderHolds(log, table.id());
         Retention believed = new FalseSharers(context).removeFrom(retention, source, log);
-        long bytes = notingPlaces(table, log, () -> log.collect(believed, published));
+        long bytes = PlaceNotes.around(table, log, () -> log.collect(believed, published));
         reportWithheld(source.name(), log.withheld(believed));
         return bytes;
-    }
-
-    /** The note comes first, unless the store is too full for it. Only the collection can then make room. */
-    private static long notingPlaces(Table table, Store store, LongSupplier collection) {
-        try {
-            PlaceNotes.post(table, store);
-        } catch (StoreException perhapsFull) {
-            long bytes = collection.getAsLong();
-            PlaceNotes.post(table, store);
-            return bytes;
-        }
-        return collection.getAsLong();
     }
 
     private long vacateAndReport(Retention.Departed source, Retention retention) {
@@ -237,7 +225,10 @@ public final class Collector extends Worker {
         }
     }
 
-    /** A worker that was frozen may have left a file or a hold since. But the store may have been retired, which is no failure. */
+    /**
+     * The table's notes can go now, and a worker that was frozen may have left a file or a hold since. But the store may have been
+     * retired, which is no failure.
+     */
     private void vacateAgain(Retention.Departed source, Retention retention) {
         try {
             vacate(source, retention);
@@ -257,18 +248,22 @@ public final class Collector extends Worker {
         if (forgotten.isPresent()) {
             return new Vacated(store, 0, forgotten.get());
         }
-        catalog.tableUnlessDropped()
-                .filter(table -> table.id() == source.tableId())
-                .ifPresent(table -> copies.keepUncopied(table, source, store, retention));
+        Optional<Table> living = catalog.tableUnlessDropped().filter(table -> table.id() == source.tableId());
+        living.ifPresent(table -> copies.keepUncopied(table, source, store, retention));
         if (store instanceof LogStore log) {
             keepOlderHolds(log, source.tableId());
-            if (retention.stores().stream().noneMatch(used -> used.tableId() == source.tableId())) {
+            if (!isTableRetained(source, retention)) {
                 log.forgetCheckedForCopies(source.version());
                 new MappingNotes(log, retention.catalogId(), source.tableId()).remove();
                 PlaceNotes.remove(log, retention.catalogId(), source.tableId());
             }
         }
-        return new Vacated(store, store.vacate(source), null);
+        long bytes = living.isPresent() ? PlaceNotes.vacate(living.get(), source, store) : store.vacate(source);
+        return new Vacated(store, bytes, null);
+    }
+
+    private static boolean isTableRetained(Retention.Departed source, Retention retention) {
+        return retention.stores().stream().anyMatch(used -> used.tableId() == source.tableId());
     }
 
     /** On a disk that is not mounted here there is nothing to free either, and another collector must still be asked to. */

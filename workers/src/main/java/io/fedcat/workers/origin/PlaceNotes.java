@@ -3,59 +3,138 @@ package io.fedcat.workers.origin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fedcat.model.codec.Json;
+import io.fedcat.model.codec.Omittable;
+import io.fedcat.model.retention.Retention;
+import io.fedcat.model.schema.Column;
 import io.fedcat.model.table.CatalogId;
+import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.LogStore;
 import io.fedcat.stores.RowStore;
 import io.fedcat.stores.Store;
 import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.hold.Board;
 import io.fedcat.workers.progress.Note;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 
 /**
- * Says, in a log or a row store from which a collector frees rows, which row and file stores the table has. A backup from before one of
- * those was relocated or attached does not know it, and its salvage would give up the rows that had moved there.
+ * Says, in a log or a row store from which a collector frees rows, which row and file stores the table has, and their fields. A backup
+ * from before one of those was relocated, attached or remapped does not know that, and its salvage would give up what had moved there.
  */
 public final class PlaceNotes {
+    /** A note must fit into one record of a Kafka log. A salvage has doubts about the newest columns first. */
+    private static final int MOST_COLUMNS = 2048;
+
     private PlaceNotes() {}
 
-    /** @param lanes 0 for a file store */
-    public record Place(String source, SourceKind kind, String location, int lanes) {}
+    /** The name of a column or of its field, by the column's id. */
+    public record Named(int column, String name) {}
 
-    /** @param since the version from which the table had these places, at the latest */
-    public record Places(CatalogId catalogId, long tableId, long since, List<Place> places) {}
+    /**
+     * @param lanes 0 for a file store
+     * @param fields those that are not their columns' {@linkplain Source#freshField fresh} ones
+     */
+    public record Place(
+            String source,
+            SourceKind kind,
+            String location,
+            int lanes,
+            @Omittable int fieldOffset,
+            @Omittable List<Named> fields) {
+        private static Place of(Table table, Source source) {
+            List<Column> columns = table.schema().columns();
+            List<Named> fields = IntStream.range(0, columns.size())
+                    .filter(i -> !source.mapping()
+                            .get(i)
+                            .name()
+                            .equals(Source.freshField(source.kind(), source.fieldOffset(), columns.get(i))))
+                    .mapToObj(source.mapping()::get)
+                    .map(field -> new Named(field.column(), field.name()))
+                    .toList();
+            int lanes = source.kind() == SourceKind.ROWS ? source.lanes().count() : 0;
+            return new Place(source.name(), source.kind(), source.location(), lanes, source.fieldOffset(), fields);
+        }
+    }
+
+    /**
+     * @param since the version from which the table had these places, at the latest
+     * @param columns the table's, or the newest of them if there are very many
+     */
+    public record Places(
+            CatalogId catalogId,
+            long tableId,
+            long since,
+            List<Place> places,
+            @Omittable List<Named> columns) {
+        private static Places of(Table table) {
+            List<Place> places = table.sources().stream()
+                    .filter(source -> source.kind() != SourceKind.LOG && !source.showsAttachedTable())
+                    .map(source -> Place.of(table, source))
+                    .toList();
+            List<Named> columns = table.schema().columns().stream()
+                    .skip(Math.max(0, table.schema().columns().size() - MOST_COLUMNS))
+                    .map(column -> new Named(column.id(), column.name()))
+                    .toList();
+            return new Places(table.catalogId(), table.id(), sinceOf(table), places, columns);
+        }
+
+        private String text() {
+            return new String(Json.write(this), UTF_8);
+        }
+    }
+
+    /** Frees something in one of the table's stores. The note comes first, unless the store is too full for it. */
+    public static long around(Table table, Store store, LongSupplier collection) {
+        try {
+            post(table, store);
+        } catch (StoreException perhapsFull) {
+            long bytes = collection.getAsLong();
+            post(table, store);
+            return bytes;
+        }
+        return collection.getAsLong();
+    }
+
+    /** Frees a store that was detached from the table, and leaves a note there. A backup may know no other of the table's stores. */
+    public static long vacate(Table table, Retention.Departed source, Store store) {
+        if (store instanceof RowStore rows) {
+            return rows.vacateLeavingPlaces(
+                    source, sinceOf(table), Places.of(table).text());
+        }
+        // A post would succeed on any disk.
+        return store instanceof LogStore log && !boardOf(log).isEmpty()
+                ? around(table, log, () -> log.vacate(source))
+                : store.vacate(source);
+    }
 
     /** Replaces the table's older note. A table that is still as it was created needs none, since every backup knows its places. */
-    public static void post(Table table, Store store) {
-        long since = Math.max(table.schema().id(), table.restoredAt());
+    private static void post(Table table, Store store) {
+        long since = sinceOf(table);
         if (table.sources().stream()
                 .flatMap(source -> source.mapping().stream())
                 .allMatch(field -> field.since() == since)) {
             return;
         }
-        List<Place> places = table.sources().stream()
-                .filter(source -> source.kind() != SourceKind.LOG && !source.showsAttachedTable())
-                .map(source -> new Place(
-                        source.name(),
-                        source.kind(),
-                        source.location(),
-                        source.kind() == SourceKind.ROWS ? source.lanes().count() : 0))
-                .toList();
-        byte[] note = Json.write(new Places(table.catalogId(), table.id(), since, places));
         if (store instanceof RowStore rows) {
-            rows.notePlaces(since, new String(note, UTF_8));
+            rows.notePlaces(since, Places.of(table).text());
         } else if (store instanceof LogStore log) {
             Map<String, Places> posted = onBoard(log, table.catalogId(), table.id());
             if (posted.values().stream().allMatch(older -> older.since() < since)) {
-                log.board().post(Board.PLACES_PREFIX + UUID.randomUUID(), note);
+                log.board().post(Board.PLACES_PREFIX + UUID.randomUUID(), Json.write(Places.of(table)));
                 remove(log, posted);
             }
         }
+    }
+
+    private static long sinceOf(Table table) {
+        return Math.max(table.schema().id(), table.restoredAt());
     }
 
     public static List<Places> read(Table table, Store store) {
@@ -69,7 +148,7 @@ public final class PlaceNotes {
                 : List.of();
     }
 
-    /** For a table that has been dropped. A row store's note goes with its lanes. */
+    /** For a table that has been dropped. A row store's note goes when it is vacated. */
     public static void remove(LogStore log, CatalogId catalogId, long tableId) {
         remove(log, onBoard(log, catalogId, tableId));
     }
@@ -81,14 +160,8 @@ public final class PlaceNotes {
     }
 
     private static Map<String, Places> onBoard(LogStore log, CatalogId catalogId, long tableId) {
-        Map<String, byte[]> posted;
-        try {
-            posted = log.board().read();
-        } catch (MissingDataException neverJoinedOrLost) {
-            return Map.of();
-        }
         Map<String, Places> notes = new HashMap<>();
-        posted.forEach((name, json) -> {
+        boardOf(log).forEach((name, json) -> {
             if (name.startsWith(Board.PLACES_PREFIX)) {
                 Note.parse(new String(json, UTF_8), Places.class)
                         .filter(note -> note.catalogId().equals(catalogId) && note.tableId() == tableId)
@@ -96,5 +169,13 @@ public final class PlaceNotes {
             }
         });
         return notes;
+    }
+
+    private static Map<String, byte[]> boardOf(LogStore log) {
+        try {
+            return log.board().read();
+        } catch (MissingDataException neverJoinedOrLost) {
+            return Map.of();
+        }
     }
 }

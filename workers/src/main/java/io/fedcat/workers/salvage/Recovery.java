@@ -6,7 +6,6 @@ import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.report.RestoreList;
 import io.fedcat.model.report.RowCounts;
 import io.fedcat.model.schema.Column;
-import io.fedcat.model.table.Field;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.model.table.Source;
@@ -26,6 +25,7 @@ import io.fedcat.stores.row.RowReader;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.origin.FittingRows;
 import io.fedcat.workers.origin.Origins;
+import io.fedcat.workers.origin.PlaceNotes;
 import io.fedcat.workers.turn.Untouched;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -52,6 +52,7 @@ final class Recovery {
     private final List<RestoreList.Restore> restores;
     private final RowCounts counts;
     private final Lineage lineage;
+    private final Set<PlaceNotes.Named> notedColumns;
 
     /** Of the rows that the table will show anyway, and of those that have been brought back. */
     private final Origins present = new Origins();
@@ -73,6 +74,7 @@ final class Recovery {
         this.losses = losses;
         this.restores = await(context.client().cluster().restores(null)).restores();
         this.counts = await(context.client().rowCounts(table.name()));
+        this.notedColumns = OtherPlaces.find(context, table).columns();
         this.logRecords = new LogRecords(stores, losses, this::oldColumns);
         this.lineage = Lineage.of(context, table);
         losses.files().forEach((name, remains) -> {
@@ -288,35 +290,13 @@ final class Recovery {
         return columnsKnownTo(table.restoredAt() - 1, source);
     }
 
-    /**
-     * The columns that the table shares with the catalog that issued a token. One that was added after that catalog's end may have the
-     * id, and so the field, of a column that was lost with it, however many restores have followed.
-     */
+    /** The columns that the table shares with the catalog that issued a token, however many restores have followed. */
     private Projection columnsKnownTo(long token, Source source) {
         long end = restores.stream()
                 .mapToLong(RestoreList.Restore::version)
                 .filter(version -> version > token)
                 .reduce(table.restoredAt(), Math::min);
-        List<Column> columns = table.schema().columns();
-        return Projection.of(
-                table,
-                source,
-                IntStream.range(0, columns.size())
-                        .filter(i -> source.mapping().get(i).choice().since() < end
-                                || readsOldValuesOnPurpose(source, i, end))
-                        .mapToObj(columns::get)
-                        .toList());
-    }
-
-    /** A remap asks for what a field holds. To attach a store again does not ask for that in a column which came after a catalog's end. */
-    private boolean readsOldValuesOnPurpose(Source source, int column, long end) {
-        Field.Choice choice = source.mapping().get(column).choice();
-        boolean isFromAttaching = source.kind() != SourceKind.LOG
-                && source.mapping().stream().allMatch(field -> field.choice().since() >= choice.since());
-        boolean wasAddedLater = table.sources().stream()
-                .map(any -> any.mapping().get(column).choice())
-                .anyMatch(added -> !added.exposed() && added.since() >= end);
-        return choice.exposed() && !(isFromAttaching && wasAddedLater);
+        return Projection.of(table, source, new SharedColumns(table, end, notedColumns).in(source));
     }
 
     private RowReader lacking(RowReader rows, Projection read) {

@@ -87,9 +87,9 @@ public final class TableSalvager {
         return losses.bringsRowsBack() ? Lineage.of(context, losses.table()).describeOthers() : List.of();
     }
 
-    /** Says, for people, to which stores rows may have moved after the backup without the table's knowing, and how to tell it. */
+    /** Says, for people, to which stores and fields rows may have moved after the backup without the table's knowing, and how to tell it. */
     public List<String> otherStores(Table table) {
-        return OtherPlaces.describe(context, table);
+        return Untouched.is(table) ? OtherPlaces.find(context, table).describe() : List.of();
     }
 
     /** Says, for people, where the rows of snapshots that are lost may still be found. */
@@ -167,8 +167,8 @@ public final class TableSalvager {
         List<String> others = ignoresOtherStores ? List.of() : otherStores(table);
         if (!others.isEmpty()) {
             throw new StoreException(
-                    ("nothing was changed, because the rows that %s lacks may be in a store that it does not know. %s. Then run"
-                                    + " the salvage again. If such a store is gone, or the table has it at yet another place,"
+                    ("nothing was changed, because %s may not know where its rows and values were put after the backup. %s. Then run"
+                                    + " the salvage again. If such a store is gone, or the table is right as it is,"
                                     + " add --ignore-other-stores")
                             .formatted(table.name(), String.join(". ", others)));
         }

@@ -103,6 +103,19 @@ public abstract class RowStoreContract extends StoreContract {
     }
 
     @Test
+    void aDetachedStoreKeepsItsNoteUntilItsTableIsGone() {
+        stage(5, 0, 0, rows(0, 1, "first"));
+
+        assertThat(store.vacateLeavingPlaces(events.departed(9), 9, "left")).isPositive();
+        assertThat(store.vacateLeavingPlaces(events.departed(9), 9, "left")).isZero();
+
+        assertThat(store.confirmedRevisions(9)).isEmpty();
+        assertThat(store.notedPlaces()).containsExactly("left");
+        store.vacate(events.departed(9));
+        assertThat(store.notedPlaces()).isEmpty();
+    }
+
+    @Test
     void aClaimStagesALaneOnlyOnce() {
         stage(5, 0, 0, rows(0, 1, "first"));
 

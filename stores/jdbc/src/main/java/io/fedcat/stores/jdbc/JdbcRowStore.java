@@ -39,6 +39,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A row store in a SQL database. */
 final class JdbcRowStore implements RowStore {
@@ -272,8 +273,10 @@ final class JdbcRowStore implements RowStore {
 
     @Override
     public List<String> notedPlaces() {
-        return readEachLane(lane -> placesSince(0)).values().stream()
-                .flatMap(List::stream)
+        List<String> left = database.exists(Database.NOTE) ? database.read(Database.NOTE, placesSince(0)) : List.of();
+        return Stream.concat(
+                        left.stream(),
+                        readEachLane(lane -> placesSince(0)).values().stream().flatMap(List::stream))
                 .toList();
     }
 
@@ -379,6 +382,31 @@ final class JdbcRowStore implements RowStore {
 
     @Override
     public long vacate(Retention.Departed source) {
+        long bytes = dropLanes(source);
+        if (database.exists(Database.NOTE) && database.lanes().isEmpty()) {
+            database.dropNote();
+        }
+        return bytes;
+    }
+
+    @Override
+    public long vacateLeavingPlaces(Retention.Departed source, long since, String note) {
+        // The volume may not be mounted here.
+        if (database.lanes().isEmpty()) {
+            return dropLanes(source);
+        }
+        Database.Update leave = connection -> PlaceNote.write(new Transaction(connection, dialect), since, note);
+        try {
+            database.write(Database.NOTE, leave);
+        } catch (NoRoomException full) {
+            long bytes = dropLanes(source);
+            database.write(Database.NOTE, leave);
+            return bytes;
+        }
+        return dropLanes(source);
+    }
+
+    private long dropLanes(Retention.Departed source) {
         return database.drop(lane -> connection -> {
             LaneState state = lane(lane, connection);
             return state.restored() <= source.version() && !state.isPending() && state.keptVersions() == 0;

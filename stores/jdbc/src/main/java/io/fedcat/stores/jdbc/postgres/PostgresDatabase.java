@@ -73,13 +73,13 @@ public final class PostgresDatabase implements Database {
 
     @Override
     public boolean exists(int lane) {
-        return sessions.run(prefix + lane, connection -> exists(connection, prefix + lane));
+        return sessions.run(schemaOf(lane), connection -> exists(connection, schemaOf(lane)));
     }
 
     @Override
     public <T> T read(int lane, Query<T> query) {
         AtomicLong lastTryNanos = new AtomicLong(System.nanoTime());
-        return sessions.run(prefix + lane, connection -> {
+        return sessions.run(schemaOf(lane), connection -> {
             long now = System.nanoTime();
             long idle = idleSecondsAfter(Duration.ofNanos(now - lastTryNanos.getAndSet(now)));
             try {
@@ -87,7 +87,7 @@ public final class PostgresDatabase implements Database {
                 Sessions.execute(connection, BEGIN_READ.formatted(idle, 2 * idle));
             } catch (SQLException e) {
                 if (UNDEFINED_TABLE.equals(e.getSQLState())) {
-                    throw new MissingDataException("expected the schema " + prefix + lane + "; found none");
+                    throw new MissingDataException("expected the schema " + schemaOf(lane) + "; found none");
                 }
                 throw e;
             }
@@ -102,10 +102,10 @@ public final class PostgresDatabase implements Database {
 
     @Override
     public void write(int lane, Update update) {
-        sessions.run(prefix + lane, connection -> {
-            lock(connection, prefix + lane);
-            if (!exists(connection, prefix + lane)) {
-                Sessions.execute(connection, "CREATE SCHEMA \"" + prefix + lane + "\"");
+        sessions.run(schemaOf(lane), connection -> {
+            lock(connection, schemaOf(lane));
+            if (!exists(connection, schemaOf(lane))) {
+                Sessions.execute(connection, "CREATE SCHEMA \"" + schemaOf(lane) + "\"");
                 setUp.apply(connection);
             }
             checks.require(connection);
@@ -127,7 +127,7 @@ public final class PostgresDatabase implements Database {
 
     @Override
     public String placeOf(int lane) {
-        return "the schema " + prefix + lane;
+        return "the schema " + schemaOf(lane);
     }
 
     @Override
@@ -140,20 +140,30 @@ public final class PostgresDatabase implements Database {
 
     @Override
     public long drop(IntFunction<Query<Boolean>> mayGo) {
-        long bytes = 0;
-        for (int lane : lanes()) {
-            String schema = prefix + lane;
-            bytes += sessions.run(schema, connection -> {
-                lock(connection, schema);
-                if (!exists(connection, schema) || !mayGo.apply(lane).apply(connection)) {
-                    return 0L;
-                }
-                long size = number(connection, "SELECT pg_total_relation_size(to_regclass('versions'))");
-                Sessions.execute(connection, "DROP SCHEMA \"" + schema + "\" CASCADE");
-                return size;
-            });
-        }
-        return bytes;
+        return lanes().stream()
+                .mapToLong(lane -> drop(schemaOf(lane), mayGo.apply(lane)))
+                .sum();
+    }
+
+    @Override
+    public void dropNote() {
+        drop(schemaOf(NOTE), connection -> true);
+    }
+
+    private long drop(String schema, Query<Boolean> mayGo) {
+        return sessions.run(schema, connection -> {
+            lock(connection, schema);
+            if (!exists(connection, schema) || !mayGo.apply(connection)) {
+                return 0L;
+            }
+            long size = number(connection, "SELECT pg_total_relation_size(to_regclass('versions'))");
+            Sessions.execute(connection, "DROP SCHEMA \"" + schema + "\" CASCADE");
+            return size;
+        });
+    }
+
+    private String schemaOf(int lane) {
+        return prefix + (lane == NOTE ? "note" : lane);
     }
 
     @Override

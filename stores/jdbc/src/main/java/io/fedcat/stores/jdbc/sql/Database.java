@@ -11,6 +11,9 @@ import java.util.function.LongSupplier;
  * different lanes never wait for each other. A frozen process holds up a lane for seconds at most.
  */
 public interface Database extends AutoCloseable {
+    /** Stands in place of a lane for the note that a detached store leaves. It is not among the {@link #lanes}. */
+    int NOTE = -1;
+
     /** A transaction that reads. It may be run more than once. */
     interface Query<T> {
         T apply(Connection connection) throws SQLException;
@@ -63,6 +66,9 @@ public interface Database extends AutoCloseable {
      * @param mayGo gives the test for a lane
      */
     long drop(IntFunction<Query<Boolean>> mayGo);
+
+    /** Deletes the {@link #NOTE}, which {@link #drop} spares. */
+    void dropNote();
 
     @Override
     void close();

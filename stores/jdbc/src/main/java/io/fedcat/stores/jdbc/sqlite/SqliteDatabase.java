@@ -60,7 +60,7 @@ public final class SqliteDatabase implements Database {
 
     @Override
     public String placeOf(int lane) {
-        return "the directory " + home.resolve("lane-" + lane);
+        return "the directory " + directoryOf(lane);
     }
 
     @Override
@@ -78,12 +78,22 @@ public final class SqliteDatabase implements Database {
         long bytes = laneDirectories().stream()
                 .mapToLong(lane -> lane(lane).drop(mayGo.apply(lane)))
                 .sum();
+        deleteHomeIfEmpty();
+        return bytes;
+    }
+
+    @Override
+    public void dropNote() {
+        lane(NOTE).drop(connection -> true);
+        deleteHomeIfEmpty();
+    }
+
+    private void deleteHomeIfEmpty() {
         try {
             Disk.deleteIfEmpty(home);
         } catch (IOException e) {
             throw new StoreException("could not delete " + home, e);
         }
-        return bytes;
     }
 
     @Override
@@ -105,6 +115,10 @@ public final class SqliteDatabase implements Database {
     }
 
     private LaneDatabase lane(int number) {
-        return lanes.computeIfAbsent(number, unused -> new LaneDatabase(home.resolve("lane-" + number), setUp));
+        return lanes.computeIfAbsent(number, unused -> new LaneDatabase(directoryOf(number), setUp));
+    }
+
+    private Path directoryOf(int lane) {
+        return home.resolve(lane == NOTE ? "note" : "lane-" + lane);
     }
 }
