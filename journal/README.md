@@ -321,6 +321,7 @@ any kind. All were fixed, except for the README's [known issues](../README.md#kn
 | N225 | [A remapped new column showed a lost column's values](a-remapped-new-column-showed-a-lost-ones-values.md) |
 | N226 | [A detached store took the note of the table's places along](a-detached-store-took-the-note-of-places-along.md) |
 | N227 | [A salvage missed a field that came after its backup](a-salvage-missed-a-field-that-came-after-its-backup.md) |
+| N228 | [A renamed log was kept for records that its table never took, if it was detached again](a-renamed-log-was-kept-for-records-that-it-never-took.md) |
 
 ## Decisions and measurements
 

@@ -37,6 +37,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The catalog believes a mover about what it has copied. So before the collector frees what has left a log or a row store, this looks
@@ -166,9 +167,11 @@ final class CopyCheck {
     }
 
     private void checkFormerLog(Table table, Retention.Departed departed, Retention retention) {
-        List<FormerSource> formers = catalog.rowCounts().stream()
+        List<FormerSource> all = catalog.rowCounts().stream()
                 .filter(counts -> counts.tableId() == table.id())
                 .flatMap(counts -> counts.formerSources().stream())
+                .toList();
+        List<FormerSource> formers = all.stream()
                 .filter(former -> former.name().equals(departed.source())
                         && former.takenBelow().size() > 0)
                 .filter(former -> !former.takenFrom()
@@ -190,7 +193,9 @@ final class CopyCheck {
             // The catalog may no longer say where it was attached, but a hold shows what was never let go.
             Optional<LaneVector> from = former.takenFrom().size() > 0
                     ? Optional.of(former.takenFrom())
-                    : log.heldFrom(end.size()).map(held -> notBelowFirstAttachment(held, former, table, retention));
+                    : log.heldFrom(end.size())
+                            .map(held -> notBelowFirstAttachment(
+                                    held, former, attachmentsOf(former.identity(), table, retention, all)));
             if (from.isPresent() && !notedIn(log, source, from.get()).hasReached(end)) {
                 checkLog(table, source, from.get(), retention);
             }
@@ -202,19 +207,30 @@ final class CopyCheck {
      * has inherited where that was first attached, unless it began beyond what had been taken.
      */
     private static LaneVector notBelowFirstAttachment(
-            LaneVector held, FormerSource former, Table table, Retention retention) {
+            LaneVector held, FormerSource former, List<LaneVector> attachments) {
         LaneVector.Editor from = held.edit(held.size());
-        for (Retention.Store store : retention.stores()) {
-            if (store.tableId() == table.id()
-                    && former.identity() != null
-                    && former.identity().equals(store.identity())) {
-                LaneVector first = store.attachedAt();
-                IntStream.range(0, Math.min(held.size(), first.size()))
-                        .filter(lane -> first.get(lane) < former.takenBelow().get(lane))
-                        .forEach(lane -> from.set(lane, Math.max(held.get(lane), first.get(lane))));
-            }
+        for (LaneVector first : attachments) {
+            IntStream.range(0, Math.min(held.size(), first.size()))
+                    .filter(lane -> first.get(lane) < former.takenBelow().get(lane))
+                    .forEach(lane -> from.set(lane, Math.max(held.get(lane), first.get(lane))));
         }
         return from.build();
+    }
+
+    /** Where a log was attached, according to each of the table's present and former sources that read it. */
+    private static List<LaneVector> attachmentsOf(
+            @Nullable String identity, Table table, Retention retention, List<FormerSource> formers) {
+        if (identity == null) {
+            return List.of();
+        }
+        return Stream.concat(
+                        retention.stores().stream()
+                                .filter(store -> store.tableId() == table.id() && identity.equals(store.identity()))
+                                .map(Retention.Store::attachedAt),
+                        formers.stream()
+                                .filter(former -> identity.equals(former.identity()))
+                                .map(FormerSource::takenFrom))
+                .toList();
     }
 
     private static Source asSource(Retention.Departed source, LaneBounds bounds) {

@@ -71,6 +71,23 @@ class CopyCheckIT extends OnOneTable {
                 .isEmpty();
     }
 
+    @Test
+    void norIsItIfTheSourceThatResumedItHasBeenDetachedToo() {
+        shipments.produce(10);
+        attachInPlaceOf(LOG, "later", LaneVector.of(10, 0, 0, 0));
+        shipments.ingest("later", 20);
+        shipments.move("later", FILES);
+        attachInPlaceOf(
+                "later", "renamed", shipments.table().source("later").lanes().end());
+        Table table = shipments.table();
+        shipments.commit(new DetachSource(table.name(), table.schema().id(), "renamed"));
+
+        shipments.collect();
+
+        assertThat(shipments.stores().log(table, table.source("renamed")).kept())
+                .isEmpty();
+    }
+
     private void attachInPlaceOf(String old, String name, LaneVector start) {
         Table table = shipments.table();
         SourceSpec log =
