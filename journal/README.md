@@ -322,6 +322,7 @@ any kind. All were fixed, except for the README's [known issues](../README.md#kn
 | N226 | [A detached store took the note of the table's places along](a-detached-store-took-the-note-of-places-along.md) |
 | N227 | [A salvage missed a field that came after its backup](a-salvage-missed-a-field-that-came-after-its-backup.md) |
 | N228 | [A renamed log was kept for records that its table never took, if it was detached again](a-renamed-log-was-kept-for-records-that-it-never-took.md) |
+| N223 | [A change of the voters hid that it may have been saved](a-change-of-the-voters-hid-that-it-may-be-saved.md) |
 
 ## Decisions and measurements
 

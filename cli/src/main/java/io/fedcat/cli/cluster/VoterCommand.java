@@ -1,11 +1,15 @@
 package io.fedcat.cli.cluster;
 
 import io.fedcat.cli.support.CatalogCommand;
+import io.fedcat.cli.support.CommandFailure;
 import io.fedcat.cli.support.ExitCode;
 import io.fedcat.cli.support.Grid;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.Voters;
 import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.error.Problem;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -20,15 +24,19 @@ public final class VoterCommand extends CatalogCommand {
 
     @Command(description = "Make a node a voter, once it has caught up. Safe to repeat.")
     void add(@Parameters(paramLabel = "MEMBER", description = MEMBER) Member member) {
-        show(catalog().cluster().addVoter(member).join());
+        // A catalog that does not even list its voters is unavailable, and has been sent no change.
+        catalog().cluster().voters().join();
+        show(confirmed(catalog().cluster().addVoter(member)));
     }
 
     @Command(description = "Remove a voter, which may be down. Safe to repeat.")
     void remove(@Parameters(paramLabel = "NAME") String name) {
-        if (!isVoter(name)) {
-            note(name + " is not a voter, so nothing changes");
+        boolean wasVoter = isVoter(name);
+        Voters after = confirmed(catalog().cluster().removeVoter(name));
+        if (!wasVoter) {
+            note(name + " was not a voter");
         }
-        show(catalog().cluster().removeVoter(name).join());
+        show(after);
     }
 
     @Command(description = "Add one voter and then remove another. Safe to repeat.")
@@ -45,12 +53,25 @@ public final class VoterCommand extends CatalogCommand {
             throw ErrorCode.BAD_MEMBERSHIP.exception("expected a voter to replace; found that %s is none", old);
         }
         // In this order the data is never on fewer disks than before.
-        catalog().cluster().addVoter(member).join();
+        confirmed(catalog().cluster().addVoter(member));
         if (isNew) {
             changed();
             note(member.name() + " was added");
         }
-        show(catalog().cluster().removeVoter(old).join());
+        show(confirmed(catalog().cluster().removeVoter(old)));
+    }
+
+    /** The client calls a change unavailable also if only its reply was lost. */
+    private static Voters confirmed(CompletableFuture<Voters> change) {
+        try {
+            return change.join();
+        } catch (CompletionException e) {
+            Problem problem = Problem.of(e);
+            if (problem.code() != ErrorCode.UNAVAILABLE) {
+                throw e;
+            }
+            throw CommandFailure.unconfirmed(problem, "See 'fedcat voter list', or repeat the command.");
+        }
     }
 
     private boolean isVoter(String name) {

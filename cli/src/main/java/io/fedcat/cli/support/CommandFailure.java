@@ -32,6 +32,14 @@ public final class CommandFailure extends RuntimeException {
                 unknown);
     }
 
+    /** For a change that has no request id, and that may have reached the catalog. */
+    public static CommandFailure unconfirmed(Problem problem, String advice) {
+        return new CommandFailure(
+                ExitCode.UNKNOWN,
+                "the change may have been saved, or may be yet: %s%n%s".formatted(problem.message(), advice),
+                problem);
+    }
+
     public ExitCode exitCode() {
         return exitCode;
     }
