@@ -32,6 +32,7 @@ public final class QueryResult implements AutoCloseable {
     private PreparedStatement statement;
     private volatile boolean cancelled;
     private @Nullable ResultSet rows;
+    private List<DriverDamage> damages = List.of();
     private boolean checkedAgain;
 
     QueryResult(
@@ -72,6 +73,9 @@ public final class QueryResult implements AutoCloseable {
         try {
             if (rows == null) {
                 rows = start();
+                damages = columnsOf(rows.getMetaData()).stream()
+                        .map(column -> new DriverDamage(column.type()))
+                        .toList();
             }
             if (!rows.next()) {
                 if (!checkedAgain) {
@@ -86,7 +90,7 @@ public final class QueryResult implements AutoCloseable {
             }
             List<@Nullable Object> row = new ArrayList<>(columns.size());
             for (int column = 1; column <= columns.size(); column++) {
-                row.add(ResultValues.read(rows, column));
+                row.add(damages.get(column - 1).requireIntact(ResultValues.read(rows, column)));
             }
             return row;
         } catch (SQLException e) {

@@ -87,6 +87,9 @@ final class ResultValues {
             for (Map.Entry<?, ?> entry : map.entrySet()) {
                 entries.put(convert(entry.getKey()), convert(entry.getValue()));
             }
+            if (entries.size() < map.size()) {
+                throw new SQLException("some keys of a map cannot be told apart; cast the column to varchar");
+            }
             return entries;
         }
         return value;

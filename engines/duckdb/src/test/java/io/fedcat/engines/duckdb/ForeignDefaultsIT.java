@@ -95,6 +95,34 @@ class ForeignDefaultsIT {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'%s'::enum('%<s', 'other')",
+                "['%s'::enum('%<s')]",
+                "{'%s': 1}",
+                "'{\"%s\": 1}'::json::variant",
+                "['{\"outer\": [{\"a%sb\": 1}]}'::json::variant]"
+            })
+    void aNameIsRightOrRefused(String value) {
+        assertThat(CATALOG.query("SELECT " + value.formatted("是")).toString()).contains("是");
+        assertThatThrownBy(() -> CATALOG.query("SELECT " + value.formatted("👍")))
+                .hasMessageContaining("varchar");
+        assertThat(CATALOG.query("SELECT (%s)::varchar".formatted(value.formatted("👍")))
+                        .toString())
+                .contains("👍");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"%s", "{k: %s}", "[%s]"})
+    void aMapLosesNoEntryWhoseKeyDiffersOnlyInItsTag(String key) {
+        String first = key.formatted("union_value(a := 1)::union(a int, b int)");
+        String second = key.formatted("union_value(b := 1)::union(a int, b int)");
+
+        assertThatThrownBy(() -> CATALOG.query("SELECT map([%s, %s], [1, 2])".formatted(first, second)))
+                .hasMessageContaining("varchar");
+    }
+
     @Test
     void aNestedTimestampIsRightOrRefused() {
         String repeatedHour = "SELECT {t: TIMESTAMPTZ '2027-11-07 06:30:00Z'}";

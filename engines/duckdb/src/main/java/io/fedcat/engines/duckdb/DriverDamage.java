@@ -1,0 +1,62 @@
+package io.fedcat.engines.duckdb;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses the values of one column that the driver may have damaged.
+ *
+ * <p>In a name, unlike in a string, it takes each byte of a character beyond U+FFFF for a character, and cuts the name
+ * short. Names that then look alike overwrite each other. So do a map's keys that differ only in a union's tag or a
+ * variant's type.
+ */
+final class DriverDamage {
+    /** The first byte of such a character, followed by its second byte or by the cut. */
+    private static final Pattern GARBLED = Pattern.compile("[\\xF0-\\xF4]([\\x80-\\xBF]|\\z)");
+
+    private final boolean hasGarbledType;
+    private final boolean hasUntaggedKeys;
+    private final boolean isEnum;
+    private final boolean hasVariant;
+
+    /** @param type DuckDB's name for it, which lists the members of structs and of nested enums */
+    DriverDamage(String type) {
+        hasGarbledType = GARBLED.matcher(type).find();
+        hasUntaggedKeys = type.contains("MAP(UNION(") || type.contains("MAP(VARIANT");
+        isEnum = type.equals("ENUM");
+        hasVariant = type.contains("VARIANT");
+    }
+
+    @Nullable
+    Object requireIntact(@Nullable Object value) throws SQLException {
+        if (value == null) {
+            return null;
+        }
+        if (hasGarbledType || (isEnum && mayBeGarbled(value)) || (hasVariant && hasGarbledKey(value))) {
+            throw new SQLException("an enum's value or a member's name cannot be read exactly if it has a character"
+                    + " beyond U+FFFF, or ends in one of U+00F0 to U+00F4; cast the column to json or varchar");
+        }
+        if (hasUntaggedKeys) {
+            throw new SQLException(
+                    "a map whose keys are unions or variants cannot be read exactly; cast the column to varchar");
+        }
+        return value;
+    }
+
+    private static boolean hasGarbledKey(@Nullable Object value) {
+        if (value instanceof Map<?, ?> members) {
+            return members.entrySet().stream()
+                    .anyMatch(member -> mayBeGarbled(member.getKey())
+                            || hasGarbledKey(member.getKey())
+                            || hasGarbledKey(member.getValue()));
+        }
+        return value instanceof List<?> items && items.stream().anyMatch(DriverDamage::hasGarbledKey);
+    }
+
+    private static boolean mayBeGarbled(@Nullable Object name) {
+        return name instanceof String text && GARBLED.matcher(text).find();
+    }
+}
