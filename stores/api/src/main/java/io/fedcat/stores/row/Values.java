@@ -4,6 +4,7 @@ import com.ethlo.time.DateTime;
 import com.ethlo.time.ITU;
 import io.fedcat.model.schema.ColumnType;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.nio.ByteBuffer;
@@ -49,6 +50,11 @@ public final class Values {
     private static final int LAST_YEAR = 9999;
     private static final Instant FIRST_INSTANT = Instant.parse("0001-01-01T00:00:00Z");
     private static final Instant LAST_INSTANT = Instant.parse("9999-12-31T23:59:59.999999999Z");
+
+    /** The JDK's work on a decimal grows with the square of its digits. This is also the limit of a number in JSON. */
+    private static final int MAX_DIGITS = 1000;
+
+    private static final int MAX_BITS = 4 * MAX_DIGITS;
 
     private Values() {}
 
@@ -98,11 +104,21 @@ public final class Values {
     }
 
     private static Object fitExactly(Object value, ColumnType type) {
+        if (isHuge(value)) {
+            // Even its text would take minutes to make.
+            throw new IllegalArgumentException(
+                    "expected %s; found a number of over %d digits".formatted(type, MAX_DIGITS));
+        }
         try {
             return convert(value instanceof String text ? parse(text, type) : value, type);
         } catch (IllegalArgumentException | ArithmeticException | DateTimeException | ClassCastException e) {
             throw new IllegalArgumentException("expected %s; found '%.100s'".formatted(type, text(value)), e);
         }
+    }
+
+    private static boolean isHuge(Object value) {
+        Object digits = value instanceof BigDecimal decimal ? decimal.unscaledValue() : value;
+        return digits instanceof BigInteger whole && whole.bitLength() > MAX_BITS;
     }
 
     private static Object parse(String text, ColumnType type) {
@@ -111,7 +127,7 @@ public final class Values {
             case INT, LONG -> Long.valueOf(numeral(text));
             case FLOAT -> finiteUnlessNamed(Float.valueOf(numeral(text)), text);
             case DOUBLE -> finiteUnlessNamed(Double.valueOf(numeral(text)), text);
-            case DECIMAL -> new BigDecimal(numeral(text));
+            case DECIMAL -> new BigDecimal(numeral(require(text, text.length() <= MAX_DIGITS)));
             case DATE -> parseDate(text);
             case TIME -> LocalTime.parse(text);
             case TIMESTAMP -> parseTimestamp(text, false).toLocalDatetime();

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import io.fedcat.model.schema.ColumnType;
 import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,6 +34,19 @@ class ValuesTest {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> Values.fit(text, ColumnType.parse(type)))
                 .withMessageContaining("microsecond");
+    }
+
+    /** The JDK takes time in the square of the digits, which is hours for a record of a few megabytes. */
+    @Test
+    @Timeout(30)
+    void aDecimalOfMillionsOfDigitsIsRefusedAtOnce() {
+        ColumnType type = ColumnType.decimal(9, 2);
+        BigInteger huge = BigInteger.ONE.shiftLeft(200_000_000);
+
+        assertThat(Values.fit("1." + "0".repeat(900), type)).isEqualTo(new BigDecimal("1.00"));
+        for (Object value : List.of("1." + "0".repeat(10_000_000), huge, new BigDecimal(huge, 2))) {
+            assertThatIllegalArgumentException().isThrownBy(() -> Values.fit(value, type));
+        }
     }
 
     /** JDK 17 prints 2e23 as 1.9999999999999998E23, and the JDK that Trino runs on does not. */
