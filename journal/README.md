@@ -304,11 +304,16 @@ any kind. All were fixed, except for the README's [known issues](../README.md#kn
 | N178 | [A salvage revived the lost catalog's rows](a-salvage-revived-the-lost-catalogs-rows.md) |
 | N179 | [A salvage was stuck after two other salvages](a-salvage-was-stuck-after-two-other-salvages.md) |
 | N180 | [A replacement that had added a voter said that nothing had changed](a-replacement-that-had-added-a-voter-said-that-nothing-had-changed.md) |
+| N181 | [A replica's questions filled the voters' heaps](a-replicas-questions-filled-the-voters-heaps.md) |
+| N182 | [An upgraded leader never served](an-upgraded-leader-never-served.md) |
+| N183 | [Distant voters elect for ever](distant-voters-elect-for-ever.md) |
 | N190 | [A salvage left rows to a log that had gone back and grown again](a-salvage-left-rows-to-a-log-that-had-grown-again.md) |
 | N192 | [A relocation ended what a salvage kept](a-relocation-ended-what-a-salvage-kept.md) |
 | N193 | [A renamed log was kept for records that its table never took](a-renamed-log-was-kept-for-records-that-it-never-took.md) |
 | N200 | [JDBC bound the next day](jdbc-bound-the-next-day.md) |
 | N201 | [Stock Spark fails on a reserved name](stock-spark-fails-on-a-reserved-name.md) |
+| N202 | [An emoji in a name was garbled](an-emoji-in-a-name-was-garbled.md) |
+| N203 | [A long numeral held a pool's slots](a-long-numeral-held-a-pools-slots.md) |
 | N210 | [An earlier reader of binary cuts decoded another table](an-earlier-reader-decoded-another-table.md) |
 | N211 | [One table stopped a pool's planning for all](one-table-stopped-a-pools-planning.md) |
 | N212 | [A confirmed large value could not be read](a-confirmed-large-value-could-not-be-read.md) |

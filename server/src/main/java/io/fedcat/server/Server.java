@@ -125,7 +125,7 @@ final class Server {
                 entry(MessageType.RAFT, votersOnly.guard(raft.inbox()::receive)),
                 entry(MessageType.VOTERS, votersOnly::answer),
                 entry(MessageType.CONFIRM, readIndex::answer),
-                entry(MessageType.AUDIT, auditor::answer),
+                entry(MessageType.AUDIT, auditor.handler(votersOnly)),
                 entry(MessageType.LOOK, failureDetector::answer),
                 entry(MessageType.REPORT, recovery::answer),
                 entry(MessageType.SUBMIT, forwarder::receiveSubmission),

@@ -151,6 +151,14 @@ class CertificatesIT {
     }
 
     @Test
+    void aNodeThatIsNoVoterCannotLeaveQuestionsWaitingOnAVoter() {
+        long farAhead = 1L << 40;
+        long term = 1;
+
+        awaitReply(MessageType.AUDIT, new ByteWriter().number(farAhead).number(term), "expected a voter");
+    }
+
+    @Test
     void clientsAreSentToAReadReplicaOnlyWhileTheVotersFileNamesIt() throws IOException {
         LocalNode voter = cluster.node(0);
         Http api = new Http(voter);

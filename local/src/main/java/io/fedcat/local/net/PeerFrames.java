@@ -13,7 +13,7 @@ public final class PeerFrames {
     /** The payload of a connection's first frame. */
     public static byte[] hello(String cluster, Member from, String to, MessageType verb) {
         return new ByteWriter()
-                .text("fedcat-peer-3")
+                .text("fedcat-peer-4")
                 .text(cluster)
                 .text(from.toString())
                 .text(to)

@@ -8,6 +8,8 @@ import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.server.peer.MessageType;
 import io.fedcat.server.peer.Network;
+import io.fedcat.server.peer.Peers;
+import io.fedcat.server.peer.VotersOnly;
 import io.fedcat.server.runtime.Halt;
 import io.fedcat.server.state.Checkpoint;
 import io.fedcat.server.state.ReplicatedCatalog;
@@ -88,6 +90,21 @@ public final class Auditor {
                         .orElse(Checkpoint.NONE))
                 : corroboration.answer(asker, new Position(term, index));
         return checkpoint.thenApply(found -> found.write(new ByteWriter()).toArray());
+    }
+
+    /**
+     * Anybody may ask what this node has applied. Only a voter may name a term, since that question is kept until its entry
+     * has been applied, which may be never.
+     */
+    public Peers.Handler handler(VotersOnly votersOnly) {
+        Peers.Handler guarded = votersOnly.guard(this::answer);
+        return (asker, question) -> namesATerm(question) ? guarded.handle(asker, question) : answer(asker, question);
+    }
+
+    private static boolean namesATerm(byte[] question) {
+        ByteReader in = new ByteReader(question);
+        long unusedIndex = in.number();
+        return in.number() != NO_TERM;
     }
 
     private void askAll() {

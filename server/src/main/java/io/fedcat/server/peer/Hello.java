@@ -12,7 +12,7 @@ import java.util.List;
  * @param to the callee's name, or its {@link #nameAndAddress} if the caller has dialled another address than the callee's own
  */
 record Hello(String cluster, Member from, String to, MessageType verb) {
-    private static final String PROTOCOL = "fedcat-peer-3";
+    private static final String PROTOCOL = "fedcat-peer-4";
     private static final List<MessageType> VERBS = List.of(MessageType.values());
 
     static Hello decode(byte[] bytes) {

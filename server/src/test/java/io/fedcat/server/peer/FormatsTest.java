@@ -37,6 +37,13 @@ class FormatsTest {
     }
 
     @Test
+    void theGreetingOfAPeerThatCannotCorroborateALeader() {
+        byte[] greeting = new ByteWriter().text("fedcat-peer-3").toArray();
+
+        assertThatThrownBy(() -> Hello.decode(greeting)).hasMessageContaining("found 'fedcat-peer-3'");
+    }
+
+    @Test
     void aPeersGreeting() {
         byte[] greeting = new ByteWriter().text("fedcat-peer-99").toArray();
 
