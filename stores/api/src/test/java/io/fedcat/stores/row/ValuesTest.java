@@ -38,7 +38,7 @@ class ValuesTest {
 
     /** The JDK takes time in the square of the digits, which is hours for a record of a few megabytes. */
     @Test
-    @Timeout(30)
+    @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void aDecimalOfMillionsOfDigitsIsRefusedAtOnce() {
         ColumnType type = ColumnType.decimal(9, 2);
         BigInteger huge = BigInteger.ONE.shiftLeft(200_000_000);

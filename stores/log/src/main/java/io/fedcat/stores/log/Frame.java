@@ -88,13 +88,13 @@ record Frame(long offset, Kind kind, long first, int count, long timeMs, int pay
         return bytes.putInt(headerChecksum(bytes, 0, offset)).rewind();
     }
 
-    /** The header at {@code index} of the buffer, if one is there and was meant for {@code offset}. */
+    /** The header at {@code index} of the buffer, if one is there, was meant for {@code offset} and has sizes that a writer can give it. */
     static @Nullable Frame decode(ByteBuffer bytes, int index, long offset) {
         if (bytes.getInt(index) != MAGIC || bytes.getInt(index + CHECKSUM_AT) != headerChecksum(bytes, index, offset)) {
             return null;
         }
         ByteBuffer fields = bytes.slice(index, HEADER_BYTES).position(Integer.BYTES);
-        return new Frame(
+        Frame frame = new Frame(
                 offset,
                 Kind.of(fields.getInt()),
                 fields.getLong(),
@@ -102,6 +102,8 @@ record Frame(long offset, Kind kind, long first, int count, long timeMs, int pay
                 fields.getLong(),
                 fields.getInt(),
                 fields.getInt());
+        boolean isWritable = frame.count >= 0 && frame.payloadBytes >= 0 && frame.payloadBytes <= MAX_PAYLOAD_BYTES;
+        return isWritable ? frame : null;
     }
 
     static int checksum(ByteBuffer payload) {

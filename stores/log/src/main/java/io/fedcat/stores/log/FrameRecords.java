@@ -24,6 +24,11 @@ final class FrameRecords {
     ByteBuffer peek() throws IOException {
         hold(Integer.BYTES);
         int length = held.getInt(held.position());
+        if (length < 0 || length > frame.payloadBytes() - Integer.BYTES) {
+            // Sound checksums prove little, since whoever may write the log can compute them.
+            throw new IOException("expected a record within its frame of %d bytes; found a length of %d"
+                    .formatted(frame.payloadBytes(), length));
+        }
         hold(Integer.BYTES + length);
         return held.slice(held.position() + Integer.BYTES, length);
     }

@@ -27,7 +27,10 @@ import java.util.Objects;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Leaves the files as a crash, a stale writer or a bad disk would. */
 class DamagedLogTest {
@@ -50,17 +53,34 @@ class DamagedLogTest {
         ByteBuffer frame = ByteBuffer.wrap(
                 Frame.encode(offset, Frame.Kind.RECORDS, 2, ids(2, 3)).array());
         frame.putLong(20, Instant.now().plus(Duration.ofDays(365)).toEpochMilli());
-        frame.putInt(
-                40,
-                Frame.checksum(ByteBuffer.allocate(48)
-                        .put(frame.slice(0, 40))
-                        .putLong(offset)
-                        .flip()));
-        append(frame.array());
+        appendWithSoundChecksum(frame, offset);
 
         assertThat(open().append(0, ids(3, 4))).isEqualTo(4);
         assertThat(open().positionAt(LaneRange.of(0, 0, 4), Instant.now().plusSeconds(1)))
                 .isEqualTo(4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Integer.MAX_VALUE - Integer.BYTES - FrameScanner.PIECE_BYTES, Integer.MAX_VALUE, -1})
+    void aRecordIsNotBelievedToBeLongerThanItsFrame(int length) throws IOException {
+        long offset = Files.size(segment);
+        ByteBuffer frame = Frame.encode(offset, Frame.Kind.RECORDS, 2, List.of(new byte[0]));
+        frame.putInt(Frame.HEADER_BYTES, length);
+        frame.putInt(32, Frame.checksum(frame.slice(Frame.HEADER_BYTES, Integer.BYTES)));
+        appendWithSoundChecksum(frame, offset);
+
+        assertThatThrownBy(() -> read(0, 3)).hasStackTraceContaining("expected a record within its frame");
+    }
+
+    @Test
+    @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aHeaderThatEndsWhereItBeginsIsNoFrame() throws IOException {
+        long offset = Files.size(segment);
+        ByteBuffer frame = Frame.encode(offset, Frame.Kind.SYNCED, 2, List.of());
+        appendWithSoundChecksum(frame.putInt(28, -Frame.HEADER_BYTES), offset);
+
+        assertThat(open().append(0, ids(2, 3))).isEqualTo(3);
+        assertThat(read(0, 3)).containsExactly(0L, 1L, 2L);
     }
 
     @Test
@@ -161,6 +181,18 @@ class DamagedLogTest {
 
     private LogStore open() {
         return new LocalLog(Tenancy.of(events.table(), events.source()), 1 << 20);
+    }
+
+    private void appendWithSoundChecksum(ByteBuffer frame, long offset) throws IOException {
+        frame.putInt(
+                40,
+                Frame.checksum(ByteBuffer.allocate(48)
+                        .put(frame.slice(0, 40))
+                        .putLong(offset)
+                        .flip()));
+        byte[] bytes = new byte[frame.limit()];
+        frame.get(0, bytes);
+        append(bytes);
     }
 
     private void append(byte[] bytes) throws IOException {
