@@ -307,6 +307,7 @@ any kind. All were fixed, except for the README's [known issues](../README.md#kn
 | N181 | [A replica's questions filled the voters' heaps](a-replicas-questions-filled-the-voters-heaps.md) |
 | N182 | [An upgraded leader never served](an-upgraded-leader-never-served.md) |
 | N183 | [Distant voters elect for ever](distant-voters-elect-for-ever.md) |
+| N184 | [A sound backup was called damaged](a-sound-backup-was-called-damaged.md) |
 | N190 | [A salvage left rows to a log that had gone back and grown again](a-salvage-left-rows-to-a-log-that-had-grown-again.md) |
 | N192 | [A relocation ended what a salvage kept](a-relocation-ended-what-a-salvage-kept.md) |
 | N193 | [A renamed log was kept for records that its table never took](a-renamed-log-was-kept-for-records-that-it-never-took.md) |
@@ -314,6 +315,7 @@ any kind. All were fixed, except for the README's [known issues](../README.md#kn
 | N201 | [Stock Spark fails on a reserved name](stock-spark-fails-on-a-reserved-name.md) |
 | N202 | [An emoji in a name was garbled](an-emoji-in-a-name-was-garbled.md) |
 | N203 | [A long numeral held a pool's slots](a-long-numeral-held-a-pools-slots.md) |
+| N204 | [A forged frame ended the pool and the front](a-forged-frame-ended-the-pool-and-the-front.md) |
 | N210 | [An earlier reader of binary cuts decoded another table](an-earlier-reader-decoded-another-table.md) |
 | N211 | [One table stopped a pool's planning for all](one-table-stopped-a-pools-planning.md) |
 | N212 | [A confirmed large value could not be read](a-confirmed-large-value-could-not-be-read.md) |

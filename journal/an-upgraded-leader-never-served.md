@@ -10,4 +10,4 @@ Bug N182, which [the fix of N150](a-leader-that-went-wrong-served-until-the-next
 
 **Test.** `FormatsTest.theGreetingOfAPeerThatCannotCorroborateALeader`.
 
-**Cost.** An upgrade from that build is not a rolling one: [all nodes restart together](../docs/runbook.md#an-upgrade). Their disks stay.
+**Cost.** An upgrade from that build is not a rolling one. Since the disks' format has changed too, it [goes by a backup](../docs/runbook.md#an-upgrade).

@@ -29,12 +29,13 @@ import java.util.Map;
 /** What is worth keeping of a catalog at one version. History, claims, pins and outcomes end with their cluster. */
 public final class Backup {
     /** Tables, grants and restores are written as a snapshot has them, so raise it when their bytes change. */
-    private static final String FORMAT = "fedcat backup, format 10";
+    private static final String FORMAT = "fedcat backup, format 11";
 
     /** They stay readable, because a backup is the only way to take a catalog from one release to the next. */
     private static final Map<String, Integer> EARLIER_FORMATS = Map.of(
             "fedcat backup, with the parts of fedcat catalog snapshot, format 8", 8,
-            "fedcat backup, format 9", 9);
+            "fedcat backup, format 9", 9,
+            "fedcat backup, format 10", 10);
 
     /**
      * @param takenAtMs by the wall clock of the node that wrote it, which may have been wrong, and so decides nothing

@@ -28,7 +28,7 @@ import java.util.function.Consumer;
 
 /** A whole catalog as a stream of bytes. Equal catalogs give equal bytes, so replicas can be compared by them. */
 public final class CatalogSnapshot {
-    private static final String FORMAT = "fedcat catalog snapshot, format 10";
+    private static final String FORMAT = "fedcat catalog snapshot, format 11";
 
     private CatalogSnapshot() {}
 

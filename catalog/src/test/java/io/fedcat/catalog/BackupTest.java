@@ -233,6 +233,19 @@ class BackupTest {
                 .containsExactlyInAnyOrder("log", "rows", "files");
     }
 
+    /** Commit 352beec0 made it, of two tables. */
+    @Test
+    void aBackupOfFormat10IsRestored() throws IOException {
+        try (InputStream backup = requireNonNull(BackupTest.class.getResourceAsStream("format-10.backup"))) {
+            restore(backup.readAllBytes(), 1);
+        }
+
+        for (String name : List.of("a.t", "a.u")) {
+            assertThat(f.catalog.cut(List.of(TableName.parse(name))).table().sources())
+                    .isNotEmpty();
+        }
+    }
+
     @Test
     void anotherFormatIsRefused() throws IOException {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();

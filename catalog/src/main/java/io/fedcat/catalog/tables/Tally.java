@@ -145,7 +145,7 @@ public record Tally(
             tally = tally.plusSkipped(in.text(), LongStream.of(in.number()));
         }
         TreePMap<String, LaneVector> countedFrom = in.isBeforeFormat(10) ? TreePMap.empty() : readVectors(in);
-        List<BackedUpLanes> backedUp = in.isBeforeFormat(10)
+        List<BackedUpLanes> backedUp = in.isBeforeFormat(11)
                 ? List.of()
                 : List.copyOf(in.list(item -> new BackedUpLanes(item.number(), readVectors(item), readVectors(item))));
         return new Tally(tally.deleted, tally.notIngested, tally.skipped, countedFrom, backedUp);

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** A node's directory, locked for one process, and marked with whose it is. */
 public final class DataDirectory implements AutoCloseable {
     /** Raise it with the format of the log or of a snapshot, so that a node says at its start what is wrong. */
-    private static final int FORMAT = 10;
+    private static final int FORMAT = 11;
 
     private static final String IDENTITY = "identity.json";
     private static final String IDENTITY_DRAFT = "identity.tmp";
