@@ -330,6 +330,8 @@ any kind. All were fixed, except for the README's [known issues](../README.md#kn
 | N227 | [A salvage missed a field that came after its backup](a-salvage-missed-a-field-that-came-after-its-backup.md) |
 | N228 | [A renamed log was kept for records that its table never took, if it was detached again](a-renamed-log-was-kept-for-records-that-it-never-took.md) |
 | N223 | [A change of the voters hid that it may have been saved](a-change-of-the-voters-hid-that-it-may-be-saved.md) |
+| N235, N237 | [A row of many long values ended every pool](a-row-of-many-long-values-ended-every-pool.md) |
+| N236 | [Publishes at the limit still ended the front](publishes-at-the-limit-ended-the-front.md) |
 
 ## Decisions and measurements
 

@@ -2,6 +2,7 @@ package io.fedcat.stores;
 
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.stores.row.Row;
+import io.fedcat.stores.row.RowLength;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,9 +30,13 @@ public record Revision(
      * @param values by the column's place in the schema
      */
     public record Update(long position, Map<Integer, @Nullable Object> values) {
+        /** A row that is longer than any that fedcat writes can still be corrected, if it does not grow. */
         public Row applyTo(Row row) {
             List<@Nullable Object> next = new ArrayList<>(row.values());
             values.forEach(next::set);
+            if (RowLength.of(next) > RowLength.of(row.values())) {
+                RowLength.requireWritable(next);
+            }
             return row.with(next);
         }
     }

@@ -14,6 +14,7 @@ import io.fedcat.stores.RowStore;
 import io.fedcat.stores.Store;
 import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.error.RowTooLongException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
@@ -336,6 +337,8 @@ final class CopyCheck {
                 return false;
             });
             return first.get();
+        } catch (RowTooLongException e) {
+            return e.position();
         } catch (MissingDataException e) {
             if (log.firstPositions(run.lane() + 1).get(run.lane()) > run.from()) {
                 // It was trimmed meanwhile, so the next round begins later.

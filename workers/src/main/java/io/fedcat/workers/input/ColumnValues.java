@@ -3,6 +3,7 @@ package io.fedcat.workers.input;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.Schema;
+import io.fedcat.stores.row.RowLength;
 import io.fedcat.stores.row.Values;
 import java.util.Arrays;
 import java.util.List;
@@ -39,7 +40,9 @@ public final class ColumnValues {
                 throw ErrorCode.MALFORMED.exception("expected a value for the key '%s'; found none", column.name());
             }
         }
-        return Arrays.asList(row);
+        List<@Nullable Object> values = Arrays.asList(row);
+        RowLength.requireWritable(values);
+        return values;
     }
 
     private static Object fit(Object value, Column column) {

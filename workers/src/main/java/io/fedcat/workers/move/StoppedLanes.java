@@ -5,6 +5,7 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.error.MisfitException;
 import io.fedcat.stores.error.RecordFailure;
+import io.fedcat.stores.error.RowTooLongException;
 import io.fedcat.stores.error.StoreException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -29,7 +30,8 @@ final class StoppedLanes {
 
     /** Returns whether this is news. */
     boolean add(Table table, RecordFailure at, StoreException why) {
-        String wayOut = why instanceof MisfitException ? "Widen, remap or drop the column" : "Mend that";
+        boolean isOfAnotherType = why instanceof MisfitException && !(why instanceof RowTooLongException);
+        String wayOut = isOfAnotherType ? "Widen, remap or drop the column" : "Mend that";
         Stop stop = new Stop(
                 at.position(),
                 table.schema().id(),

@@ -2,6 +2,7 @@ package io.fedcat.workers.origin;
 
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.stores.error.MisfitException;
+import io.fedcat.stores.error.RowTooLongException;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
 import java.util.function.Function;
@@ -13,9 +14,17 @@ public final class FittingRows {
 
     /** Reads all of it, which checks each row. */
     public static void readAll(LaneRange range, Function<LaneRange, RowReader> open) {
-        readWhile(range, open, any -> true);
+        for (LaneRange rest = range; rest.length() > 0; ) {
+            try {
+                readWhile(rest, open, any -> true);
+                return;
+            } catch (RowTooLongException soundButNotNeeded) {
+                rest = rest.onFrom(soundButNotNeeded.position() + 1);
+            }
+        }
     }
 
+    /** @throws RowTooLongException since the caller would otherwise take such a row for one that the table never had */
     public static void readWhile(LaneRange range, Function<LaneRange, RowReader> open, Predicate<Row> goesOnAfter) {
         for (LaneRange rest = range; rest.length() > 0; ) {
             try (RowReader rows = open.apply(rest)) {
@@ -24,6 +33,8 @@ public final class FittingRows {
                     row = rows.next();
                 }
                 return;
+            } catch (RowTooLongException e) {
+                throw e;
             } catch (MisfitException soundButOfAnotherType) {
                 rest = rest.onFrom(soundButOfAnotherType.position() + 1);
             }

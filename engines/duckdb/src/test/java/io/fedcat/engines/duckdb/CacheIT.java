@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.sun.management.ThreadMXBean;
 import io.fedcat.engines.splits.Filter;
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
@@ -16,9 +17,12 @@ import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.CatalogId;
+import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Location;
+import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.cache.CacheCollector;
 import io.fedcat.stores.cache.CacheDirectory;
@@ -28,12 +32,14 @@ import io.fedcat.stores.cache.DamagedCacheException;
 import io.fedcat.stores.cache.TableCache;
 import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.error.MisfitException;
+import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.RowReader;
 import io.fedcat.workers.correct.Correction;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -236,6 +242,28 @@ class CacheIT {
             assertThat(front.cache(cut).complete(cut).files())
                     .singleElement()
                     .matches(file -> Files.exists(Path.of(file.path())));
+        }
+    }
+
+    @Test
+    void publishedPositionsThatTheLogLacksCostLittleMemory() {
+        TestTable table = CATALOG.create("t.invented");
+        table.put(LOG, 0, 10, id -> Map.of());
+        Table real = table.cut().table();
+        LaneBounds bounds = real.source(LOG).lanes();
+        LaneVector invented = LaneVector.of(1L << 31, 1L << 31);
+        Table cut = real.with(real.source(LOG).with(new LaneBounds(bounds.start(), invented, bounds.revision())));
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+        try (Stores front = Stores.onCallingThreads(StoreSettings.ofThisProcess())) {
+            Runnable load = () ->
+                    assertThatThrownBy(() -> front.cache(cut).complete(cut)).isInstanceOf(MissingDataException.class);
+            // The first one also loads classes.
+            load.run();
+            long before = threads.getCurrentThreadAllocatedBytes();
+            load.run();
+
+            assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(8 << 20);
         }
     }
 

@@ -8,8 +8,11 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Decides which files to write, so that a source is covered by whole files and by few of them. */
@@ -26,7 +29,7 @@ final class RenderPlan {
     /** So few that a file of at least half the full size is settled. */
     private static final int LANES_PER_SLICE = (int) (MAX_POSITIONS / 2 / SETTLED_PER_LANE);
 
-    /** A plan grows with the published positions, and a tenant may publish any number that no store has. */
+    /** A tenant may publish any number of positions that no store has. This many keep the arithmetic of a plan within a long. */
     private static final long MAX_PLANNED_POSITIONS = 1L << 32;
 
     /** One file to write. Its rows come from cached files and, for the {@code fresh} ranges, from the store. */
@@ -59,8 +62,22 @@ final class RenderPlan {
 
     private RenderPlan() {}
 
-    /** Replaces each file that is only partly valid, and fills the gaps. */
-    static List<Job> toComplete(SourceCover cover) {
+    /** The backlog of some neighbouring lanes, and into how many files it is cut. */
+    private record Block(List<LaneRange> ranges, long slices) {
+        Job slice(long index) {
+            List<LaneRange> fresh = ranges.stream()
+                    .map(range -> range.onFrom(range.from() + range.length() * index / slices)
+                            .upTo(range.from() + range.length() * (index + 1) / slices))
+                    .toList();
+            return new Job(List.of(), new LaneRanges(fresh).toList());
+        }
+    }
+
+    /**
+     * Replaces each file that is only partly valid, and fills the gaps. A backlog's jobs are made only as they are taken, so
+     * positions that the store lacks cost no memory.
+     */
+    static Stream<Job> toComplete(SourceCover cover) {
         requirePlannable(cover.gaps());
         LaneRanges gaps = new LaneRanges(cover.gaps());
         List<Job> jobs = new ArrayList<>();
@@ -72,9 +89,9 @@ final class RenderPlan {
                         gaps.take(use.chunk().ranges())));
             }
         }
-        backlogSlices(gaps.toList()).forEach(slice -> jobs.add(new Job(List.of(), gaps.take(slice))));
-        gaps.batches(MAX_POSITIONS).forEach(batch -> jobs.add(new Job(List.of(), batch)));
-        return jobs;
+        Stream<Job> backlog = takeBacklog(gaps);
+        Stream<Job> rest = gaps.batches(MAX_POSITIONS).stream().map(batch -> new Job(List.of(), batch));
+        return Stream.concat(jobs.stream(), Stream.concat(backlog, rest));
     }
 
     private static void requirePlannable(List<LaneRange> gaps) {
@@ -91,36 +108,37 @@ final class RenderPlan {
      * Cuts a backlog across neighbouring lanes, so that each file has rows of about the same age. A file of one whole lane would
      * span all times and all rising keys, and no filter could rule it out.
      */
-    private static List<List<LaneRange>> backlogSlices(List<LaneRange> gaps) {
-        List<List<LaneRange>> slices = new ArrayList<>();
-        Map<Integer, List<LaneRange>> blocks = gaps.stream()
+    private static Stream<Job> takeBacklog(LaneRanges gaps) {
+        NavigableMap<Long, Block> byFirstJob = new TreeMap<>();
+        long jobs = 0;
+        Map<Integer, List<LaneRange>> blocks = gaps.toList().stream()
                 .filter(range -> range.length() >= SETTLED_PER_LANE)
                 .collect(Collectors.groupingBy(
                         range -> range.lane() / LANES_PER_SLICE, TreeMap::new, Collectors.toList()));
         for (List<LaneRange> block : blocks.values()) {
             // Rounding may add one position of each range to a slice.
             long count = LaneRanges.positions(block) / Math.max(1, MAX_POSITIONS - block.size()) + 1;
-            for (long index = 0; count > 1 && index < count; index++) {
-                long slice = index;
-                slices.add(block.stream()
-                        .map(range -> range.onFrom(range.from() + range.length() * slice / count)
-                                .upTo(range.from() + range.length() * (slice + 1) / count))
-                        .toList());
+            if (count > 1) {
+                byFirstJob.put(jobs, new Block(gaps.take(block), count));
+                jobs += count;
             }
         }
-        return slices;
+        // Not by flatMap, whose iterator would make all of a block's jobs at once.
+        return LongStream.range(0, jobs).mapToObj(job -> {
+            Map.Entry<Long, Block> block = Objects.requireNonNull(byFirstJob.floorEntry(job));
+            return block.getValue().slice(job - block.getKey());
+        });
     }
 
     /** New rows arrive as files of many lanes. Merging turns them into files of few lanes, each with a long range. */
-    static List<Job> toMerge(SourceCover cover) {
+    static Stream<Job> toMerge(SourceCover cover) {
         Map<Integer, List<SourceCover.Use>> tiers = cover.uses().stream()
                 .filter(use -> use.isWhole() && !isSettled(use.chunk()))
                 .collect(Collectors.groupingBy(use -> tierOf(use.chunk())));
         return tiers.values().stream()
                 .flatMap(RenderPlan::inGroups)
                 .filter(RenderPlan::isCrowded)
-                .flatMap(RenderPlan::merge)
-                .toList();
+                .flatMap(RenderPlan::merge);
     }
 
     private static boolean isSettled(Chunk chunk) {

@@ -8,6 +8,7 @@ import io.fedcat.stores.error.MisfitException;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.RowReader;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -17,7 +18,9 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Writes the files that a {@link RenderPlan} asks for, for one cut, on several threads. */
 final class Rendering {
@@ -65,7 +68,7 @@ final class Rendering {
     }
 
     /** Does the jobs of a plan for each source, and returns the covers with the new files in place of those that they replace. */
-    List<SourceCover> run(List<SourceCover> covers, Function<SourceCover, List<RenderPlan.Job>> plan, int maxJobs) {
+    List<SourceCover> run(List<SourceCover> covers, Function<SourceCover, Stream<RenderPlan.Job>> plan, int maxJobs) {
         return covers.stream().map(cover -> run(cover, plan, maxJobs)).toList();
     }
 
@@ -73,20 +76,23 @@ final class Rendering {
         return new TableCache.Progress(files, decoded, copied, List.copyOf(misfits), more);
     }
 
-    private SourceCover run(SourceCover cover, Function<SourceCover, List<RenderPlan.Job>> plan, int maxJobs) {
-        List<RenderPlan.Job> jobs = plan.apply(cover);
-        if (jobs.isEmpty()) {
+    private SourceCover run(SourceCover cover, Function<SourceCover, Stream<RenderPlan.Job>> plan, int maxJobs) {
+        Iterator<RenderPlan.Job> jobs = plan.apply(cover).iterator();
+        if (!jobs.hasNext()) {
             return cover;
         }
         Source source = cover.source();
         ChunkSchema schema = ChunkSchema.of(table, source, home);
         Set<String> damaged = ConcurrentHashMap.newKeySet();
-        List<CompletableFuture<Optional<Written>>> started = jobs.stream()
-                .limit(maxJobs)
-                .map(job -> CompletableFuture.supplyAsync(
-                        () -> write(source, job, damaged),
-                        stores.executor(purpose == Purpose.UPKEEP ? MERGERS : WRITERS)))
-                .toList();
+        Executor writers = stores.executor(purpose == Purpose.UPKEEP ? MERGERS : WRITERS);
+        List<CompletableFuture<Optional<Written>>> started = new ArrayList<>();
+        AtomicBoolean failed = new AtomicBoolean();
+        // The executor takes a job only when it has a thread for it, so few are started after one has failed.
+        while (jobs.hasNext() && started.size() < maxJobs && !failed.get()) {
+            RenderPlan.Job job = jobs.next();
+            started.add(CompletableFuture.supplyAsync(() -> write(source, job, damaged), writers)
+                    .whenComplete((written, failure) -> failed.compareAndSet(false, failure != null)));
+        }
         // Every job ends first, so that a failure of one neither leaves others running nor loses their files.
         CompletableFuture.allOf(started.toArray(CompletableFuture<?>[]::new))
                 .exceptionally(failure -> null)
@@ -109,7 +115,7 @@ final class Rendering {
                     copied += chunk.positions() - fresh;
                 });
         started.forEach(Rendering::await);
-        more |= jobs.size() > maxJobs && !uses.isEmpty();
+        more |= jobs.hasNext() && !uses.isEmpty();
         for (SourceCover.Use earlier : cover.uses()) {
             List<LaneRange> left = uncovered.take(earlier.ranges());
             if (!left.isEmpty()) {

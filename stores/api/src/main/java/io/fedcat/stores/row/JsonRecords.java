@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import io.fedcat.model.codec.Utf8;
 import io.fedcat.model.error.CatalogException;
@@ -28,16 +29,12 @@ import org.jspecify.annotations.Nullable;
  * threads.
  */
 public final class JsonRecords {
-    /** Every reader takes a value of this many characters, so no longer one is written. */
-    private static final int MAX_WRITTEN_LENGTH = 20_000_000;
-
-    /** Another producer's value may be longer. Reading it takes many times its size, and must not end a process that tables share. */
-    private static final int MAX_READ_LENGTH = (int) Math.min(
-            Integer.MAX_VALUE, Math.max(MAX_WRITTEN_LENGTH, Runtime.getRuntime().maxMemory() / 64));
+    /** A record is checked in pieces, since it may be far longer than the columns that are read of it. */
+    private static final int CHECKED_AT_ONCE = 1 << 16;
 
     private static final JsonFactory JSON = JsonFactory.builder()
             .streamReadConstraints(StreamReadConstraints.builder()
-                    .maxStringLength(MAX_READ_LENGTH)
+                    .maxStringLength(RowLength.MAX_READ)
                     .build())
             .build();
 
@@ -56,6 +53,30 @@ public final class JsonRecords {
         @Override
         public String toString() {
             return description;
+        }
+    }
+
+    /** Counts the strings that are taken from one record, so that a row which is too long is never held whole. */
+    private final class Strings {
+        private final int lane;
+        private final long position;
+        private long length;
+
+        Strings(int lane, long position) {
+            this.lane = lane;
+            this.position = position;
+        }
+
+        String take(JsonParser json) throws IOException {
+            try {
+                length += json.getTextLength();
+                if (length <= RowLength.MAX_READ) {
+                    return json.getText();
+                }
+            } catch (StreamConstraintsException e) {
+                // This one string is too long already.
+            }
+            throw projection.tooLong(lane, position);
         }
     }
 
@@ -93,7 +114,7 @@ public final class JsonRecords {
             if (json.nextToken() != JsonToken.START_OBJECT) {
                 throw projection.misfit(lane, position, "expected a JSON object; found something else");
             }
-            stamp = readObject(json, "", values, nested);
+            stamp = readObject(json, "", values, nested, new Strings(lane, position));
             if (json.nextToken() != null) {
                 throw projection.misfit(lane, position, "expected one JSON object; found more after it");
             }
@@ -123,6 +144,7 @@ public final class JsonRecords {
             throw new StoreException("expected no value for the field '%s', which an ingest sets itself; found one"
                     .formatted(Stamp.KEY));
         }
+        RowLength.requireWritable(values);
         ByteArrayBuilder bytes = new ByteArrayBuilder();
         try (JsonGenerator json = JSON.createGenerator(bytes)) {
             json.writeStartObject();
@@ -145,8 +167,21 @@ public final class JsonRecords {
 
     /** Jackson turns some invalid UTF-8 into characters, and takes a record that begins with a zero for UTF-16. */
     private static boolean isUtf8(byte[] bytes, int offset, int length) {
+        int end = offset + length;
         try {
-            return Utf8.decode(bytes, offset, offset + length).lastIndexOf(0, 1) < 0;
+            for (int from = offset; from < end; ) {
+                int to = from + Math.min(end - from, CHECKED_AT_ONCE);
+                // A piece ends between characters. Up to three bytes continue one.
+                for (int more = 0; more < 3 && to < end && (bytes[to] & 0xC0) == 0x80; more++) {
+                    to++;
+                }
+                String piece = Utf8.decode(bytes, from, to);
+                if (from == offset && piece.lastIndexOf(0, 1) >= 0) {
+                    return false;
+                }
+                from = to;
+            }
+            return true;
         } catch (CatalogException invalid) {
             return false;
         }
@@ -161,7 +196,8 @@ public final class JsonRecords {
      * @return the object's stamp, if it has one
      */
     private @Nullable Stamp readObject(
-            JsonParser json, String prefix, @Nullable Object[] own, @Nullable Object[] nested) throws IOException {
+            JsonParser json, String prefix, @Nullable Object[] own, @Nullable Object[] nested, Strings strings)
+            throws IOException {
         Stamp stamp = null;
         for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
             String path = prefix.isEmpty() ? key : prefix + key;
@@ -172,11 +208,11 @@ public final class JsonRecords {
             Integer column = columnByKey.get(path);
             if (column != null) {
                 own[column] = own[column] == null
-                        ? read(json, projection.columns().get(column).type())
+                        ? read(json, projection.columns().get(column).type(), strings)
                         : Special.REPEATED;
             }
             if (token == JsonToken.START_OBJECT && parents.contains(path)) {
-                readObject(json, path + ".", nested, nested);
+                readObject(json, path + ".", nested, nested, strings);
             } else {
                 json.skipChildren();
             }
@@ -184,11 +220,11 @@ public final class JsonRecords {
         return stamp;
     }
 
-    private static Object read(JsonParser json, ColumnType type) throws IOException {
+    private static Object read(JsonParser json, ColumnType type, Strings strings) throws IOException {
         return switch (json.currentToken()) {
             case VALUE_NULL -> Special.NULL;
             case VALUE_TRUE, VALUE_FALSE -> json.getBooleanValue();
-            case VALUE_STRING -> json.getText();
+            case VALUE_STRING -> strings.take(json);
             case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT ->
                 switch (type.kind()) {
                     // From the digits themselves, so that nothing is rounded twice.
@@ -205,12 +241,7 @@ public final class JsonRecords {
         } else if (value instanceof Number number && Double.isFinite(number.doubleValue())) {
             json.writeNumber(number.toString());
         } else {
-            String text = Values.text(value);
-            if (text.length() > MAX_WRITTEN_LENGTH) {
-                throw new StoreException("expected a value of at most %d characters, which is 15 MB of binary; found %d"
-                        .formatted(MAX_WRITTEN_LENGTH, text.length()));
-            }
-            json.writeString(text);
+            json.writeString(Values.text(value));
         }
     }
 }

@@ -7,6 +7,7 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.error.MisfitException;
+import io.fedcat.stores.error.RowTooLongException;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -96,13 +97,14 @@ public final class Projection {
     /**
      * Turns what a store holds in each field into the value of its column, in place.
      *
-     * @throws MisfitException if a value is not of its column's type, or a key is null
+     * @throws MisfitException if a value is not of its column's type, a key is null, or the row is {@linkplain RowLength too long}
      */
     public void fit(int lane, long position, @Nullable Object[] values) {
         if (values.length != size()) {
             throw misfit(lane, position, "expected %d values; found %d".formatted(size(), values.length));
         }
         long[] first = firstPositions.in(lane);
+        long length = 0;
         for (int i = 0; i < values.length; i++) {
             Column column = columns.get(i);
             // A log's records may have used this key before the column was added, for something else.
@@ -120,6 +122,10 @@ public final class Projection {
             } catch (IllegalArgumentException e) {
                 throw misfit(lane, position, "in column '%s', %s".formatted(column.name(), e.getMessage()));
             }
+            length += RowLength.ofValue(values[i]);
+        }
+        if (length > RowLength.MAX_READ) {
+            throw tooLong(lane, position);
         }
     }
 
@@ -157,5 +163,14 @@ public final class Projection {
 
     public MisfitException misfit(int lane, long position, String reason) {
         return new MisfitException(source, lane, position, reason);
+    }
+
+    RowTooLongException tooLong(int lane, long position) {
+        return new RowTooLongException(
+                source,
+                lane,
+                position,
+                "expected values of at most %d characters together; found more. It takes a heap (-Xmx) of %d bytes for each"
+                        .formatted(RowLength.MAX_READ, RowLength.HEAP_PER_CHARACTER));
     }
 }

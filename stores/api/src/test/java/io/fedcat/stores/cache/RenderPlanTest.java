@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Follows the plans for a busy log, without writing their files, and counts the work. */
@@ -96,12 +97,12 @@ class RenderPlanTest {
         assertThatThrownBy(() -> RenderPlan.toComplete(cover(table))).hasMessageContaining("outside the cache");
     }
 
-    private void follow(Table table, Function<SourceCover, List<RenderPlan.Job>> plan) {
+    private void follow(Table table, Function<SourceCover, Stream<RenderPlan.Job>> plan) {
         SourceCover cover = cover(table);
         ChunkSchema schema = ChunkSchema.of(table, cover.source(), HOME);
         chunks.clear();
         cover.chunks().forEach(chunks::add);
-        for (RenderPlan.Job job : plan.apply(cover)) {
+        for (RenderPlan.Job job : plan.apply(cover).toList()) {
             long rows = LaneRanges.positions(job.ranges());
             long fresh = LaneRanges.positions(job.fresh());
             job.copied()

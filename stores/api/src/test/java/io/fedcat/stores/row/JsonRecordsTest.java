@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.Schema;
@@ -17,7 +18,6 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.error.MisfitException;
-import io.fedcat.stores.error.StoreException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
@@ -38,7 +38,17 @@ class JsonRecordsTest {
 
         assertThat(longest.equals(records.decode(0, 0, record, 0, record.length).get(0)))
                 .isTrue();
-        assertThatExceptionOfType(StoreException.class).isThrownBy(() -> records.encode(List.of(longest + "x")));
+        assertThatExceptionOfType(CatalogException.class).isThrownBy(() -> records.encode(List.of(longest + "x")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "x", "xx", "xxx"})
+    void readsCharactersThatLieAcrossThePiecesOfALongRecord(String shift) {
+        String text = shift + Character.toString(0x1F600).repeat(50_000);
+
+        Row row = decode(oneColumn("string", false), "{\"v\":\"" + text + "\"}");
+
+        assertThat(row.get(0)).isEqualTo(text);
     }
 
     @ParameterizedTest

@@ -47,8 +47,8 @@ record MisfitFile(CachedFile file, MisfitException misfit) {
         List<MisfitException> misfits = new ArrayList<>();
         for (int i = 0; i < columns.size(); i++) {
             Projection one = Projection.of(table, source, List.of(columns.get(i)));
-            try (RowReader rows = RowReader.concat(ranges, range -> lanes.read(range, one))) {
-                Stream.generate(rows::next).takeWhile(Objects::nonNull).forEach(row -> {});
+            try {
+                readAll(lanes, ranges, one);
                 fitting.add(columns.get(i));
             } catch (MisfitException e) {
                 misfits.add(e);
@@ -56,6 +56,8 @@ record MisfitFile(CachedFile file, MisfitException misfit) {
             }
         }
         if (misfits.isEmpty()) {
+            // This names a row whose values are too long only together.
+            readAll(lanes, ranges, Projection.all(table, source));
             throw new StoreException("expected a row that does not fit the schema in %s; found none".formatted(ranges));
         }
         Projection readable = Projection.of(table, source, fitting);
@@ -72,6 +74,12 @@ record MisfitFile(CachedFile file, MisfitException misfit) {
         Map<Integer, CachedFile.FieldMetrics> metrics = new HashMap<>(file.metrics());
         metrics.keySet().removeAll(unreadable);
         return new MisfitFile(new CachedFile(file.path(), file.rows(), file.bytes(), metrics), misfits.get(0));
+    }
+
+    private static void readAll(LaneStore lanes, List<LaneRange> ranges, Projection columns) {
+        try (RowReader rows = RowReader.concat(ranges, range -> lanes.read(range, columns))) {
+            Stream.generate(rows::next).takeWhile(Objects::nonNull).forEach(row -> {});
+        }
     }
 
     private static RowReader padded(RowReader rows, int[] places, int width) {

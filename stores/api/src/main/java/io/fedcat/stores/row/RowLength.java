@@ -1,0 +1,62 @@
+package io.fedcat.stores.row;
+
+import io.fedcat.model.Limits;
+import io.fedcat.model.error.ErrorCode;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How many characters a row's strings and binary values have together, the latter in Base64. Reading a row takes many times that
+ * much of the heap, and must not end a process that tables share.
+ */
+public final class RowLength {
+    /** Every reader takes a row of this length, so no longer one is written. */
+    private static final int MAX_WRITTEN = 20_000_000;
+
+    /** In a log, times and UUIDs are strings too. None has more characters than this. */
+    private static final int MAX_OTHER_TEXT = 48;
+
+    /** A reader has this many bytes of heap for each character of a longer row, which another producer or an earlier release wrote. */
+    static final int HEAP_PER_CHARACTER = 64;
+
+    static final int MAX_READ = (int) Math.min(
+            Integer.MAX_VALUE,
+            Math.max(
+                    MAX_WRITTEN + MAX_OTHER_TEXT * Limits.COLUMNS_PER_TABLE,
+                    Runtime.getRuntime().maxMemory() / HEAP_PER_CHARACTER));
+
+    private RowLength() {}
+
+    /** @throws io.fedcat.model.error.CatalogException {@code too_large} if some reader would not take the row */
+    public static void requireWritable(List<?> values) {
+        long length = of(values);
+        if (length > MAX_WRITTEN) {
+            throw ErrorCode.TOO_LARGE.exception(
+                    "expected a row whose strings and binary values have at most %d characters together, which is 15 MB of binary; found %d",
+                    MAX_WRITTEN, length);
+        }
+    }
+
+    public static long of(List<?> values) {
+        long length = 0;
+        for (Object value : values) {
+            length += ofValue(value);
+        }
+        return length;
+    }
+
+    static long ofValue(@Nullable Object value) {
+        if (value instanceof String text) {
+            return text.length();
+        }
+        if (value instanceof ByteBuffer binary) {
+            return inBase64(binary.remaining());
+        }
+        return value instanceof byte[] binary ? inBase64(binary.length) : 0;
+    }
+
+    private static long inBase64(long bytes) {
+        return (bytes + 2) / 3 * 4;
+    }
+}
