@@ -332,6 +332,7 @@ any kind. All were fixed, except for the README's [known issues](../README.md#kn
 | N223 | [A change of the voters hid that it may have been saved](a-change-of-the-voters-hid-that-it-may-be-saved.md) |
 | N235, N237 | [A row of many long values ended every pool](a-row-of-many-long-values-ended-every-pool.md) |
 | N236 | [Publishes at the limit still ended the front](publishes-at-the-limit-ended-the-front.md) |
+| N238 | [A row that nearly fills the heap](a-row-of-many-long-values-ended-every-pool.md) |
 
 ## Decisions and measurements
 

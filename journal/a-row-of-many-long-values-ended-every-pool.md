@@ -19,4 +19,5 @@ and the collector take for a record that was never a row. Its lane stops, a salv
 **Cost.** Such rows are refused, with `too_large`. One that is there already needs a heap of 64 bytes for each character, also where a smaller one was enough.
 If an operator discards one, a collector with too small a heap keeps the log from there on, until that is discarded too.
 
-**What is left.** A reader still holds a log's record once as bytes, and a row store's row once as values, before it can count them.
+**What is left.** A reader still holds a log's record once as bytes, and a row store's row once as values, before it can count them. So a row of nearly the heap's size still ends it.
+That is the known issue N238. Removing it needs a reader that streams a single record, which was not tried.
