@@ -333,6 +333,10 @@ any kind. All were fixed, except for the README's [known issues](../README.md#kn
 | N235, N237 | [A row of many long values ended every pool](a-row-of-many-long-values-ended-every-pool.md) |
 | N236 | [Publishes at the limit still ended the front](publishes-at-the-limit-ended-the-front.md) |
 | N238 | [A row that nearly fills the heap](a-row-of-many-long-values-ended-every-pool.md) |
+| N240 | [A salvage brought nothing back from a detached log](a-salvage-brought-nothing-back-from-a-detached-log.md) |
+| N241 | [A salvage missed a log that was relocated after its backup](a-salvage-missed-a-relocated-log.md) |
+| N242 | [A collector missed holds that had never existed](a-collector-missed-holds-that-never-existed.md) |
+| N243 | [A relocated store lacked the marker that its backup knew](a-relocated-store-lacked-the-backups-marker.md) |
 
 ## Decisions and measurements
 

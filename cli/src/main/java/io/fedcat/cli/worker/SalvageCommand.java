@@ -93,10 +93,13 @@ public final class SalvageCommand extends StoreCommand {
                 .toList();
         List<BrokenStore> broken = findBrokenStores(context, sources);
         if (losses.isEmpty() && broken.isEmpty()) {
-            print(
-                    new Salvaged(rowStoresIn(sources), List.of(), 0, List.of(), 0),
-                    sources.stream().map(SalvageCommand::soundness).collect(joining(" ")));
-            return;
+            if (!whole.findsRowsToBringBack(losses)) {
+                print(
+                        new Salvaged(rowStoresIn(sources), List.of(), 0, List.of(), 0),
+                        sources.stream().map(SalvageCommand::soundness).collect(joining(" ")));
+                return;
+            }
+            note("the table lacks rows that moved after the backup. A salvage brings them back");
         }
         losses.describe().forEach(this::note);
         whole.spareSnapshots(losses).forEach(this::note);

@@ -187,7 +187,10 @@ public final class Collector extends Worker {
         }
         keepOlderHolds(log, table.id());
         Retention believed = new FalseSharers(context).removeFrom(retention, source, log);
-        long bytes = PlaceNotes.around(table, log, () -> log.collect(believed, published));
+        // Until its first publish, the table has moved nothing from the log, which may have no board for a note yet.
+        long bytes = published.revision().size() == 0
+                ? log.collect(believed, published)
+                : PlaceNotes.around(table, log, () -> log.collect(believed, published));
         reportWithheld(source.name(), log.withheld(believed));
         return bytes;
     }

@@ -25,7 +25,7 @@ import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /**
- * Says, in a log or a row store from which a collector frees rows, which row and file stores the table has, and their fields. A backup
+ * Says, in a log or a row store from which a collector frees rows, where the table's sources are, and the fields of its row and file stores. A backup
  * from before one of those was relocated, attached or remapped does not know that, and its salvage would give up what had moved there.
  */
 public final class PlaceNotes {
@@ -38,7 +38,7 @@ public final class PlaceNotes {
     public record Named(int column, String name) {}
 
     /**
-     * @param lanes 0 for a file store
+     * @param lanes 0 except for a row store
      * @param fields those that are not their columns' {@linkplain Source#freshField fresh} ones
      */
     public record Place(
@@ -49,6 +49,9 @@ public final class PlaceNotes {
             @Omittable int fieldOffset,
             @Omittable List<Named> fields) {
         private static Place of(Table table, Source source) {
+            if (source.kind() == SourceKind.LOG) {
+                return new Place(source.name(), source.kind(), source.location(), 0, 0, List.of());
+            }
             List<Column> columns = table.schema().columns();
             List<Named> fields = IntStream.range(0, columns.size())
                     .filter(i -> !source.mapping()
@@ -75,7 +78,7 @@ public final class PlaceNotes {
             @Omittable List<Named> columns) {
         private static Places of(Table table) {
             List<Place> places = table.sources().stream()
-                    .filter(source -> source.kind() != SourceKind.LOG && !source.showsAttachedTable())
+                    .filter(source -> !source.showsAttachedTable())
                     .map(source -> Place.of(table, source))
                     .toList();
             List<Named> columns = table.schema().columns().stream()

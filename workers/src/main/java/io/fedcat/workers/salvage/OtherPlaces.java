@@ -24,7 +24,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * The row and file stores that an {@link Untouched} table was given after its backup, and their fields, by the last of the
+ * The row and file stores that an {@link Untouched} table was given after its backup, their fields, and the new locations of its logs, by the last of the
  * {@link PlaceNotes}.
  *
  * @param ends the versions of the restores since the table's last write
@@ -55,8 +55,12 @@ record OtherPlaces(Table table, List<Long> ends, List<Place> places, Set<Named> 
         List<String> lines = new ArrayList<>();
         for (Place place : places) {
             Optional<Source> source = table.find(place.source()).filter(same -> same.kind() == place.kind());
+            boolean isLog = place.kind() == SourceKind.LOG;
             if (source.isEmpty()) {
-                lines.add(describeAttached(place));
+                // A log need not be there for its rows to come back, and a lost one has to be detached.
+                if (!isLog) {
+                    lines.add(describeAttached(place));
+                }
                 continue;
             }
             if (!new Location(source.get().location()).isSameStore(new Location(place.location()))) {
@@ -64,7 +68,9 @@ record OtherPlaces(Table table, List<Long> ends, List<Place> places, Set<Named> 
                         "'%1$s' was relocated after the backup. To follow it, run: fedcat table relocate %3$s %1$s '%2$s' --no-check"
                                 .formatted(place.source(), place.location(), table.name()));
             }
-            lines.addAll(describeRemaps(place, source.get(), shared));
+            if (!isLog) {
+                lines.addAll(describeRemaps(place, source.get(), shared));
+            }
         }
         List<String> doubted = ends.stream()
                 .flatMap(end -> new SharedColumns(table, end, columns).inDoubt().stream())

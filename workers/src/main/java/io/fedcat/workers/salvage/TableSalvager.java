@@ -27,6 +27,7 @@ import io.fedcat.stores.row.RowReader;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.ingest.IngestNotes;
 import io.fedcat.workers.turn.ConfirmedRows;
+import io.fedcat.workers.turn.StrandedRows;
 import io.fedcat.workers.turn.TableClient;
 import io.fedcat.workers.turn.Untouched;
 import java.util.ArrayList;
@@ -80,6 +81,30 @@ public final class TableSalvager {
         Losses losses = Losses.find(context, table, scopeIn(table));
         losses.requireWholeLogs(context);
         return losses;
+    }
+
+    /**
+     * Whether a salvage would bring rows back although every store has what the table shows, as after a lost log was detached. It changes
+     * nothing.
+     *
+     * @throws StoreException if a salvage would stop, since the rows may be in a place that the table does not know
+     */
+    public boolean findsRowsToBringBack(Losses losses) {
+        Table table = losses.table();
+        requireAllStores(table);
+        if (!losses.bringsRowsBack()) {
+            return false;
+        }
+        // Writers wait for a salvage because of such rows, so it must run even if it then takes none of them.
+        if (StrandedRows.findSource(context, table).isPresent()) {
+            return true;
+        }
+        Recovery trial = new Recovery(context, losses, new SurvivingRows(context, table, false));
+        return losses.files().keySet().stream().anyMatch(files -> {
+            try (RowReader rows = trial.rowsFor(table.source(files))) {
+                return rows.next() != null;
+            }
+        });
     }
 
     /** Says, for people, where the restore of an older backup has left rows that a salvage does not take. */

@@ -9,6 +9,7 @@ import io.fedcat.model.table.Table;
 import io.fedcat.stores.LogStore;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.workers.WorkerContext;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -31,7 +32,7 @@ public final class Untouched {
     /**
      * Whoever is about to write rows or files calls this first.
      *
-     * @throws StoreException if the table is untouched, and any of its stores lacks something or cannot be asked
+     * @throws StoreException if the table is untouched, and any of its stores lacks something or cannot be asked, or has {@link StrandedRows}
      */
     public static void requireWhole(WorkerContext context, Table table) {
         if (!is(table)) {
@@ -53,6 +54,13 @@ public final class Untouched {
                             e);
                 }
             }
+        }
+        Optional<String> gone = StrandedRows.findSource(context, table);
+        if (gone.isPresent() && is(new TableClient(context).table())) {
+            throw new MissingDataException(
+                    ("nothing was written, because rows moved after the backup from '%s', which the table does not have, and a write"
+                                    + " would keep a salvage from bringing them back. Run: fedcat salvage %s")
+                            .formatted(gone.get(), table.name()));
         }
     }
 

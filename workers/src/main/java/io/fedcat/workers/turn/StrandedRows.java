@@ -1,0 +1,76 @@
+package io.fedcat.workers.turn;
+
+import static io.fedcat.client.Blocking.await;
+
+import io.fedcat.model.report.RowCounts.FormerSource;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.DataFile;
+import io.fedcat.stores.FileStore;
+import io.fedcat.stores.RowStore;
+import io.fedcat.stores.row.Origin;
+import io.fedcat.stores.row.Projection;
+import io.fedcat.stores.row.Row;
+import io.fedcat.stores.row.RowReader;
+import io.fedcat.workers.WorkerContext;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Finds rows that moved, after the backup of an {@link Untouched} table, out of a source that the table does not have. Once a lost log is
+ * detached, every store that is left passes its survey, though only a salvage can bring those rows back. Any worker's key may ask.
+ */
+public final class StrandedRows {
+    private StrandedRows() {}
+
+    /** The source that one such row came from. It reads nothing if the table is as its backup had it, and so has lost no source. */
+    public static Optional<String> findSource(WorkerContext context, Table table) {
+        List<Source> fileStores = ConfirmedRows.ownFileStores(table);
+        if (!Untouched.is(table) || fileStores.isEmpty() || table.schema().id() <= table.restoredAt()) {
+            return Optional.empty();
+        }
+        List<FormerSource> former =
+                await(context.client().rowCounts(table.name())).formerSources();
+        List<Supplier<RowReader>> parts = Stream.concat(
+                        fileStores.stream().flatMap(files -> laterFiles(context, table, files)),
+                        table.sources().stream()
+                                .filter(source -> source.kind() == SourceKind.ROWS)
+                                .flatMap(rows -> laterPositions(context, table, rows)))
+                .toList();
+        try (RowReader rows = RowReader.concat(parts, Supplier::get)) {
+            for (Row row = rows.next(); row != null; row = rows.next()) {
+                Origin origin = row.origin();
+                if (table.find(origin.source()).isEmpty()
+                        && former.stream()
+                                .noneMatch(some -> some.gave(origin.source(), origin.lane(), origin.position()))) {
+                    return Optional.of(origin.source());
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static Stream<Supplier<RowReader>> laterFiles(WorkerContext context, Table table, Source files) {
+        FileStore store = context.stores().files(table, files);
+        Projection none = Projection.of(table, files, List.of());
+        Set<String> shown = store.remains(files.files()).files().stream()
+                .map(DataFile::path)
+                .collect(Collectors.toSet());
+        return store.fullestSnapshot(token -> token < table.restoredAt(), none).stream()
+                .flatMap(spare -> spare.remains().files().stream())
+                .filter(file -> !shown.contains(file.path()))
+                .map(file -> () -> store.read(file, none));
+    }
+
+    private static Stream<Supplier<RowReader>> laterPositions(WorkerContext context, Table table, Source rows) {
+        RowStore store = context.stores().rows(table, rows);
+        Projection none = Projection.of(table, rows, List.of());
+        return store.writtenAfterBackup(rows.lanes()).stream()
+                .map(range -> () -> store.readSurvivors(range, true, none));
+    }
+}
