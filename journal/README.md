@@ -316,6 +316,8 @@ any kind. All were fixed, except for the README's [known issues](../README.md#kn
 | N202 | [An emoji in a name was garbled](an-emoji-in-a-name-was-garbled.md) |
 | N203 | [A long numeral held a pool's slots](a-long-numeral-held-a-pools-slots.md) |
 | N204 | [A forged frame ended the pool and the front](a-forged-frame-ended-the-pool-and-the-front.md) |
+| N205, N206 | [An endless round stopped its queue](an-endless-round-stopped-its-queue.md) |
+| N207 | [Many holds filled a pool's heap](many-holds-filled-a-pools-heap.md) |
 | N210 | [An earlier reader of binary cuts decoded another table](an-earlier-reader-decoded-another-table.md) |
 | N211 | [One table stopped a pool's planning for all](one-table-stopped-a-pools-planning.md) |
 | N212 | [A confirmed large value could not be read](a-confirmed-large-value-could-not-be-read.md) |

@@ -23,6 +23,10 @@ import java.util.concurrent.TimeUnit;
  * <p>A call to a store cannot be interrupted safely, and may hang for ever. So a round that has used next to no processor time
  * for a moment keeps its thread but gives up its slot. Slots thus bound the rounds that compute, and with them the memory,
  * while a store that hangs costs only idle threads.
+ *
+ * <p>A table's data can also make a round compute for ever. So a queue pays only for the first seconds of a round, after which
+ * that round is <em>overlong</em>, and it opens one spare slot while overlong rounds hold all the others. They keep their slots,
+ * since a large fold or hand-off is overlong too, and its memory must still be bounded.
  */
 final class Scheduler implements AutoCloseable {
     private static final long TICK_MS = 10;
@@ -37,6 +41,9 @@ final class Scheduler implements AutoCloseable {
     /** While a mover has waited this long for a slot, upkeep gets only a quarter of its share. It never stops altogether. */
     private static final long MOVERS_BEHIND_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    /** The processor time after which a round is overlong, and so the most that one round costs its queue. */
+    private static final Duration OVERLONG_AFTER = Duration.ofSeconds(5);
+
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     private record Waiting(Job job, long dueNanos) {}
@@ -48,6 +55,7 @@ final class Scheduler implements AutoCloseable {
         long sampledAtNanos = System.nanoTime();
         long busyAtNanos = sampledAtNanos;
         long cpuNanos = THREADS.getCurrentThreadCpuTime();
+        long computedNanos;
         boolean blocked;
 
         Round(Job job) {
@@ -72,18 +80,29 @@ final class Scheduler implements AutoCloseable {
 
         void startDue() {
             long now = System.nanoTime();
-            while (slotsTaken < slots && creditNanos > 0 && !waiting.isEmpty() && waiting.peek().dueNanos - now <= 0) {
+            while (hasFreeSlot() && creditNanos > 0 && !waiting.isEmpty() && waiting.peek().dueNanos - now <= 0) {
                 Job job = waiting.remove().job;
                 slotsTaken++;
                 threads.execute(() -> run(this, job));
             }
         }
 
-        /** Charges the queue for a round's processor time since the last sample, and returns that time. */
+        boolean hasFreeSlot() {
+            return slotsTaken < slots || (slotsTaken == slots && slotsOfOverlongRounds() == slots);
+        }
+
+        long slotsOfOverlongRounds() {
+            return running.stream()
+                    .filter(round -> !round.blocked && round.computedNanos >= overlongNanos)
+                    .count();
+        }
+
+        /** Returns a round's processor time since the last sample, and charges the queue for it until the round is overlong. */
         long charge(Round round) {
             long used = Math.max(0, THREADS.getThreadCpuTime(round.threadId) - round.cpuNanos);
             round.cpuNanos += used;
-            creditNanos -= (double) used;
+            creditNanos -= (double) Math.min(used, Math.max(0, overlongNanos - round.computedNanos));
+            round.computedNanos += used;
             return used;
         }
 
@@ -104,9 +123,15 @@ final class Scheduler implements AutoCloseable {
     private final ExecutorService threads = Executors.newCachedThreadPool(task -> daemon(task, "fedcat-worker"));
     private final ScheduledExecutorService timer =
             Executors.newSingleThreadScheduledExecutor(task -> daemon(task, "fedcat-scheduler"));
+    private final long overlongNanos;
     private long tickedAtNanos = System.nanoTime();
 
     Scheduler(int cores) {
+        this(cores, OVERLONG_AFTER);
+    }
+
+    Scheduler(int cores, Duration overlongAfter) {
+        this.overlongNanos = overlongAfter.toNanos();
         for (JobKind kind : JobKind.values()) {
             queues.put(kind, new JobQueue(kind, cores));
         }

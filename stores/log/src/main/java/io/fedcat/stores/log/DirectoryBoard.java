@@ -17,6 +17,10 @@ record DirectoryBoard(Path directory) implements Board {
     private static final String SUFFIX = ".json";
     private static final int MAX_NOTE_BYTES = 8 << 20;
 
+    /** Whoever writes the log can add any number of notes, and their reader may serve other tenants too. */
+    private static final long MAX_BOARD_BYTES =
+            Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 16);
+
     @Override
     public Map<String, byte[]> read() {
         try {
@@ -71,9 +75,16 @@ record DirectoryBoard(Path directory) implements Board {
     /** Stops at the first file that has gone. */
     private static Map<String, byte[]> readAll(List<Path> files) throws IOException {
         Map<String, byte[]> notes = new HashMap<>();
+        long bytes = 0;
         try {
             for (Path file : files) {
-                notes.put(file.getFileName().toString().replace(SUFFIX, ""), DiskFiles.read(file, MAX_NOTE_BYTES));
+                byte[] note = DiskFiles.read(file, MAX_NOTE_BYTES);
+                bytes += note.length;
+                if (bytes > MAX_BOARD_BYTES) {
+                    throw new IOException(
+                            "expected at most %d bytes in all notes together; found more".formatted(MAX_BOARD_BYTES));
+                }
+                notes.put(file.getFileName().toString().replace(SUFFIX, ""), note);
             }
         } catch (NoSuchFileException replaced) {
             return notes;

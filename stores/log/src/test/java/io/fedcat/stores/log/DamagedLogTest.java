@@ -14,6 +14,7 @@ import io.fedcat.stores.contract.Fixture;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.row.Row;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -81,6 +82,19 @@ class DamagedLogTest {
 
         assertThat(open().append(0, ids(2, 3))).isEqualTo(3);
         assertThat(read(0, 3)).containsExactly(0L, 1L, 2L);
+    }
+
+    @Test
+    void notesThatAreTooLargeTogetherAreRefused() throws IOException {
+        Path board = Files.createDirectories(directory.resolve("board"));
+        for (int note = 0; note < 33; note++) {
+            try (RandomAccessFile sparse =
+                    new RandomAccessFile(board.resolve(note + ".json").toFile(), "rw")) {
+                sparse.setLength(8 << 20);
+            }
+        }
+
+        assertThatThrownBy(new DirectoryBoard(board)::read).hasStackTraceContaining("bytes in all notes together");
     }
 
     @Test
