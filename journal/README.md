@@ -440,6 +440,7 @@ any kind. All were fixed, except for the README's [known issues](../README.md#kn
 - [What an added column costs](added-columns.md)
 - [What fedcat verify can prove](verifying-a-cut.md)
 - [Where a replica's cut waits](a-replicas-wait.md)
+- [Flink orders strings in two ways](flink-orders-strings-in-two-ways.md)
 - [Where the threads run](thread-placement.md)
 - [Which optimizations earn their place](earning-their-place.md)
 - [Witnesses left on former hosts](former-hosts.md)
