@@ -339,6 +339,7 @@ any kind. All were fixed, except for the README's [known issues](../README.md#kn
 | N241 | [A salvage missed a log that was relocated after its backup](a-salvage-missed-a-relocated-log.md) |
 | N242 | [A collector missed holds that had never existed](a-collector-missed-holds-that-never-existed.md) |
 | N243 | [A relocated store lacked the marker that its backup knew](a-relocated-store-lacked-the-backups-marker.md) |
+| N244, N245, N246 | [Writers did not wait for a salvage](writers-did-not-wait-for-a-salvage.md) |
 
 ## Decisions and measurements
 
