@@ -8,7 +8,7 @@ The others were in a snapshot that the next discard would have freed.
 **Cause.** The command looked for rows only if a store lacked something that the table showed. Without the log, none did. Writers passed the same survey, and their first write would have ended the time in which rows can be brought back.
 
 **Fix.** Before it calls a restored table whole, the salvage tries its recovery without writing. Writers refuse while the stores have rows from after the backup whose source the table lacks (`StrandedRows`).
-They cannot try the recovery itself, which needs the operator's key. So they do not wait if a log was attached again under its old name before the salvage, and the runbook says to attach it afterwards.
+They cannot try the recovery itself, which needs the operator's key. So they did not wait if a log was attached again under its old name before the salvage, until [a later fix](writers-did-not-wait-for-a-salvage.md).
 
 **Test.** `RestoredLogsIT`, the tests of a detached log, and the finder's script.
 

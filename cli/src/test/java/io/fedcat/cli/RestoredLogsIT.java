@@ -22,7 +22,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Logs were lost or relocated after a backup, and the other stores still have all that it shows. Each case has a table, and all share one restore. */
 @SuppressWarnings("NullAway.Init") // JUnit fills the directory, and the first method the rest.
 class RestoredLogsIT {
-    private static final List<String> TABLES = List.of("to_files", "to_rows", "again", "noted", "unnoted", "whole");
+    private static final List<String> TABLES =
+            List.of("to_files", "to_rows", "again", "same_name", "noted", "unnoted", "former", "whole");
 
     @TempDir
     private static Path dir;
@@ -40,7 +41,7 @@ class RestoredLogsIT {
                 ingest(table, 0, 3).text();
             }
             run("backup create --pin 1h", backup).text();
-            for (String table : List.of("noted", "unnoted")) {
+            for (String table : List.of("noted", "unnoted", "former")) {
                 copy(place(table, "log"), place(table, "new"));
                 run("table relocate t." + table + " log", place(table, "new")).text();
             }
@@ -88,6 +89,34 @@ class RestoredLogsIT {
         run("salvage t.again --accept-loss").text();
 
         assertRows("again", 7);
+    }
+
+    @Test
+    void noWriteComesFirstThoughAnotherLogHasTheLostOnesName() throws IOException {
+        loseAndDetachTheLog("same_name");
+        String source = "{name: log, kind: log, lanes: 1, location: '%s'}".formatted(place("same_name", "fresh"));
+        run("table attach t.same_name -f", Files.writeString(dir.resolve("source.yaml"), source))
+                .text();
+
+        run("ingest t.same_name --source rows", csv(7, 8)).assertFailed(ExitCode.FAILED, "fedcat salvage");
+
+        run("salvage t.same_name --accept-loss").assertFailed(ExitCode.FAILED, "table detach t.same_name log");
+        run("table detach t.same_name log --discard").text();
+        run("salvage t.same_name --accept-loss").text();
+        run("ingest t.same_name --source rows", csv(7, 8)).text();
+        assertRows("same_name", 8);
+    }
+
+    @Test
+    void noWriteComesFirstAtALogsFormerLocation() throws IOException {
+        run("backup accept t.former --yes").text();
+
+        run("ingest t.former --source rows", csv(7, 8)).assertFailed(ExitCode.FAILED, "fedcat salvage");
+
+        run("table relocate t.former log --no-check", place("former", "new")).text();
+        run("ingest t.former --source rows", csv(7, 8)).text();
+        run("publisher t.former --once").text();
+        assertRows("former", 8);
     }
 
     @ParameterizedTest

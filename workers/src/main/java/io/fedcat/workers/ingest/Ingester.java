@@ -35,12 +35,14 @@ public final class Ingester {
     private final WorkerContext context;
     private final TableClient catalog;
     private final String source;
+    private final TableLog log;
     private long ingested;
 
     public Ingester(WorkerContext context, String source) {
         this.context = context;
         this.catalog = new TableClient(context);
         this.source = source;
+        this.log = new TableLog(context, source);
     }
 
     /**
@@ -79,7 +81,6 @@ public final class Ingester {
     }
 
     private void append(Batch batch, Table table) {
-        TableLog log = new TableLog(context, source);
         Source target = table.source(source);
         UUID id = UUID.randomUUID();
         LogStore store = log.checked(table);

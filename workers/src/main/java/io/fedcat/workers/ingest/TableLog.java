@@ -39,6 +39,9 @@ final class TableLog {
     private final TableClient catalog;
     private final String source;
 
+    /** The last definition or restore of the table for which no rows were stranded. To look takes too long for each batch. */
+    private volatile long searchedAt;
+
     TableLog(WorkerContext context, String source) {
         this.context = context;
         this.catalog = new TableClient(context);
@@ -51,7 +54,12 @@ final class TableLog {
         LogStore store = context.stores().log(table, log);
         Joining.join(context, table, log);
         store.check(log.lanes());
-        Untouched.requireWhole(context, table);
+        Untouched.requireSoundStores(context, table);
+        long definedAt = Math.max(table.schema().id(), table.restoredAt());
+        if (searchedAt != definedAt) {
+            Untouched.requireNoStrandedRows(context, table);
+            searchedAt = definedAt;
+        }
         store.retentionRisk().ifPresent(risk -> {
             throw new StoreException(risk);
         });

@@ -3,6 +3,7 @@ package io.fedcat.workers.turn;
 import static io.fedcat.client.Blocking.await;
 
 import io.fedcat.model.report.RowCounts.FormerSource;
+import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
@@ -14,7 +15,9 @@ import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
 import io.fedcat.workers.WorkerContext;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -23,15 +26,16 @@ import java.util.stream.Stream;
 
 /**
  * Finds rows that moved, after the backup of an {@link Untouched} table, out of a source that the table does not have. Once a lost log is
- * detached, every store that is left passes its survey, though only a salvage can bring those rows back. Any worker's key may ask.
+ * detached or replaced, or where a log's former copy is whole, every store passes its survey, though the table would never show those
+ * rows. Any worker's key may ask.
  */
 public final class StrandedRows {
     private StrandedRows() {}
 
-    /** The source that one such row came from. It reads nothing if the table is as its backup had it, and so has lost no source. */
+    /** The source that one such row came from. The table may have another of that name, or an earlier copy of it. */
     public static Optional<String> findSource(WorkerContext context, Table table) {
         List<Source> fileStores = ConfirmedRows.ownFileStores(table);
-        if (!Untouched.is(table) || fileStores.isEmpty() || table.schema().id() <= table.restoredAt()) {
+        if (!Untouched.is(table) || fileStores.isEmpty()) {
             return Optional.empty();
         }
         List<FormerSource> former =
@@ -42,10 +46,11 @@ public final class StrandedRows {
                                 .filter(source -> source.kind() == SourceKind.ROWS)
                                 .flatMap(rows -> laterPositions(context, table, rows)))
                 .toList();
+        Map<String, LaneVector> logEnds = new HashMap<>();
         try (RowReader rows = RowReader.concat(parts, Supplier::get)) {
             for (Row row = rows.next(); row != null; row = rows.next()) {
                 Origin origin = row.origin();
-                if (table.find(origin.source()).isEmpty()
+                if (lacksSourceOf(origin, context, table, logEnds)
                         && former.stream()
                                 .noneMatch(some -> some.gave(origin.source(), origin.lane(), origin.position()))) {
                     return Optional.of(origin.source());
@@ -53,6 +58,27 @@ public final class StrandedRows {
             }
         }
         return Optional.empty();
+    }
+
+    /** @param logEnds as far as they have been asked for */
+    private static boolean lacksSourceOf(
+            Origin origin, WorkerContext context, Table table, Map<String, LaneVector> logEnds) {
+        Source source = table.find(origin.source()).orElse(null);
+        if (source == null) {
+            // A table that is as its backup had it has lost no source.
+            return table.schema().id() > table.restoredAt();
+        }
+        if (source.kind() != SourceKind.LOG) {
+            return false;
+        }
+        // Attaching a log sets all its fields. Only a salvage can tell whether it is the one that had the name before.
+        if (source.mapping().stream().allMatch(field -> field.since() > table.restoredAt())) {
+            return true;
+        }
+        LaneVector ends = logEnds.computeIfAbsent(
+                source.name(),
+                name -> context.stores().log(table, source).ends(source.lanes().count()));
+        return origin.lane() >= ends.size() || origin.position() >= ends.get(origin.lane());
     }
 
     private static Stream<Supplier<RowReader>> laterFiles(WorkerContext context, Table table, Source files) {

@@ -35,6 +35,12 @@ public final class Untouched {
      * @throws StoreException if the table is untouched, and any of its stores lacks something or cannot be asked, or has {@link StrandedRows}
      */
     public static void requireWhole(WorkerContext context, Table table) {
+        requireSoundStores(context, table);
+        requireNoStrandedRows(context, table);
+    }
+
+    /** The part of {@link #requireWhole} that reads no rows. */
+    public static void requireSoundStores(WorkerContext context, Table table) {
         if (!is(table)) {
             return;
         }
@@ -55,11 +61,15 @@ public final class Untouched {
                 }
             }
         }
+    }
+
+    /** The part of {@link #requireWhole} that may read as many rows as the table has. */
+    public static void requireNoStrandedRows(WorkerContext context, Table table) {
         Optional<String> gone = StrandedRows.findSource(context, table);
         if (gone.isPresent() && is(new TableClient(context).table())) {
             throw new MissingDataException(
-                    ("nothing was written, because rows moved after the backup from '%s', which the table does not have, and a write"
-                                    + " would keep a salvage from bringing them back. Run: fedcat salvage %s")
+                    ("nothing was written, because rows moved after the backup from '%s', which has since been detached, replaced or"
+                                    + " relocated, and a write would keep a salvage from bringing them back. Run: fedcat salvage %s")
                             .formatted(gone.get(), table.name()));
         }
     }
