@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>In a name, unlike in a string, it takes each byte of a character beyond U+FFFF for a character, and cuts the name
  * short. Names that then look alike overwrite each other. So do a map's keys that differ only in a union's tag or a
- * variant's type.
+ * variant's type. A name also ends at a NUL, which cuts a type's name short but leaves no trace in a variant.
  */
 final class DriverDamage {
     /** The first byte of such a character, followed by its second byte or by the cut. */
@@ -24,8 +24,8 @@ final class DriverDamage {
 
     /** @param type DuckDB's name for it, which lists the members of structs and of nested enums */
     DriverDamage(String type) {
-        hasGarbledType = GARBLED.matcher(type).find();
-        hasUntaggedKeys = type.contains("MAP(UNION(") || type.contains("MAP(VARIANT");
+        hasGarbledType = GARBLED.matcher(type).find() || (type.contains("(") && !type.endsWith(")") && !type.endsWith("]"));
+        hasUntaggedKeys = type.contains("MAP(UNION(");
         isEnum = type.equals("ENUM");
         hasVariant = type.contains("VARIANT");
     }
@@ -35,25 +35,24 @@ final class DriverDamage {
         if (value == null) {
             return null;
         }
-        if (hasGarbledType || (isEnum && mayBeGarbled(value)) || (hasVariant && hasGarbledKey(value))) {
+        if (hasGarbledType || (isEnum && mayBeGarbled(value))) {
             throw new SQLException("an enum's value or a member's name cannot be read exactly if it has a character"
                     + " beyond U+FFFF, or ends in one of U+00F0 to U+00F4; cast the column to json or varchar");
         }
+        if (hasVariant && hasKeys(value)) {
+            throw new SQLException(
+                    "keys in or beside a variant cannot be read exactly; cast the column to json or varchar");
+        }
         if (hasUntaggedKeys) {
             throw new SQLException(
-                    "a map whose keys are unions or variants cannot be read exactly; cast the column to varchar");
+                    "a map whose keys are unions cannot be read exactly; cast the column to varchar");
         }
         return value;
     }
 
-    private static boolean hasGarbledKey(@Nullable Object value) {
-        if (value instanceof Map<?, ?> members) {
-            return members.entrySet().stream()
-                    .anyMatch(member -> mayBeGarbled(member.getKey())
-                            || hasGarbledKey(member.getKey())
-                            || hasGarbledKey(member.getValue()));
-        }
-        return value instanceof List<?> items && items.stream().anyMatch(DriverDamage::hasGarbledKey);
+    private static boolean hasKeys(@Nullable Object value) {
+        return value instanceof Map<?, ?>
+                || (value instanceof List<?> items && items.stream().anyMatch(DriverDamage::hasKeys));
     }
 
     private static boolean mayBeGarbled(@Nullable Object name) {

@@ -100,10 +100,7 @@ class ForeignDefaultsIT {
             strings = {
                 "'%s'::enum('%<s', 'other')",
                 "['%s'::enum('%<s')]",
-                "{'%s': 1}",
-                "'{\"%s\": 1}'::json::variant",
-                "['{\"outer\": [{\"a%sb\": 1}]}'::json::variant]"
-            })
+                "{'%s': 1}"})
     void aNameIsRightOrRefused(String value) {
         assertThat(CATALOG.query("SELECT " + value.formatted("是")).toString()).contains("是");
         assertThatThrownBy(() -> CATALOG.query("SELECT " + value.formatted("👍")))
@@ -111,6 +108,20 @@ class ForeignDefaultsIT {
         assertThat(CATALOG.query("SELECT (%s)::varchar".formatted(value.formatted("👍")))
                         .toString())
                 .contains("👍");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'{\"👍\": 1}'::json::variant",
+                "['[{\"a👍b\": 1}]'::json::variant]",
+                "'{\"a\\u0000b\": 1, \"a\\u0000c\": 2}'::json::variant",
+                "'{\"\": 1}'::json::variant",
+                "map([{k: 1::variant}, {k: '1'::variant}], [1, 2])"
+            })
+    void keysInOrBesideAVariantNeedACast(String value) {
+        assertThatThrownBy(() -> CATALOG.query("SELECT " + value)).hasMessageContaining("varchar");
+        assertThat(CATALOG.query("SELECT (%s)::varchar, [1::variant]".formatted(value))).hasSize(1);
     }
 
     @ParameterizedTest
