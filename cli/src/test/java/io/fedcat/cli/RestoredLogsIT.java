@@ -40,7 +40,10 @@ class RestoredLogsIT {
                 create(table);
                 ingest(table, 0, 3).text();
             }
+            create("resent");
+            ingest("resent", 0, 3).text();
             run("backup create --pin 1h", backup).text();
+            moveRowsOutOfANewRowStore("resent");
             for (String table : List.of("noted", "unnoted", "former")) {
                 copy(place(table, "log"), place(table, "new"));
                 run("table relocate t." + table + " log", place(table, "new")).text();
@@ -147,6 +150,17 @@ class RestoredLogsIT {
         assertRows("whole", 8);
     }
 
+    @Test
+    void rowsOfALaterRowStoreThatWereSentAgainForceNoSalvage() throws IOException {
+        run("backup accept t.resent --yes").text();
+        ingest("resent", 3, 7).text();
+        run("schema add-column t.resent note string").text();
+
+        run("mover t.resent --once --from log --to files --leave 0s").text();
+
+        assertRows("resent", 7);
+    }
+
     /** Such a log has no board on Kafka, where a post would fail. */
     @Test
     void aLogThatWasNeverPublishedGetsNoNote() throws IOException {
@@ -158,6 +172,16 @@ class RestoredLogsIT {
         try (Stream<Path> paths = Files.walk(place("idle", "log"))) {
             assertThat(paths).noneMatch(path -> path.getFileName().toString().startsWith(Board.PLACES_PREFIX));
         }
+    }
+
+    private static void moveRowsOutOfANewRowStore(String table) throws IOException {
+        String source = "{name: later, kind: rows, lanes: 1, location: '%s'}".formatted(place(table, "later"));
+        run("table attach t.%s -f".formatted(table), Files.writeString(dir.resolve("source.yaml"), source))
+                .text();
+        run("ingest t.%s --source later".formatted(table), csv(3, 7)).text();
+        run("mover t.%s --once --from later --to files --leave 0s".formatted(table))
+                .text();
+        run("folder t.%s --once".formatted(table)).text();
     }
 
     private static void loseAndDetachTheLog(String table) throws IOException {

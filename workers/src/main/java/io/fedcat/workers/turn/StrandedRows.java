@@ -50,7 +50,7 @@ public final class StrandedRows {
         try (RowReader rows = RowReader.concat(parts, Supplier::get)) {
             for (Row row = rows.next(); row != null; row = rows.next()) {
                 Origin origin = row.origin();
-                if (lacksSourceOf(origin, context, table, logEnds)
+                if (lacksSourceOf(origin, context, table, former, logEnds)
                         && former.stream()
                                 .noneMatch(some -> some.gave(origin.source(), origin.lane(), origin.position()))) {
                     return Optional.of(origin.source());
@@ -62,11 +62,17 @@ public final class StrandedRows {
 
     /** @param logEnds as far as they have been asked for */
     private static boolean lacksSourceOf(
-            Origin origin, WorkerContext context, Table table, Map<String, LaneVector> logEnds) {
+            Origin origin,
+            WorkerContext context,
+            Table table,
+            List<FormerSource> former,
+            Map<String, LaneVector> logEnds) {
         Source source = table.find(origin.source()).orElse(null);
         if (source == null) {
-            // A table that is as its backup had it has lost no source.
-            return table.schema().id() > table.restoredAt();
+            // A source that came after the backup is not waited for. Its rows may have been sent again, and a
+            // salvage would double them.
+            return table.schema().id() > table.restoredAt()
+                    && former.stream().anyMatch(some -> some.name().equals(origin.source()));
         }
         if (source.kind() != SourceKind.LOG) {
             return false;

@@ -24,7 +24,8 @@ final class DriverDamage {
 
     /** @param type DuckDB's name for it, which lists the members of structs and of nested enums */
     DriverDamage(String type) {
-        hasGarbledType = GARBLED.matcher(type).find() || (type.contains("(") && !type.endsWith(")") && !type.endsWith("]"));
+        hasGarbledType =
+                GARBLED.matcher(type).find() || (type.contains("(") && !type.endsWith(")") && !type.endsWith("]"));
         hasUntaggedKeys = type.contains("MAP(UNION(");
         isEnum = type.equals("ENUM");
         hasVariant = type.contains("VARIANT");
@@ -44,8 +45,7 @@ final class DriverDamage {
                     "keys in or beside a variant cannot be read exactly; cast the column to json or varchar");
         }
         if (hasUntaggedKeys) {
-            throw new SQLException(
-                    "a map whose keys are unions cannot be read exactly; cast the column to varchar");
+            throw new SQLException("a map whose keys are unions cannot be read exactly; cast the column to varchar");
         }
         return value;
     }

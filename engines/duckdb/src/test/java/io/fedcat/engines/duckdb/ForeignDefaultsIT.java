@@ -96,11 +96,7 @@ class ForeignDefaultsIT {
     }
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "'%s'::enum('%<s', 'other')",
-                "['%s'::enum('%<s')]",
-                "{'%s': 1}"})
+    @ValueSource(strings = {"'%s'::enum('%<s', 'other')", "['%s'::enum('%<s')]", "{'%s': 1}"})
     void aNameIsRightOrRefused(String value) {
         assertThat(CATALOG.query("SELECT " + value.formatted("是")).toString()).contains("是");
         assertThatThrownBy(() -> CATALOG.query("SELECT " + value.formatted("👍")))
@@ -121,7 +117,8 @@ class ForeignDefaultsIT {
             })
     void keysInOrBesideAVariantNeedACast(String value) {
         assertThatThrownBy(() -> CATALOG.query("SELECT " + value)).hasMessageContaining("varchar");
-        assertThat(CATALOG.query("SELECT (%s)::varchar, [1::variant]".formatted(value))).hasSize(1);
+        assertThat(CATALOG.query("SELECT (%s)::varchar, [1::variant]".formatted(value)))
+                .hasSize(1);
     }
 
     @ParameterizedTest
