@@ -340,6 +340,9 @@ any kind. All were fixed, except for the README's [known issues](../README.md#kn
 | N242 | [A collector missed holds that had never existed](a-collector-missed-holds-that-never-existed.md) |
 | N243 | [A relocated store lacked the marker that its backup knew](a-relocated-store-lacked-the-backups-marker.md) |
 | N244, N245, N246 | [Writers did not wait for a salvage](writers-did-not-wait-for-a-salvage.md) |
+| N247 | [A forced salvage doubled rows](a-forced-salvage-doubled-rows.md) |
+| N248 | [A second restore lets a write strand rows](a-second-restore-lets-a-write-strand-rows.md) |
+| N249 | [A long record stops a salvage that does not need it](a-long-record-stops-a-salvage.md) |
 
 ## Decisions and measurements
 

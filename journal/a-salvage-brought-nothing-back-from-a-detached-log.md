@@ -14,4 +14,4 @@ They cannot try the recovery itself, which needs the operator's key. So they did
 
 **Cost.** Such a salvage reads the origins of all the table's rows, and may stop to ask for a widened column or another store although it then finds nothing.
 Between a change of a restored table's definition and its first write, each writer reads the origins of the rows that moved after the backup. Not measured.
-Rows of a source that was attached after the backup make writers wait too, once the definition has changed.
+At first the rows of a source that was attached after the backup made writers wait too, which was [N247](a-forced-salvage-doubled-rows.md).
