@@ -343,6 +343,10 @@ any kind. All were fixed, except for the README's [known issues](../README.md#kn
 | N247 | [A forced salvage doubled rows](a-forced-salvage-doubled-rows.md) |
 | N248 | [A second restore lets a write strand rows](a-second-restore-lets-a-write-strand-rows.md) |
 | N249 | [A long record stops a salvage that does not need it](a-long-record-stops-a-salvage.md) |
+| N250 | [A forced salvage doubled rows, under a new log of the same name](a-forced-salvage-doubled-rows.md) |
+| N251 | [Three finds of the last check](three-finds-of-the-last-check.md) |
+| N252 | [Three finds of the last check](three-finds-of-the-last-check.md) |
+| N253 | [Three finds of the last check](three-finds-of-the-last-check.md) |
 
 ## Decisions and measurements
 

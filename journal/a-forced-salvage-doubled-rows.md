@@ -9,6 +9,8 @@ A like salvage brought back rows that had been discarded. And a table that had b
 
 **Fix.** They wait only for a source that the table has had and has detached.
 
+The last check of the promises found the same doubling if a new log was attached under the later source's name (N250), which the fix of N245 had brought in. The same rule now holds there.
+
 **Test.** `RestoredLogsIT.rowsOfALaterRowStoreThatWereSentAgainForceNoSalvage`, and the finders' scripts.
 
 **Cost.** The rows of a source that came after the backup come back only if the operator runs the salvage before the first write, as before N240's fix. Rows that were sent again then show twice, since nothing tells them from the first copies.

@@ -155,6 +155,9 @@ class RestoredLogsIT {
         run("backup accept t.resent --yes").text();
         ingest("resent", 3, 7).text();
         run("schema add-column t.resent note string").text();
+        String namesake = "{name: later, kind: log, lanes: 1, location: '%s'}".formatted(place("resent", "fresh"));
+        run("table attach t.resent -f", Files.writeString(dir.resolve("source.yaml"), namesake))
+                .text();
 
         run("mover t.resent --once --from log --to files --leave 0s").text();
 

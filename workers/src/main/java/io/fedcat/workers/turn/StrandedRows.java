@@ -68,18 +68,18 @@ public final class StrandedRows {
             List<FormerSource> former,
             Map<String, LaneVector> logEnds) {
         Source source = table.find(origin.source()).orElse(null);
+        boolean hasDetachedOne = former.stream().anyMatch(some -> some.name().equals(origin.source()));
         if (source == null) {
             // A source that came after the backup is not waited for. Its rows may have been sent again, and a
             // salvage would double them.
-            return table.schema().id() > table.restoredAt()
-                    && former.stream().anyMatch(some -> some.name().equals(origin.source()));
+            return table.schema().id() > table.restoredAt() && hasDetachedOne;
         }
         if (source.kind() != SourceKind.LOG) {
             return false;
         }
         // Attaching a log sets all its fields. Only a salvage can tell whether it is the one that had the name before.
         if (source.mapping().stream().allMatch(field -> field.since() > table.restoredAt())) {
-            return true;
+            return hasDetachedOne;
         }
         LaneVector ends = logEnds.computeIfAbsent(
                 source.name(),
