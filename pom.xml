@@ -48,8 +48,7 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <it.included>**/*IT.java</it.included>
-    <it.excluded>**/*LongIT.java</it.excluded>
+    <long.tests>${maven.multiModuleProjectDirectory}/.mvn/long-tests.txt</long.tests>
     <!-- How many test classes run at once, each in a JVM of its own. Many start a cluster, so each gets three cores. -->
     <test.forks>0.34C</test.forks>
 
@@ -208,12 +207,7 @@
         <version>3.5.6</version>
         <configuration>
           <forkCount>${test.forks}</forkCount>
-          <includes>
-            <include>${it.included}</include>
-          </includes>
-          <excludes>
-            <exclude>${it.excluded}</exclude>
-          </excludes>
+          <excludesFile>${long.tests}</excludesFile>
         </configuration>
         <executions>
           <execution>
@@ -228,12 +222,10 @@
   </build>
 
   <profiles>
-    <!-- In place of the usual tests, those that are slow or need more than a JDK: the classes named *LongIT. -->
+    <!-- In place of the usual tests, those that are slow or need more than a JDK: see .mvn/long-tests.txt. -->
     <profile>
       <id>long</id>
       <properties>
-        <it.included>**/*LongIT.java</it.included>
-        <it.excluded>none</it.excluded>
         <!-- Each starts a cluster and real stores, and many have limits of time. -->
         <test.forks>0.1C</test.forks>
       </properties>
@@ -254,6 +246,13 @@
               <skipTests>true</skipTests>
             </configuration>
           </plugin>
+          <plugin>
+            <artifactId>maven-failsafe-plugin</artifactId>
+            <configuration>
+              <includesFile>${long.tests}</includesFile>
+              <excludesFile combine.self="override"/>
+            </configuration>
+          </plugin>
         </plugins>
       </build>
     </profile>
@@ -270,6 +269,36 @@
         <module>harness/trino</module>
         <module>harness/iceberg-trino</module>
       </modules>
+    </profile>
+    <!-- Lets .ci/run start each test class without Maven. -->
+    <profile>
+      <id>ci</id>
+      <dependencies>
+        <dependency>
+          <groupId>org.junit.platform</groupId>
+          <artifactId>junit-platform-console</artifactId>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-dependency-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>test-class-path</id>
+                <phase>package</phase>
+                <goals>
+                  <goal>build-classpath</goal>
+                </goals>
+                <configuration>
+                  <outputFile>${project.build.directory}/test-class-path.txt</outputFile>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
     </profile>
     <profile>
       <id>release</id>

@@ -46,8 +46,8 @@ class DifferentialLongIT {
                             || deployment.throughFront().isPresent())
                     .toList();
             List<Setup> onKafka = setups.stream().filter(Setup::usesServers).toList();
-            onKafka.forEach(setup ->
-                    deployment.kafka().topics().create(setup.table(), TableUnderTest.LANES, setup.topicConfig()));
+            onKafka.forEach(
+                    setup -> deployment.kafka().topics().create(setup.table(), TestedTable.LANES, setup.topicConfig()));
 
             try (BrokerFailures failures = new BrokerFailures(
                     deployment.kafka(), onKafka.stream().map(Setup::table).toList())) {

@@ -59,7 +59,7 @@ final class Scenario implements AutoCloseable {
     private final Random random;
     private final Samples samples;
     private final TableModel empty = emptyTable();
-    private final TableUnderTest table;
+    private final TestedTable table;
     private final AnswerChecker checker;
     private List<Query> lastQueries = List.of();
     private int steps;
@@ -72,7 +72,7 @@ final class Scenario implements AutoCloseable {
         this.onDifference = onDifference;
         this.random = new Random(options.seed() * 1_000_003 + setup.name().hashCode());
         this.samples = new Samples(random);
-        this.table = new TableUnderTest(deployment, setup, empty, random, samples);
+        this.table = new TestedTable(deployment, setup, empty, random, samples);
         this.checker = new AnswerChecker(deployment.fedcat(setup.host()), deployment.engines(), setup.table());
         this.jdbc = setup == Setup.BEHIND_THE_FRONT ? Optional.empty() : Optional.of(deployment.connectJdbc(setup));
     }

@@ -42,7 +42,7 @@ import org.apache.iceberg.types.Types;
  * A real table and its model. Each method does one thing to both, and checks that the thing really happened. Each source is
  * named after its kind.
  */
-final class TableUnderTest implements AutoCloseable {
+final class TestedTable implements AutoCloseable {
     static final int LANES = 3;
 
     /**
@@ -66,7 +66,7 @@ final class TableUnderTest implements AutoCloseable {
     private TableModel model;
     private boolean pinned;
 
-    TableUnderTest(Deployment deployment, Setup setup, TableModel empty, Random random, Samples samples) {
+    TestedTable(Deployment deployment, Setup setup, TableModel empty, Random random, Samples samples) {
         this.deployment = deployment;
         this.fedcat = deployment.fedcat(setup.host());
         this.name = setup.table();
@@ -215,7 +215,7 @@ final class TableUnderTest implements AutoCloseable {
     /** A read at a version through the front pins it for longer than the test runs. */
     void releaseFrontsPins() {
         // Another table's pin may go too. That table has a pin of its own for as long as it reads at that version.
-        synchronized (TableUnderTest.class) {
+        synchronized (TestedTable.class) {
             deployment.client().pins().join().pins().stream()
                     .filter(pin -> pin.holder().equals("iceberg-rest"))
                     .forEach(pin -> fedcat.run("pin", "release", pin.name()));

@@ -1,0 +1,109 @@
+"""What there is to run: the test classes of the tree, and the scripts."""
+import os
+import re
+import subprocess
+from dataclasses import dataclass
+from fnmatch import fnmatchcase
+from pathlib import Path
+from xml.etree import ElementTree
+
+ROOT = Path(__file__).resolve().parents[2]
+OUTPUT = ROOT / "target/ci"
+README = "readme"
+TEST_SOURCE = re.compile(r"(?P<module>.+)/src/test/java/(?P<path>.+/(?P<name>\w+(Test|IT)))\.java")
+
+
+@dataclass(frozen=True)
+class Job:
+    name: str
+
+    @property
+    def output(self) -> Path:
+        """Where its log and its tests' reports go."""
+        return OUTPUT / self.name
+
+    @property
+    def directory(self) -> Path:
+        return ROOT
+
+    def command(self) -> list[str]:
+        raise NotImplementedError
+
+    def matches(self, pattern: str) -> bool:
+        return fnmatchcase(self.name, pattern) or fnmatchcase(self.name.rpartition("/")[2], pattern)
+
+
+@dataclass(frozen=True)
+class Script(Job):
+    line: str
+    classes: frozenset[str] = frozenset()
+    """The test classes that it has to run."""
+
+    def command(self) -> list[str]:
+        return ["bash", "-o", "pipefail", "-c", self.line]
+
+
+@dataclass(frozen=True)
+class TestClass(Job):
+    module: str
+    qualified: str
+
+    @property
+    def directory(self) -> Path:
+        return ROOT / self.module
+
+    def command(self) -> list[str]:
+        """A JVM like the one that Maven would start, without the seconds that Maven takes to get there."""
+        target = self.directory / "target"
+        # Failsafe runs on the module's jar, and Surefire on its classes.
+        plugin = "failsafe" if self.name.endswith("IT") else "surefire"
+        jars = list(target.glob("fedcat-*-SNAPSHOT.jar")) if plugin == "failsafe" else []
+        class_path = [target / "test-classes", *(jars or [target / "classes"]), (target / "test-class-path.txt").read_text()]
+        java = Path(os.environ["JAVA_HOME"], "bin/java") if "JAVA_HOME" in os.environ else "java"
+        return [
+            str(java), "-ea", *self.options(plugin), f"-Dbasedir={self.directory}",
+            "-Djqwik.reporting.onlyfailures=true", f"-Djqwik.database={self.output}/jqwik-database",
+            "-cp", os.pathsep.join(map(str, class_path)), "org.junit.platform.console.ConsoleLauncher", "execute",
+            "--select-class", self.qualified, "--reports-dir", str(self.output),
+            "--fail-if-no-tests", "--disable-banner", "--disable-ansi-colors", "--details-theme", "ascii",
+        ]
+
+    def options(self, plugin: str) -> list[str]:
+        pom = ElementTree.parse(self.directory / "pom.xml")
+        settings = f"{{*}}build/{{*}}plugins/{{*}}plugin[{{*}}artifactId='maven-{plugin}-plugin']/{{*}}configuration/{{*}}"
+        properties = pom.findall(settings + "systemPropertyVariables/*")
+        return pom.findtext(settings + "argLine", "").split() + [f"-D{it.tag.partition('}')[2]}={it.text}" for it in properties]
+
+
+def lines_of(text: str) -> list[str]:
+    return [line for whole in text.splitlines() if (line := whole.strip()) and not line.startswith("#")]
+
+
+def test_classes() -> list[TestClass]:
+    listed = subprocess.check_output(["git", "ls-files", "--cached", "--others", "--exclude-standard"], cwd=ROOT, text=True)
+    return [
+        TestClass(f"{found['module']}/{found['name']}", found["module"], found["path"].replace("/", "."))
+        for file in sorted(set(listed.splitlines()))
+        if (found := TEST_SOURCE.fullmatch(file)) and (ROOT / file).exists()
+        and re.search(rf"^(public |final )*class {found['name']}\b", (ROOT / file).read_text(), re.MULTILINE)
+    ]
+
+
+def is_long(test: TestClass, patterns: list[str]) -> bool:
+    """Maven reads the same patterns. To it, a leading `**/` stands for any packages."""
+    return any(fnmatchcase(test.qualified.replace(".", "/") + ".java", it.replace("/**/", "/*")) for it in patterns)
+
+
+def select(scripts: str, patterns: list[str]) -> list[Job]:
+    """Every test exactly once, or else the jobs that the patterns name."""
+    long_tests = lines_of((ROOT / ".mvn/long-tests.txt").read_text())
+    classes = test_classes()
+    short = frozenset(test.qualified for test in classes if not is_long(test, long_tests))
+    named = (line.split(maxsplit=1) for line in lines_of(scripts))
+    jobs: list[Job] = [Script(name, line, short if name == README else frozenset()) for name, line in named]
+    if not patterns:
+        return jobs + [test for test in classes if test.qualified not in short]
+    jobs += classes
+    if unknown := [pattern for pattern in patterns if not any(job.matches(pattern) for job in jobs)]:
+        raise SystemExit(f"expected the name of a job; found {', '.join(unknown)}. '--list \"*\"' prints them all.")
+    return [job for job in jobs if any(map(job.matches, patterns))]

@@ -1,0 +1,86 @@
+"""A runner that lost a job or a failure would pass anything."""
+import os
+import subprocess
+import sys
+import tempfile
+import unittest
+from pathlib import Path
+
+import psutil
+
+import jobs
+from jobs import Job, Script
+from results import FAILED, PASSED, SKIPPED, Test, judge, reported
+from schedule import Schedule
+from weights import Weight
+
+CLASS = jobs.TestClass("module/SomeIT", "module", "io.fedcat.SomeIT")
+
+
+def verdicts(job: Job, status: int, *tests: tuple[str, str]) -> list[str]:
+    return [test.verdict for test in judge(job, status, [Test(owner, "test", verdict) for owner, verdict in tests])]
+
+
+class Selecting(unittest.TestCase):
+    def test_each_class_runs_once_in_the_queue_or_under_the_readme(self) -> None:
+        readme, *queued = jobs.select("readme true", [])
+        assert isinstance(readme, Script)
+        run = [job.qualified for job in queued if isinstance(job, jobs.TestClass)] + list(readme.classes)
+        self.assertCountEqual(run, [test.qualified for test in jobs.test_classes()])
+        self.assertIn("io.fedcat.catalog.FenceTest", readme.classes)
+        self.assertIn("stores/kafka/KafkaLongIT", [job.name for job in queued])
+
+    def test_an_unknown_name_is_refused(self) -> None:
+        self.assertRaises(SystemExit, jobs.select, "", ["FenceTest", "NoSuchIT"])
+
+
+class Judging(unittest.TestCase):
+    def test_a_class_fails_if_it_ran_no_test(self) -> None:
+        self.assertEqual(verdicts(CLASS, 0), [FAILED])
+        self.assertEqual(verdicts(CLASS, 0, ("io.fedcat.SomeIT", SKIPPED)), [SKIPPED, FAILED])
+
+    def test_a_bad_exit_fails_although_every_test_passed(self) -> None:
+        self.assertEqual(verdicts(CLASS, 137, ("io.fedcat.SomeIT", PASSED)), [PASSED, FAILED])
+
+    def test_a_script_counts_as_one_test(self) -> None:
+        self.assertEqual([verdicts(Script("script", ""), status) for status in (0, 1)], [[PASSED], [FAILED]])
+
+    def test_a_script_fails_if_it_left_out_one_of_its_classes(self) -> None:
+        self.assertEqual(verdicts(Script("script", "", frozenset("AB")), 0, ("A$Nested", PASSED)), [PASSED, FAILED])
+
+    def test_failures_errors_and_torn_reports_are_failures(self) -> None:
+        with tempfile.TemporaryDirectory() as directory:
+            cases = "".join(f"<testcase>{inner}</testcase>" for inner in ("", "<failure/>", "<error/>", "<skipped/>"))
+            Path(directory, "TEST-a.xml").write_text(f"<testsuite>{cases}</testsuite>")
+            Path(directory, "TEST-b.xml").write_text("<testsuite>")
+            self.assertEqual([test.verdict for test in reported(Path(directory))], [PASSED, FAILED, FAILED, SKIPPED, FAILED])
+
+
+class Scheduling(unittest.TestCase):
+    def test_all_run_and_timed_jobs_share_no_core_on_any_machine(self) -> None:
+        weights = {f"job{n}": Weight(n, 1 + n % 5, n % 7, timed=n % 6 == 0) for n in range(1, 60)}
+        for count in 1, 2, 3, 4, 7, 32:
+            schedule, started = Schedule(weights, list(range(count)), gib=count), []
+            while schedule.waiting or schedule.running:
+                started += list(schedule.start())
+                for name, cores in schedule.running.items():
+                    others = {core for other, its in schedule.running.items() if other != name for core in its}
+                    self.assertFalse(weights[name].timed and others & set(cores))
+                schedule.finish(next(iter(schedule.running)))
+            self.assertCountEqual(started, weights)
+
+
+class Containing(unittest.TestCase):
+    def contain(self, limit_s: int, script: str) -> tuple[str, str]:
+        with tempfile.NamedTemporaryFile("r") as log:
+            core = str(min(os.sched_getaffinity(0)))
+            command = [sys.executable, str(Path(__file__).with_name("contain.py")), core, str(limit_s), log.name]
+            return subprocess.check_output([*command, "sh", "-c", script], text=True).split()[0], log.read()
+
+    def test_a_detached_process_ends_with_its_job(self) -> None:
+        status, pid = self.contain(600, "setsid sleep 600 & echo $!; exit 3")
+        self.assertEqual(status, "3")
+        self.assertFalse(psutil.pid_exists(int(pid)))
+
+    def test_a_job_that_hangs_fails(self) -> None:
+        self.assertEqual(self.contain(1, "sleep 600")[0], "124")
