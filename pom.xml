@@ -42,6 +42,7 @@
     <module>acceptance</module>
     <module>harness/bench</module>
     <module>harness/peers</module>
+    <module>harness/lab</module>
     <module>harness/fuzz</module>
   </modules>
 
@@ -55,6 +56,7 @@
     <!-- Versions that several modules name. -->
     <assertj.version>3.27.7</assertj.version>
     <caffeine.version>3.2.4</caffeine.version>
+    <duckdb.version>2.0.0.1</duckdb.version>
     <iceberg.version>1.12.0</iceberg.version>
     <snappy.version>1.1.10.12</snappy.version>
     <trino.version>483</trino.version>
@@ -101,12 +103,17 @@
       <dependency>
         <groupId>org.duckdb</groupId>
         <artifactId>duckdb_jdbc</artifactId>
-        <version>2.0.0.1</version>
+        <version>${duckdb.version}</version>
       </dependency>
       <dependency>
         <groupId>org.apache.kafka</groupId>
         <artifactId>kafka-clients</artifactId>
         <version>4.4.0</version>
+      </dependency>
+      <dependency>
+        <groupId>org.xerial.snappy</groupId>
+        <artifactId>snappy-java</artifactId>
+        <version>${snappy.version}</version>
       </dependency>
       <dependency>
         <groupId>org.apache.avro</groupId>

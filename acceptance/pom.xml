@@ -27,7 +27,7 @@
     <!-- It brings the other modules, for the check of their arrows. -->
     <dependency>
       <groupId>io.fedcat</groupId>
-      <artifactId>fedcat-cli</artifactId>
+      <artifactId>fedcat-lab</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

@@ -24,27 +24,6 @@
     </dependency>
     <dependency>
       <groupId>io.fedcat</groupId>
-      <artifactId>fedcat-bench</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.fedcat</groupId>
-      <artifactId>fedcat-peers</artifactId>
-      <version>${project.version}</version>
-      <scope>runtime</scope>
-    </dependency>
-    <dependency>
-      <groupId>io.fedcat</groupId>
-      <artifactId>fedcat-bench-queries</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.fedcat</groupId>
-      <artifactId>fedcat-torture</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.fedcat</groupId>
       <artifactId>fedcat-engines-duckdb</artifactId>
       <version>${project.version}</version>
     </dependency>

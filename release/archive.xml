@@ -33,27 +33,11 @@
         <include>docs/**</include>
         <include>examples/**</include>
         <include>journal/**</include>
-        <include>workloads/**</include>
         <include>python/*.*</include>
         <include>python/fedcat/*.py</include>
         <include>release/alerts.yaml</include>
         <include>release/fedcat.service</include>
         <include>release/kubernetes/chart/**</include>
-      </includes>
-    </fileSet>
-    <fileSet>
-      <directory>${project.basedir}/../engines/spark/target</directory>
-      <outputDirectory>plugins</outputDirectory>
-      <includes>
-        <include>fedcat-spark.jar</include>
-      </includes>
-    </fileSet>
-    <!-- It is built only if JAVA25_HOME is set. -->
-    <fileSet>
-      <directory>${project.basedir}/../engines/trino/target</directory>
-      <outputDirectory>plugins</outputDirectory>
-      <includes>
-        <include>fedcat-trino.zip</include>
       </includes>
     </fileSet>
   </fileSets>

@@ -10,26 +10,30 @@
   </parent>
   <artifactId>fedcat-release</artifactId>
   <packaging>pom</packaging>
-  <description>Makes target/fedcat-VERSION.tar.gz: the command, the engines' plugins and the documents.</description>
+  <description>Makes target/fedcat-VERSION.tar.gz: the command and the documents.</description>
+
+  <properties>
+    <!-- Whose native code of DuckDB it holds: linux_amd64, linux_arm64, macos_arm64 or windows_amd64. Empty is all, for 55 MB more. -->
+    <release.platform>linux_amd64</release.platform>
+  </properties>
 
   <dependencies>
     <dependency>
       <groupId>io.fedcat</groupId>
       <artifactId>fedcat-cli</artifactId>
       <version>${project.version}</version>
-    </dependency>
-    <!-- The plugins are here only to be built first. -->
-    <dependency>
-      <groupId>io.fedcat</groupId>
-      <artifactId>fedcat-engines-spark</artifactId>
-      <version>${project.version}</version>
-      <scope>provided</scope>
       <exclusions>
         <exclusion>
-          <groupId>*</groupId>
-          <artifactId>*</artifactId>
+          <groupId>org.duckdb</groupId>
+          <artifactId>duckdb_jdbc</artifactId>
         </exclusion>
       </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>org.duckdb</groupId>
+      <artifactId>duckdb_jdbc</artifactId>
+      <version>${duckdb.version}</version>
+      <classifier>${release.platform}</classifier>
     </dependency>
   </dependencies>
 
@@ -58,28 +62,31 @@
     </plugins>
   </build>
 
+  <!-- By default a release is for the platform that builds it. -->
   <profiles>
     <profile>
-      <id>trino</id>
+      <id>linux_arm64</id>
       <activation>
-        <property>
-          <name>env.JAVA25_HOME</name>
-        </property>
+        <os>
+          <name>linux</name>
+          <arch>aarch64</arch>
+        </os>
       </activation>
-      <dependencies>
-        <dependency>
-          <groupId>io.fedcat</groupId>
-          <artifactId>fedcat-engines-trino</artifactId>
-          <version>${project.version}</version>
-          <scope>provided</scope>
-          <exclusions>
-            <exclusion>
-              <groupId>*</groupId>
-              <artifactId>*</artifactId>
-            </exclusion>
-          </exclusions>
-        </dependency>
-      </dependencies>
+      <properties>
+        <release.platform>linux_arm64</release.platform>
+      </properties>
+    </profile>
+    <profile>
+      <id>macos_arm64</id>
+      <activation>
+        <os>
+          <name>mac os x</name>
+          <arch>aarch64</arch>
+        </os>
+      </activation>
+      <properties>
+        <release.platform>macos_arm64</release.platform>
+      </properties>
     </profile>
   </profiles>
 </project>

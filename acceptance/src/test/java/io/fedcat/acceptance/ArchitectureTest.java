@@ -52,9 +52,8 @@ class ArchitectureTest {
             Map.entry("harness", List.of("model", "client", "local", "workers", "engines", "stores")),
             Map.entry(
                     "cli",
-                    List.of(
-                            "model", "catalog", "server", "client", "local", "stores", "workers", "engines", "demo",
-                            "harness"))));
+                    List.of("model", "catalog", "server", "client", "local", "stores", "workers", "engines", "demo")),
+            Map.entry("lab", List.of("cli", "harness"))));
 
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)

@@ -39,10 +39,6 @@ import io.fedcat.cli.writer.ClaimCommand;
 import io.fedcat.cli.writer.ClockCommand;
 import io.fedcat.cli.writer.CommitCommand;
 import io.fedcat.cli.writer.PinCommand;
-import io.fedcat.harness.bench.BenchCommand;
-import io.fedcat.harness.bench.GeneratorCommand;
-import io.fedcat.harness.queries.BenchQueriesCommand;
-import io.fedcat.harness.torture.TortureCommand;
 import io.fedcat.model.ProcessDefaults;
 import java.io.PrintWriter;
 import java.util.List;
@@ -58,6 +54,7 @@ import picocli.CommandLine.ScopeType;
         description = "A transactional catalog that makes a log, a row store and files read as one table.",
         versionProvider = Release.class,
         synopsisSubcommandLabel = "COMMAND",
+        footer = "%nA checkout and the laboratory's archive also have bench, bench-queries and torture.",
         exitCodeListHeading = "%nExit codes:%n",
         exitCodeList = {
             "0:Done.",
@@ -101,11 +98,7 @@ public final class Fedcat {
             ClusterCommand.class,
             VoterCommand.class,
             NodeCommand.class,
-            BackupCommand.class,
-            BenchCommand.class,
-            GeneratorCommand.class,
-            BenchQueriesCommand.class,
-            TortureCommand.class);
+            BackupCommand.class);
 
     @Mixin(name = Connection.MIXIN)
     final Connection connection = new Connection();
@@ -123,16 +116,29 @@ public final class Fedcat {
     private Fedcat() {}
 
     public static void main(String[] arguments) {
+        runAndExit(COMMANDS, arguments);
+    }
+
+    /** Runs one of these commands as the whole work of this process. */
+    public static void runAndExit(List<Class<?>> commands, String... arguments) {
         ProcessDefaults.pin();
         RunStart.isThatOfTheProcess();
-        System.exit(run(new PrintWriter(System.out, true, UTF_8), new PrintWriter(System.err, true, UTF_8), arguments));
+        System.exit(run(
+                commands,
+                new PrintWriter(System.out, true, UTF_8),
+                new PrintWriter(System.err, true, UTF_8),
+                arguments));
     }
 
     /** Runs one command, and returns its exit code. */
     public static int run(PrintWriter out, PrintWriter err, String... arguments) {
+        return run(COMMANDS, out, err, arguments);
+    }
+
+    private static int run(List<Class<?>> commands, PrintWriter out, PrintWriter err, String... arguments) {
         Fedcat fedcat = new Fedcat();
         CommandLine line = new CommandLine(fedcat);
-        commandsFor(List.of(arguments)).forEach(line::addSubcommand);
+        commandsFor(commands, List.of(arguments)).forEach(line::addSubcommand);
         Converters.register(line);
         Failures.register(line);
         try {
@@ -161,11 +167,11 @@ public final class Fedcat {
     }
 
     /** Describing a command loads all that it mentions, so only those that the arguments name are described. */
-    private static List<Class<?>> commandsFor(List<String> arguments) {
-        List<Class<?>> named = COMMANDS.stream()
+    private static List<Class<?>> commandsFor(List<Class<?>> commands, List<String> arguments) {
+        List<Class<?>> named = commands.stream()
                 .filter(command ->
                         arguments.contains(command.getAnnotation(Command.class).name()))
                 .toList();
-        return named.isEmpty() ? COMMANDS : named;
+        return named.isEmpty() ? commands : named;
     }
 }
