@@ -17,7 +17,10 @@ info:
     `other_catalog` before it looks at anything else, and a node that does not know its catalog yet answers 503, except under
     `/v1/node`. A request without the header is taken by whichever catalog listens at that address.
 
-    A request with that header may also carry `Fedcat-Nodes`, with any value. Its reply then lists the nodes' URLs.
+    A client names the newest format level that it supports in `Fedcat-Level`, and without that header counts as level 11. What
+    it would misread is refused with 404 `unknown_route`. A `level` that a reply leaves out is 11. See `upgrading.md`.
+
+    A request with `Fedcat-Catalog` may also carry `Fedcat-Nodes`, with any value. Its reply then lists the nodes' URLs.
 
     A node with security speaks only `https`. Every operation but those marked open may then also answer 401
     `unauthenticated` or 403 `forbidden`, with a `Problem`. To a write that is no refusal: an earlier attempt may have
@@ -653,6 +656,19 @@ paths:
         - *votersAsOf
       responses: *voterChange
 
+  /v1/upgrade:
+    post:
+      operationId: raiseLevel
+      tags: [cluster]
+      summary: Raise the format level, for good. It gets 409 unless every voter and read replica answers and supports that level.
+      parameters:
+        - {name: level, in: query, description: The default is the newest that the node supports., schema: {type: integer, minimum: 11}}
+      responses:
+        "200": {$ref: "#/components/responses/Clock"}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
   /v1/nodes:
     get:
       operationId: listNodes
@@ -847,7 +863,7 @@ components:
     Unavailable: {description: "`unavailable` or `overloaded`. Retry, on any node.", content: *problem}
     Malformed: {description: "`malformed`. This attempt changed nothing.", content: *problem}
     TooLarge: {description: "`too_large`. This attempt changed nothing. A body may have 4 MiB, or 16 KiB if it is about a pin.", content: *problem}
-    IdReused: {description: "`id_reused`. The id belongs to a different request. Nothing changed.", content: *problem}
+    IdReused: {description: "`id_reused`: the id belongs to a different request. Or `level_too_low`. Nothing changed.", content: *problem}
     NotFound: {description: "`unknown_table` or `unknown_pin`.", content: *problem}
     Conflict: {description: "`future_version`, `quarantined` or `bad_membership`.", content: *problem}
     BelowHorizon: {description: "`below_horizon`: some of the commits asked for are no longer known. Or `restored`.", content: *problem}
@@ -1521,6 +1537,7 @@ components:
         clock_ms: {$ref: "#/components/schemas/ClockMs"}
         horizon: {$ref: "#/components/schemas/Version", description: The oldest version that may be pinned.}
         retention_ms: {$ref: "#/components/schemas/Number", description: How long a cut is pinned by being served.}
+        level: {type: integer, description: "The format level, which only rises."}
         principal: {type: string, description: "Who the catalog takes the caller for. Only `/v1/clock` says it."}
     Retention:
       type: object
@@ -1892,6 +1909,8 @@ components:
         version: {$ref: "#/components/schemas/Version", description: The newest that it has applied.}
         first_log_index: {$ref: "#/components/schemas/Number"}
         last_log_index: {$ref: "#/components/schemas/Number"}
+        level: {type: integer, description: "The catalog's format level, as far as it has applied the log."}
+        supported_level: {type: integer, description: The newest that its release supports.}
 
     # ---- Errors
     Problem:
@@ -1958,3 +1977,4 @@ components:
         - {const: unavailable, description: "503. No majority was reached in time. Retry, on any node."}
         - {const: overloaded, description: 503. The node has too much waiting. Retry after a pause of `retry_after_ms` if that is given.}
         - {const: internal, description: 500. A bug in fedcat. Nothing was changed.}
+        - {const: level_too_low, description: "422. The request needs `fedcat cluster upgrade` first. Nothing was changed."}

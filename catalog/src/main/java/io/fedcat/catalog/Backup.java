@@ -12,8 +12,10 @@ import io.fedcat.catalog.retention.Horizon;
 import io.fedcat.catalog.retention.Pins;
 import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
+import io.fedcat.catalog.snapshot.Heading;
 import io.fedcat.catalog.tables.Departures;
 import io.fedcat.catalog.tables.Tables;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.access.Grant;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.error.CatalogException;
@@ -24,18 +26,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.List;
-import java.util.Map;
 
 /** What is worth keeping of a catalog at one version. History, claims, pins and outcomes end with their cluster. */
 public final class Backup {
-    /** Tables, grants and restores are written as a snapshot has them, so raise it when their bytes change. */
-    private static final String FORMAT = "fedcat backup, format 11";
+    /** Tables, grants and restores are written as a snapshot of the same level has them. */
+    private static final Heading HEADING = new Heading("fedcat backup, format ");
 
-    /** They stay readable, because a backup is the only way to take a catalog from one release to the next. */
-    private static final Map<String, Integer> EARLIER_FORMATS = Map.of(
-            "fedcat backup, with the parts of fedcat catalog snapshot, format 8", 8,
-            "fedcat backup, format 9", 9,
-            "fedcat backup, format 10", 10);
+    private static final String HEADING_OF_8 = "fedcat backup, with the parts of fedcat catalog snapshot, format 8";
 
     /**
      * @param takenAtMs by the wall clock of the node that wrote it, which may have been wrong, and so decides nothing
@@ -43,12 +40,14 @@ public final class Backup {
      */
     public record Label(String cluster, long takenAtMs, long version, long lastToken, long clockMs, long retentionMs) {}
 
+    private final FormatLevel level;
     private final Label label;
     private final Tables tables;
     private final Access access;
     private final Restores restores;
 
-    private Backup(Label label, Tables tables, Access access, Restores restores) {
+    private Backup(FormatLevel level, Label label, Tables tables, Access access, Restores restores) {
+        this.level = level;
         this.label = label;
         this.tables = tables;
         this.access = access;
@@ -70,7 +69,12 @@ public final class Backup {
         Departures departures = state.tables()
                 .departures()
                 .sparedUntil(state.horizon().version(), state.pins().expiries());
-        return new Backup(label, state.tables().with(departures), state.access(), state.restores());
+        return new Backup(state.level(), label, state.tables().with(departures), state.access(), state.restores());
+    }
+
+    /** The catalog's level when the backup was taken. It is written at that level, so that the release before can restore it. */
+    public FormatLevel level() {
+        return level;
     }
 
     public Label label() {
@@ -87,7 +91,7 @@ public final class Backup {
 
     /** The grants stay, so a new key gives a principal all that it had. */
     public Backup withoutKeys() {
-        return new Backup(label, tables, access.withoutKeys(), restores);
+        return new Backup(level, label, tables, access.withoutKeys(), restores);
     }
 
     public List<Grant> grants() {
@@ -95,11 +99,11 @@ public final class Backup {
     }
 
     public Backup withoutGrants() {
-        return new Backup(label, tables, access.withoutGrants(), restores);
+        return new Backup(level, label, tables, access.withoutGrants(), restores);
     }
 
     /**
-     * The catalog with which a new cluster begins. Nobody knows how far the old one got after the backup, nor how far an
+     * The catalog with which a new cluster begins, at the newest level. Nobody knows how far the old one got after the backup, nor how far an
      * earlier restore of it did. But no catalog gives out a million numbers a second. So versions, tokens and table ids go
      * on from the microseconds since 1970, and the catalog clock from the milliseconds, which makes every old id forgotten.
      *
@@ -117,27 +121,29 @@ public final class Backup {
                                     RestoreList.clockAbove(Math.max(highest, 1000 * label.clockMs))));
         }
         return new Catalog(new State(
-                nowMs,
-                tables.restoredAt(first)
-                        .with(tables.departures().afterRestore(label.clockMs, nowMs, label.retentionMs))
-                        .forgetOld(first, first, nowMs),
-                Versions.after(first - 1).plus(VersionEntry.encode(first, nowMs, "a restore", null, List.of())),
-                Claims.none(first),
-                Pins.none(first),
-                Horizon.at(first).retaining(label.retentionMs),
-                Outcomes.forgottenBelow(nowMs),
-                access,
-                restores.plus(
-                        new Restore(label.cluster, label.version, first),
-                        tables.list(null, null).map(Table::name).toList()),
-                Budgets.UNLIMITED));
+                        level,
+                        nowMs,
+                        tables.restoredAt(first)
+                                .with(tables.departures().afterRestore(label.clockMs, nowMs, label.retentionMs))
+                                .forgetOld(first, first, nowMs),
+                        Versions.after(first - 1).plus(VersionEntry.encode(first, nowMs, "a restore", null, List.of())),
+                        Claims.none(first),
+                        Pins.none(first),
+                        Horizon.at(first).retaining(label.retentionMs),
+                        Outcomes.forgottenBelow(nowMs),
+                        access,
+                        restores.plus(
+                                new Restore(label.cluster, label.version, first),
+                                tables.list(null, null).map(Table::name).toList()),
+                        Budgets.UNLIMITED)
+                .raisedTo(FormatLevel.NEWEST));
     }
 
     /** Needs no buffering, and leaves the stream open. */
     public void write(OutputStream stream) throws IOException {
-        FrameWriter out = new FrameWriter(stream);
+        FrameWriter out = new FrameWriter(stream, level.max(FormatLevel.OLDEST));
         out.item()
-                .text(FORMAT)
+                .text(HEADING.at(out.level()))
                 .text(label.cluster)
                 .number(label.takenAtMs)
                 .number(label.version)
@@ -156,22 +162,24 @@ public final class Backup {
         try {
             ByteReader head = in.item();
             String format = head.text();
-            Integer earlier = EARLIER_FORMATS.get(format);
-            if (earlier != null) {
-                in.useFormat(earlier);
-            } else if (!format.equals(FORMAT)) {
-                throw new IOException(
-                        "expected the format '%s'; found '%.80s'. Restore it with the release that wrote it"
-                                .formatted(FORMAT, format));
-            }
+            in.useLevel(levelOf(format));
             Label label =
                     new Label(head.text(), head.number(), head.number(), head.number(), head.number(), head.number());
-            Backup backup = new Backup(label, Tables.read(in), Access.read(in), Restores.read(in));
+            Backup backup = new Backup(in.level(), label, Tables.read(in), Access.read(in), Restores.read(in));
             in.finish();
             backup.tables.names().forEach(backup.tables::verify);
             return backup;
         } catch (BrokenInvariant | CatalogException | IllegalArgumentException e) {
             throw new IOException("expected a whole backup; found one that is damaged, cut short or something else", e);
         }
+    }
+
+    private static FormatLevel levelOf(String heading) throws IOException {
+        return heading.equals(HEADING_OF_8)
+                ? FormatLevel.LEVEL_8
+                : HEADING.levelIn(heading)
+                        .orElseThrow(() -> new IOException(
+                                "expected a backup of format 8, or of %s to %s; found '%.80s'. Restore it with the release that wrote it"
+                                        .formatted(FormatLevel.OLDEST, FormatLevel.NEWEST, heading)));
     }
 }

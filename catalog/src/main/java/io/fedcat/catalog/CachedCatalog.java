@@ -7,6 +7,7 @@ import io.fedcat.catalog.restore.Restores;
 import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
 import io.fedcat.catalog.tables.Tables;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Limits;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.error.ErrorCode;
@@ -46,7 +47,7 @@ public final class CachedCatalog implements CatalogView {
 
     /** Writes what a replica starts from, which includes no table. The stream stays open. */
     public static void write(Catalog catalog, OutputStream stream) throws IOException {
-        FrameWriter out = new FrameWriter(stream);
+        FrameWriter out = new FrameWriter(stream, catalog.level());
         CatalogChanges.writeClock(out.item().number(catalog.id().bits()), catalog.clock());
         catalog.access().write(out);
         new Restores(catalog.state().restores().past(), TreePSet.empty()).write(out);
@@ -57,12 +58,10 @@ public final class CachedCatalog implements CatalogView {
     public static CachedCatalog read(InputStream stream) throws IOException {
         FrameReader in = new FrameReader(stream);
         ByteReader header = in.item();
-        CachedCatalog read = new CachedCatalog(
-                new CatalogId(header.number()),
-                CatalogChanges.readClock(header),
-                Access.read(in),
-                Restores.read(in),
-                ShardedMap.empty());
+        CatalogId id = new CatalogId(header.number());
+        Clock clock = CatalogChanges.readClock(header);
+        in.useLevel(clock.level());
+        CachedCatalog read = new CachedCatalog(id, clock, Access.read(in), Restores.read(in), ShardedMap.empty());
         in.finish();
         return read;
     }
@@ -98,6 +97,11 @@ public final class CachedCatalog implements CatalogView {
     @Override
     public Clock clock() {
         return clock;
+    }
+
+    @Override
+    public FormatLevel level() {
+        return clock.level();
     }
 
     @Override

@@ -10,6 +10,7 @@ import io.fedcat.catalog.outcomes.Outcomes;
 import io.fedcat.catalog.retention.Sharers;
 import io.fedcat.catalog.retention.StoreUse;
 import io.fedcat.catalog.tables.TableState;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Limits;
 import io.fedcat.model.access.Identity;
 import io.fedcat.model.access.Privilege;
@@ -48,7 +49,7 @@ import org.jspecify.annotations.Nullable;
  * and may block on the {@link HistoryArchive}.
  */
 public final class Catalog implements CatalogView {
-    public static final Catalog EMPTY = new Catalog(State.EMPTY);
+    public static final Catalog EMPTY = empty(FormatLevel.NEWEST);
 
     /** A leader's clock is never further ahead of the last stamp that it has revealed. It waits, if the log is slow. */
     public static final long CLOCK_LAG_MS = 1000;
@@ -59,6 +60,10 @@ public final class Catalog implements CatalogView {
         this.state = state;
     }
 
+    public static Catalog empty(FormatLevel level) {
+        return new Catalog(State.empty(level));
+    }
+
     State state() {
         return state;
     }
@@ -67,7 +72,7 @@ public final class Catalog implements CatalogView {
     public Step apply(Command command) {
         State now = state.at(command.stampMs());
         if (command instanceof Command.Tick tick) {
-            return new Step(new Catalog(now.tick(tick)), null, List.of());
+            return new Step(new Catalog(now.tick(tick).raisedTo(tick.level())), null, List.of());
         }
         if (command instanceof Command.Skip skip) {
             return skip(now, skip);
@@ -153,7 +158,13 @@ public final class Catalog implements CatalogView {
                 version(),
                 state.clockMs(),
                 state.horizon().version(),
-                state.horizon().retentionMs());
+                state.horizon().retentionMs(),
+                level());
+    }
+
+    @Override
+    public FormatLevel level() {
+        return state.level();
     }
 
     @Override

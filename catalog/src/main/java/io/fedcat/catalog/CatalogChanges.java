@@ -2,6 +2,7 @@ package io.fedcat.catalog;
 
 import io.fedcat.catalog.access.Access;
 import io.fedcat.catalog.error.BrokenInvariant;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.codec.Json;
@@ -30,6 +31,9 @@ public final class CatalogChanges {
     private static final int MAX_DELTA_BYTES = 64 << 10;
     private static final int MAX_BYTES_OF_ALL_DELTAS = 1 << 20;
     private static final byte[] INVALIDATED = new byte[0];
+
+    /** It stands where the oldest level has the version, which is never negative. */
+    private static final long LEVEL_FOLLOWS = -1;
 
     private final Catalog before;
     private final Set<TableName> changedTables = new LinkedHashSet<>();
@@ -117,6 +121,9 @@ public final class CatalogChanges {
     }
 
     static void writeClock(ByteWriter out, Clock clock) {
+        if (!clock.level().equals(FormatLevel.OLDEST)) {
+            out.number(LEVEL_FOLLOWS).number(clock.level().number());
+        }
         out.number(clock.version())
                 .number(clock.clockMs())
                 .number(clock.horizon())
@@ -124,6 +131,9 @@ public final class CatalogChanges {
     }
 
     static Clock readClock(ByteReader in) {
-        return new Clock(in.number(), in.number(), in.number(), in.number());
+        long first = in.number();
+        FormatLevel level = first == LEVEL_FOLLOWS ? FormatLevel.of(in.number()) : FormatLevel.OLDEST;
+        BrokenInvariant.unless(level.isSupported(), "a format level that this release supports", level);
+        return new Clock(first == LEVEL_FOLLOWS ? in.number() : first, in.number(), in.number(), in.number(), level);
     }
 }

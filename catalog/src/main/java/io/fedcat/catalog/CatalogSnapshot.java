@@ -11,8 +11,10 @@ import io.fedcat.catalog.retention.Horizon;
 import io.fedcat.catalog.retention.Pins;
 import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
+import io.fedcat.catalog.snapshot.Heading;
 import io.fedcat.catalog.tables.TableState;
 import io.fedcat.catalog.tables.Tables;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.claim.Claim;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.error.CatalogException;
@@ -24,19 +26,20 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** A whole catalog as a stream of bytes. Equal catalogs give equal bytes, so replicas can be compared by them. */
 public final class CatalogSnapshot {
-    private static final String FORMAT = "fedcat catalog snapshot, format 11";
+    private static final Heading HEADING = new Heading("fedcat catalog snapshot, format ");
 
     private CatalogSnapshot() {}
 
     /** Needs no buffering, and leaves the stream open. */
     public static void write(Catalog catalog, OutputStream stream) throws IOException {
         State state = catalog.state();
-        FrameWriter out = new FrameWriter(stream);
-        out.item().text(FORMAT).number(state.clockMs());
+        FrameWriter out = new FrameWriter(stream, state.level());
+        out.item().text(HEADING.at(state.level())).number(state.clockMs());
         state.tables().write(out);
         state.versions().write(out);
         state.claims().write(out);
@@ -68,8 +71,11 @@ public final class CatalogSnapshot {
         try {
             ByteReader header = in.item();
             String format = header.text();
-            BrokenInvariant.unless(format.equals(FORMAT), FORMAT, format);
+            Optional<FormatLevel> level = HEADING.levelIn(format);
+            BrokenInvariant.unless(level.isPresent(), HEADING.at(FormatLevel.NEWEST) + " at most", format);
+            in.useLevel(level.orElseThrow());
             State state = new State(
+                    in.level(),
                     header.number(),
                     Tables.read(in),
                     Versions.read(in),

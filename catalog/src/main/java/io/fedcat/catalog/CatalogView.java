@@ -1,6 +1,7 @@
 package io.fedcat.catalog;
 
 import io.fedcat.catalog.access.Access;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.report.Clock;
 import io.fedcat.model.table.CatalogTag;
@@ -21,6 +22,8 @@ public sealed interface CatalogView permits Catalog, CachedCatalog {
     long version();
 
     Clock clock();
+
+    FormatLevel level();
 
     Access access();
 

@@ -1,6 +1,7 @@
 package io.fedcat.catalog;
 
 import io.fedcat.catalog.budget.Capacity;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.access.Identity;
 import io.fedcat.model.request.Request;
 import io.fedcat.model.request.RequestId;
@@ -19,6 +20,7 @@ public sealed interface Command {
      * @param segmentBytes the size at which the newest history is sealed as a segment, which then leaves the heap
      * @param candidateId becomes the catalog's id, unless it has one
      * @param capacity what a majority of the voters can hold, by which the requests that follow are judged
+     * @param level the catalog is raised to it, unless it is there or higher already
      */
     record Tick(
             long stampMs,
@@ -26,11 +28,27 @@ public sealed interface Command {
             long retentionMs,
             long segmentBytes,
             CatalogId candidateId,
-            Capacity capacity)
+            Capacity capacity,
+            FormatLevel level)
             implements Command {
+        /** A tick that raises no level. */
+        public Tick(
+                long stampMs,
+                long appliedVersion,
+                long retentionMs,
+                long segmentBytes,
+                CatalogId candidateId,
+                Capacity capacity) {
+            this(stampMs, appliedVersion, retentionMs, segmentBytes, candidateId, capacity, FormatLevel.OLDEST);
+        }
+
         /** A tick that seals no history, gives no id and sets no limit. */
         public Tick(long stampMs, long appliedVersion, long retentionMs) {
             this(stampMs, appliedVersion, retentionMs, Long.MAX_VALUE, CatalogId.NONE, Capacity.UNLIMITED);
+        }
+
+        public Tick raisingTo(FormatLevel wanted) {
+            return new Tick(stampMs, appliedVersion, retentionMs, segmentBytes, candidateId, capacity, wanted);
         }
     }
 

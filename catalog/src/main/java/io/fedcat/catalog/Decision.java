@@ -71,6 +71,7 @@ record Decision(State state, Outcome<?> outcome, List<TableName> changed) {
         if (principal != null) {
             permission.require(request);
         }
+        state.level().require(request.level(), "this request");
         return switch (RequestKind.of(request)) {
             case COMMIT -> commit(state, id, (Commit) request, permission.rights());
             case ACQUIRE_CLAIM -> acquire(state, (AcquireClaim) request, principal);

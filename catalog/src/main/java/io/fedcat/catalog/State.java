@@ -14,12 +14,14 @@ import io.fedcat.catalog.rules.Committer;
 import io.fedcat.catalog.tables.Departures;
 import io.fedcat.catalog.tables.TableState;
 import io.fedcat.catalog.tables.Tables;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.access.Privilege;
 import io.fedcat.model.access.Scope;
 import io.fedcat.model.table.TableName;
 
 /** All that replicas agree on. Each part is immutable and has one concern. */
 record State(
+        FormatLevel level,
         long clockMs,
         Tables tables,
         Versions versions,
@@ -30,17 +32,20 @@ record State(
         Access access,
         Restores restores,
         Budgets budgets) {
-    static final State EMPTY = new State(
-            0,
-            Tables.EMPTY,
-            Versions.EMPTY,
-            Claims.EMPTY,
-            Pins.EMPTY,
-            Horizon.START,
-            Outcomes.EMPTY,
-            Access.EMPTY,
-            Restores.NONE,
-            Budgets.UNLIMITED);
+    static State empty(FormatLevel level) {
+        return new State(
+                level,
+                0,
+                Tables.EMPTY,
+                Versions.EMPTY,
+                Claims.EMPTY,
+                Pins.EMPTY,
+                Horizon.START,
+                Outcomes.EMPTY,
+                Access.EMPTY,
+                Restores.NONE,
+                Budgets.UNLIMITED);
+    }
 
     long version() {
         return versions.last();
@@ -72,6 +77,7 @@ record State(
             return this;
         }
         return new State(
+                level,
                 stampMs,
                 tables,
                 versions,
@@ -84,6 +90,17 @@ record State(
                 budgets);
     }
 
+    /**
+     * The one place where a level begins, by a tick or by a restore. Whatever a new level starts or converts belongs here. It
+     * may be reached from any earlier level, in one step.
+     */
+    State raisedTo(FormatLevel wanted) {
+        return level.has(wanted)
+                ? this
+                : new State(
+                        wanted, clockMs, tables, versions, claims, pins, horizon, outcomes, access, restores, budgets);
+    }
+
     /** Moves the horizon, and forgets what has fallen behind it. */
     State tick(Command.Tick tick) {
         BrokenInvariant.unless(
@@ -93,6 +110,7 @@ record State(
                 .advance(clockMs, pins.oldestVersion());
         Versions kept = versions.forgetBelow(moved.version()).sealAt(tick.segmentBytes());
         return new State(
+                level,
                 clockMs,
                 tables.identified(tick.candidateId()).forgetOld(horizon.version(), moved.version(), clockMs),
                 kept,
@@ -107,6 +125,7 @@ record State(
 
     State with(Committer.Result commit, Rights sender) {
         return new State(
+                level,
                 clockMs,
                 commit.tables(),
                 versions.plus(commit.entry()),
@@ -125,31 +144,38 @@ record State(
     }
 
     State with(Tables newTables) {
-        return new State(clockMs, newTables, versions, claims, pins, horizon, outcomes, access, restores, budgets);
+        return new State(
+                level, clockMs, newTables, versions, claims, pins, horizon, outcomes, access, restores, budgets);
     }
 
     State with(Versions newVersions) {
-        return new State(clockMs, tables, newVersions, claims, pins, horizon, outcomes, access, restores, budgets);
+        return new State(
+                level, clockMs, tables, newVersions, claims, pins, horizon, outcomes, access, restores, budgets);
     }
 
     State with(Claims newClaims) {
-        return new State(clockMs, tables, versions, newClaims, pins, horizon, outcomes, access, restores, budgets);
+        return new State(
+                level, clockMs, tables, versions, newClaims, pins, horizon, outcomes, access, restores, budgets);
     }
 
     State with(Pins newPins) {
-        return new State(clockMs, tables, versions, claims, newPins, horizon, outcomes, access, restores, budgets);
+        return new State(
+                level, clockMs, tables, versions, claims, newPins, horizon, outcomes, access, restores, budgets);
     }
 
     State with(Outcomes newOutcomes) {
-        return new State(clockMs, tables, versions, claims, pins, horizon, newOutcomes, access, restores, budgets);
+        return new State(
+                level, clockMs, tables, versions, claims, pins, horizon, newOutcomes, access, restores, budgets);
     }
 
     State with(Access newAccess) {
-        return new State(clockMs, tables, versions, claims, pins, horizon, outcomes, newAccess, restores, budgets);
+        return new State(
+                level, clockMs, tables, versions, claims, pins, horizon, outcomes, newAccess, restores, budgets);
     }
 
     State with(Restores newRestores) {
-        return new State(clockMs, tables, versions, claims, pins, horizon, outcomes, access, newRestores, budgets);
+        return new State(
+                level, clockMs, tables, versions, claims, pins, horizon, outcomes, access, newRestores, budgets);
     }
 
     /** Fails unless this catalog has had that version. */

@@ -2,7 +2,6 @@ package io.fedcat.catalog;
 
 import static io.fedcat.catalog.Fixture.EVENTS;
 import static io.fedcat.catalog.Fixture.assertRefused;
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,7 +24,6 @@ import io.fedcat.model.table.TableName;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
@@ -215,34 +213,6 @@ class BackupTest {
             for (byte[] bad : List.of(damaged, Arrays.copyOf(backup, i))) {
                 assertThatThrownBy(() -> restore(bad, 1)).isInstanceOf(IOException.class);
             }
-        }
-    }
-
-    /** Commit d54b647f made it, of a table with rows moved from each source, one of them detached, and a dropped table. */
-    @Test
-    void aBackupOfFormat9IsRestored() throws IOException {
-        try (InputStream backup = requireNonNull(BackupTest.class.getResourceAsStream("format-9.backup"))) {
-            restore(backup.readAllBytes(), 1);
-        }
-
-        assertThat(f.catalog
-                        .cut(List.of(TableName.parse("shop.orders")))
-                        .table()
-                        .sources())
-                .extracting(source -> source.name())
-                .containsExactlyInAnyOrder("log", "rows", "files");
-    }
-
-    /** Commit 352beec0 made it, of two tables. */
-    @Test
-    void aBackupOfFormat10IsRestored() throws IOException {
-        try (InputStream backup = requireNonNull(BackupTest.class.getResourceAsStream("format-10.backup"))) {
-            restore(backup.readAllBytes(), 1);
-        }
-
-        for (String name : List.of("a.t", "a.u")) {
-            assertThat(f.catalog.cut(List.of(TableName.parse(name))).table().sources())
-                    .isNotEmpty();
         }
     }
 

@@ -11,6 +11,7 @@ import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
 import io.fedcat.catalog.snapshot.Values;
 import io.fedcat.catalog.tables.Tables;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.claim.Claim;
 import io.fedcat.model.claim.ClaimKind;
@@ -52,7 +53,8 @@ class CatalogSnapshotTest {
 
         assertThat(snapshot.length).isGreaterThan(500_000);
         assertThat(Snapshots.of(Snapshots.restore(snapshot))).isEqualTo(snapshot);
-        assertThat(Snapshots.restore(Snapshots.of(Catalog.EMPTY)).clock()).isEqualTo(new Clock(0, 0, 0, 0));
+        assertThat(Snapshots.restore(Snapshots.of(Catalog.EMPTY)).clock())
+                .isEqualTo(new Clock(0, 0, 0, 0, FormatLevel.NEWEST));
     }
 
     /** Its lists are cut into other chunks than those of a node that has edited them, and history must not show that. */
@@ -127,6 +129,7 @@ class CatalogSnapshotTest {
     private byte[] with(Tables tables) {
         State old = f.catalog.state();
         return Snapshots.of(new Catalog(new State(
+                f.catalog.level(),
                 old.clockMs(),
                 tables,
                 old.versions(),

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.catalog.budget.Capacity;
 import io.fedcat.catalog.outcomes.Answer;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.access.Identity;
 import io.fedcat.model.change.Alter;
 import io.fedcat.model.change.Change;
@@ -50,7 +51,7 @@ final class Fixture {
             new ColumnSpec("weight", ColumnType.parse("float"), false),
             new ColumnSpec("price", ColumnType.parse("decimal(9,2)"), false));
 
-    Catalog catalog = Catalog.EMPTY;
+    Catalog catalog;
     Capacity capacity = Capacity.UNLIMITED;
     private int names;
 
@@ -59,6 +60,15 @@ final class Fixture {
     }
 
     Fixture(int lanes) {
+        this(FormatLevel.NEWEST, lanes);
+    }
+
+    Fixture(FormatLevel level) {
+        this(level, 4);
+    }
+
+    private Fixture(FormatLevel level, int lanes) {
+        catalog = Catalog.empty(level);
         tick(0);
         save(create(EVENTS, lanes));
     }

@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.fedcat.catalog.access.Rights;
 import io.fedcat.catalog.error.BrokenInvariant;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Limits;
 import io.fedcat.model.change.AttachSource;
 import io.fedcat.model.change.DetachSource;
@@ -74,7 +75,7 @@ class HorizonTest {
 
         f.apply(new Command.Tick(10, 0, 1));
 
-        assertThat(f.catalog.clock()).isEqualTo(new Clock(1, 5000, 0, RETENTION_MS));
+        assertThat(f.catalog.clock()).isEqualTo(new Clock(1, 5000, 0, RETENTION_MS, FormatLevel.NEWEST));
     }
 
     @Test

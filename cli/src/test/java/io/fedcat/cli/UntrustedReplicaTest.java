@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
 import io.fedcat.local.net.Port;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeList;
 import io.fedcat.model.cluster.NodeStatus;
@@ -24,9 +25,33 @@ class UntrustedReplicaTest {
         Member voter = new Member("n1", Port.HOST, voterApi.getAddress().getPort(), 2);
         Member replica = new Member("r1", Port.HOST, replicaApi.getAddress().getPort(), 3);
         NodeStatus ofVoter = new NodeStatus(
-                "c", voter, NodeStatus.Role.LEADER, 1, voter, List.of(voter), List.of(replica), null, 7, 1, 9);
+                "c",
+                voter,
+                NodeStatus.Role.LEADER,
+                1,
+                voter,
+                List.of(voter),
+                List.of(replica),
+                null,
+                7,
+                1,
+                9,
+                FormatLevel.NEWEST,
+                FormatLevel.NEWEST);
         NodeStatus ofReplica = new NodeStatus(
-                "c", replica, NodeStatus.Role.REPLICA, 0, voter, List.of(voter), List.of(replica), null, 7, 0, 9);
+                "c",
+                replica,
+                NodeStatus.Role.REPLICA,
+                0,
+                voter,
+                List.of(voter),
+                List.of(replica),
+                null,
+                7,
+                0,
+                9,
+                FormatLevel.NEWEST,
+                FormatLevel.NEWEST);
         List<String> askedOfReplica = new CopyOnWriteArrayList<>();
         serve(
                 voterApi,

@@ -6,10 +6,12 @@ import io.fedcat.client.transport.Call;
 import io.fedcat.client.transport.Caller;
 import io.fedcat.client.transport.Query;
 import io.fedcat.client.transport.Reply;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeList;
 import io.fedcat.model.cluster.NodeStatus;
 import io.fedcat.model.cluster.Voters;
+import io.fedcat.model.report.Clock;
 import io.fedcat.model.report.RestoreList;
 import io.fedcat.model.table.TableName;
 import io.vertx.core.http.HttpMethod;
@@ -42,6 +44,15 @@ public final class ClusterAdmin {
     /** Removes a voter, which may be down. Removing it again changes nothing. */
     public CompletableFuture<Voters> removeVoter(String name) {
         return changeVoters(HttpMethod.DELETE, name);
+    }
+
+    /**
+     * Raises the catalog's format level, for good. It is refused unless every voter and read replica supports that level. Asking
+     * again changes nothing.
+     */
+    public CompletableFuture<Clock> raiseLevel(FormatLevel level) {
+        Query raise = new Query("/v1/upgrade").with("level", level.number());
+        return caller.json(Call.write(HttpMethod.POST, raise.toString()).taking(Duration.ofSeconds(10)), Clock.class);
     }
 
     public CompletableFuture<NodeStatus> status(URI node) {

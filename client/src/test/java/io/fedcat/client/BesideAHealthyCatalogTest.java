@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Headers;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.report.Clock;
@@ -116,7 +117,7 @@ class BesideAHealthyCatalogTest {
         server.setExecutor(handlers);
         server.createContext("/", exchange -> {
             int status = statusOf.applyAsInt(exchange);
-            byte[] body = status == 200 ? Json.write(new Clock(1, 1, 1, 1)) : "no".getBytes(UTF_8);
+            byte[] body = status == 200 ? Json.write(new Clock(1, 1, 1, 1, FormatLevel.NEWEST)) : "no".getBytes(UTF_8);
             exchange.getResponseHeaders().add(Headers.CATALOG, "00000000000000aa-0");
             exchange.getResponseHeaders().add(Headers.NODES, listed);
             exchange.sendResponseHeaders(status, body.length);

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Headers;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.ErrorCode;
@@ -121,7 +122,7 @@ class OwnCatalogTest {
                 exchange.getResponseHeaders().add(Headers.CATALOG, own.toString());
                 if (hasMajority && !isForOther) {
                     status = 200;
-                    body = Json.write(new Clock(1, own.id().bits(), 1, 1));
+                    body = Json.write(new Clock(1, own.id().bits(), 1, 1, FormatLevel.NEWEST));
                 }
             }
             exchange.sendResponseHeaders(status, body.length);

@@ -2,6 +2,7 @@ package io.fedcat.local;
 
 import io.fedcat.local.disk.SlowDiskAgent;
 import io.fedcat.local.security.Keyring;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.cluster.SecurityConfig;
@@ -38,6 +39,7 @@ public final class ClusterBuilder {
     private boolean slowableDisks;
     private @Nullable UnaryOperator<SecurityConfig> security;
     private int spareNodes = 2;
+    private FormatLevel level = FormatLevel.NEWEST;
 
     ClusterBuilder(Path dir) {
         this.dir = dir;
@@ -132,6 +134,12 @@ public final class ClusterBuilder {
     public ClusterBuilder restoring(Path file, RestoreChoices choices) {
         backup = file;
         restoreChoices = choices;
+        return this;
+    }
+
+    /** Founds it as the release of that level would have; the newest if not set, and after a restore. */
+    public ClusterBuilder level(FormatLevel founded) {
+        level = founded;
         return this;
     }
 
@@ -235,7 +243,12 @@ public final class ClusterBuilder {
                             : security.apply(LocalCluster.keyringIn(root).certify(id, member))
                                     .withReplicas(members.subList(nodes, members.size())),
                     false);
-            home.found(config, flags, index == 0 ? backup : null, restoreChoices);
+            home.found(
+                    config,
+                    backup == null ? level : FormatLevel.NEWEST,
+                    flags,
+                    index == 0 ? backup : null,
+                    restoreChoices);
         }
         mark.end();
         return new LocalCluster(root, !detached, addresses, planned, network);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.dataformat.yaml.YAMLFactory;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.codec.Json;
@@ -66,12 +67,17 @@ record NodeHome(Path root) {
     }
 
     /** Creates it as one of the first nodes. */
-    void found(NodeConfig config, List<String> jvmFlags, @Nullable Path backup, RestoreChoices choices) {
+    void found(
+            NodeConfig config,
+            FormatLevel level,
+            List<String> jvmFlags,
+            @Nullable Path backup,
+            RestoreChoices choices) {
         try {
             if (backup != null) {
                 Restoring.found(config, backup, choices);
             } else if (!config.replica()) {
-                DataDirectory.found(config);
+                DataDirectory.found(config, level);
             }
             create(config, Jvm.nodeOptions() + "\n" + quoted(jvmFlags));
         } catch (IOException e) {

@@ -28,5 +28,8 @@ public final class Headers {
     /** With 304 Not Modified: how long the fresh cut is pinned. */
     public static final String PINNED_FOR_MS = "fedcat-pinned-for-ms";
 
+    /** On any request: the newest {@link FormatLevel} that the client supports. Without it, that is the oldest. */
+    public static final String LEVEL = "fedcat-level";
+
     private Headers() {}
 }

@@ -15,6 +15,7 @@ import io.fedcat.server.runtime.Usage;
 import io.fedcat.server.security.Security;
 import io.fedcat.server.state.ReplicatedCatalog;
 import io.fedcat.server.write.Forwarder;
+import io.fedcat.server.write.LevelSupport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -49,7 +50,12 @@ final class ReadReplica {
                         machine,
                         barrier,
                         new RemoteQueries(peers, nodeDirectory::votersByNearness, barrier),
-                        new Forwarder(config.member(), peers, machine, null),
+                        new Forwarder(
+                                config.member(),
+                                peers,
+                                machine,
+                                new LevelSupport(config.member(), peers, nodeDirectory::participants),
+                                null),
                         node,
                         nodeDirectory,
                         new Usage(Path.of(config.dataDir()), peers),

@@ -42,6 +42,7 @@ import io.fedcat.server.storage.DiskState;
 import io.fedcat.server.storage.GenerationStore;
 import io.fedcat.server.write.Forwarder;
 import io.fedcat.server.write.LeaderServices;
+import io.fedcat.server.write.LevelSupport;
 import io.fedcat.server.write.Membership;
 import io.fedcat.server.write.Proposer;
 import java.io.IOException;
@@ -49,6 +50,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -100,17 +102,21 @@ final class Server {
         capacities.start(
                 Path.of(config.dataDir()), () -> raft.machine().catalog().historyBytes());
         HealthMonitor health = new HealthMonitor(config.member(), peers, gate, disk, capacities);
-        Proposer proposer = new Proposer(config, raft, capacities::ofMajority, disk.health()::majorityLatencyMs);
+        Proposer proposer =
+                new Proposer(config, raft, directory.level(), capacities::ofMajority, disk.health()::majorityLatencyMs);
         Security security = Security.of(config);
         ForwardedCallers callers = new ForwardedCallers(security, disk::voters);
         VotersOnly votersOnly = new VotersOnly(config, peers, disk::voters, raft::beingAdded);
+        LevelSupport levels = new LevelSupport(
+                config.member(), peers, () -> Stream.concat(nodeDirectory.participants(), raft.beingAdded().stream()));
         Forwarder forwarder = new Forwarder(
                 config.member(),
                 peers,
                 raft.machine(),
+                levels,
                 new LeaderServices(
                         proposer,
-                        new Membership(configFile, raft, proposer, recovery),
+                        new Membership(configFile, raft, proposer, recovery, levels),
                         confirmedCatalog(peers, barrier),
                         callers));
         NodeMonitor watch = NodeMonitor.start(config, peers, node::status, raft.machine());
@@ -121,6 +127,7 @@ final class Server {
                 new Feed(peers, barrier, readIndex, raft.machine(), changes, queries, callers, node::requireServing);
 
         gate.start(disk.term(), disk.position(), disk.voters().isEmpty());
+        peers.guardLevel(() -> raft.machine().catalog().level());
         peers.listen(Map.ofEntries(
                 entry(MessageType.RAFT, votersOnly.guard(raft.inbox()::receive)),
                 entry(MessageType.VOTERS, votersOnly::answer),
@@ -130,6 +137,7 @@ final class Server {
                 entry(MessageType.REPORT, recovery::answer),
                 entry(MessageType.SUBMIT, forwarder::receiveSubmission),
                 entry(MessageType.CHANGE_VOTERS, forwarder::receiveVoterChange),
+                entry(MessageType.RAISE_LEVEL, forwarder::receiveRaise),
                 entry(MessageType.STATUS, watch.roll()::answer),
                 entry(MessageType.ANNOUNCE, nodeDirectory::answer),
                 entry(MessageType.FEED, feed::answerPull),

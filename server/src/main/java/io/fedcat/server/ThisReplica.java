@@ -1,5 +1,6 @@
 package io.fedcat.server;
 
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.cluster.NodeStatus;
 import io.fedcat.model.error.CatalogException;
@@ -30,7 +31,9 @@ record ThisReplica(NodeConfig config, ReplicatedCatalog machine, Subscription su
                 subscription.waitingFor(),
                 machine.view().version(),
                 0,
-                machine.appliedIndex());
+                machine.appliedIndex(),
+                machine.view().level(),
+                FormatLevel.NEWEST);
     }
 
     @Override

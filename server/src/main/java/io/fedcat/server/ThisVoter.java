@@ -1,5 +1,6 @@
 package io.fedcat.server;
 
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.cluster.NodeStatus;
 import io.fedcat.model.error.ErrorCode;
@@ -38,7 +39,9 @@ record ThisVoter(
                 waitingFor(),
                 raft.machine().catalog().version(),
                 disk.firstIndex(),
-                disk.position().index());
+                disk.position().index(),
+                raft.machine().catalog().level(),
+                FormatLevel.NEWEST);
     }
 
     @Override

@@ -272,6 +272,8 @@ class OpenApiIT {
         expect(200, Call.of("PUT", "/v1/voters/" + third.member()));
         expect(409, Call.of("PUT", "/v1/voters/" + third.name() + "@127.0.0.1:1:2"));
         expect(200, Call.of("DELETE", "/v1/voters/" + third.name()));
+        expect(200, Call.of("POST", "/v1/upgrade"));
+        expect(409, Call.of("POST", "/v1/upgrade?level=99"));
         expect(200, Call.of("POST", "/v1/node/snapshot"));
         expect(200, Call.get("/v1/node"));
         expect(200, Call.get("/v1/nodes"));

@@ -1,6 +1,7 @@
 package io.fedcat.catalog.snapshot;
 
 import io.fedcat.catalog.error.BrokenInvariant;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.codec.ByteReader;
 import java.io.DataInputStream;
 import java.io.EOFException;
@@ -18,7 +19,7 @@ public final class FrameReader {
     private final DataInputStream stream;
     private final CRC32C checksum = new CRC32C();
     private ByteReader frame = new ByteReader(new byte[0]);
-    private int format = Integer.MAX_VALUE;
+    private FormatLevel level = FormatLevel.NEWEST;
 
     public FrameReader(InputStream stream) {
         this.stream = new DataInputStream(stream);
@@ -29,23 +30,17 @@ public final class FrameReader {
         if (frame.remaining() == 0) {
             frame = new ByteReader(nextFrame());
         }
-        frame.useFormat(format);
-        return frame;
+        return frame.at(level);
     }
 
-    /** Says that the remaining items belong to a backup of an earlier format. */
-    public void useFormat(int earlier) {
-        format = earlier;
+    /** Says at which level the remaining items were written. */
+    public void useLevel(FormatLevel written) {
+        level = written;
     }
 
-    /** See {@link ByteReader#isFormat8}. */
-    public boolean isFormat8() {
-        return isBeforeFormat(9);
-    }
-
-    /** See {@link ByteReader#isBeforeFormat}. */
-    public boolean isBeforeFormat(int later) {
-        return format < later;
+    /** See {@link ByteReader#level}. */
+    public FormatLevel level() {
+        return level;
     }
 
     public <T> List<T> items(Function<ByteReader, T> decoder) throws IOException {

@@ -1,5 +1,6 @@
 package io.fedcat.catalog.snapshot;
 
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.codec.ByteWriter;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -17,10 +18,22 @@ public final class FrameWriter {
 
     private final DataOutputStream stream;
     private final CRC32C checksum = new CRC32C();
-    private ByteWriter frame = new ByteWriter();
+    private final FormatLevel level;
+    private ByteWriter frame;
 
     public FrameWriter(OutputStream stream) {
+        this(stream, FormatLevel.NEWEST);
+    }
+
+    public FrameWriter(OutputStream stream, FormatLevel level) {
         this.stream = new DataOutputStream(stream);
+        this.level = level;
+        this.frame = new ByteWriter().at(level);
+    }
+
+    /** See {@link ByteWriter#level}. */
+    public FormatLevel level() {
+        return level;
     }
 
     /** Where to write the next item, which must not be empty. */
@@ -52,6 +65,6 @@ public final class FrameWriter {
         stream.writeInt(bytes.length);
         stream.write(bytes);
         stream.writeInt((int) checksum.getValue());
-        frame = new ByteWriter();
+        frame = new ByteWriter().at(level);
     }
 }

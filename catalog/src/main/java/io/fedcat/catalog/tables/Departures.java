@@ -255,10 +255,7 @@ public final class Departures {
     }
 
     private static Shown readShown(ByteReader in) {
-        return new Shown(
-                in.number(),
-                in.number(),
-                in.isBeforeFormat(10) ? LaneVector.EMPTY : VectorDelta.read(in, LaneVector.EMPTY));
+        return new Shown(in.number(), in.number(), VectorDelta.read(in, LaneVector.EMPTY));
     }
 
     static Departures read(FrameReader in) throws IOException {
@@ -274,7 +271,7 @@ public final class Departures {
                         SourceKind.valueOf(item.text()),
                         item.text(),
                         !item.isFormat8() && item.flag() ? readShown(item) : null,
-                        !item.isBeforeFormat(10) && item.flag())))) {
+                        !item.isFormat8() && item.flag())))) {
             read = read.plus(entry);
         }
         return read;

@@ -246,7 +246,7 @@ public record TableState(
         state = in.isFormat8()
                 ? state.with(Tally.atMost(state))
                 : state.with(Progress.read(in)).with(Tally.read(in));
-        if (in.isBeforeFormat(10)) {
+        if (in.isFormat8()) {
             state = state.with(state.tally().countingAnewWhatIsUncounted(state));
         }
         for (Source source : state.table().sources()) {

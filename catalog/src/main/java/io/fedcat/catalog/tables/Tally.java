@@ -144,10 +144,9 @@ public record Tally(
         for (long left = in.number(); left > 0; left--) {
             tally = tally.plusSkipped(in.text(), LongStream.of(in.number()));
         }
-        TreePMap<String, LaneVector> countedFrom = in.isBeforeFormat(10) ? TreePMap.empty() : readVectors(in);
-        List<BackedUpLanes> backedUp = in.isBeforeFormat(11)
-                ? List.of()
-                : List.copyOf(in.list(item -> new BackedUpLanes(item.number(), readVectors(item), readVectors(item))));
+        TreePMap<String, LaneVector> countedFrom = readVectors(in);
+        List<BackedUpLanes> backedUp =
+                List.copyOf(in.list(item -> new BackedUpLanes(item.number(), readVectors(item), readVectors(item))));
         return new Tally(tally.deleted, tally.notIngested, tally.skipped, countedFrom, backedUp);
     }
 

@@ -2,15 +2,20 @@ package io.fedcat.cli.cluster;
 
 import io.fedcat.cli.security.SecurityCommand;
 import io.fedcat.cli.support.CatalogCommand;
+import io.fedcat.cli.support.CommandFailure;
 import io.fedcat.cli.support.NodeSurvey;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.local.LocalNode;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.cluster.NodeConfig;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.error.Problem;
 import io.fedcat.server.runtime.ConfigFile;
 import io.fedcat.server.storage.DataDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -83,6 +88,44 @@ public final class ClusterCommand extends CatalogCommand {
                 ? ClusterReport.of(new NodeSurvey(catalog(), clientOptions()))
                 : ClusterReport.of(LocalCluster.open(dir));
         print(report, report.text());
+    }
+
+    @Command(
+            description =
+                    "Raise the catalog's format level, once every node runs the new release. There is no way back.")
+    void upgrade(
+            @Option(
+                            names = "--to",
+                            paramLabel = "LEVEL",
+                            description = "Default: the newest that this release supports.")
+                    @Nullable
+                    Integer level) {
+        FormatLevel wanted = level == null ? FormatLevel.NEWEST : FormatLevel.of(level);
+        FormatLevel before = catalog().clock().join().level();
+        FormatLevel after = before.has(wanted) ? before : raiseTo(wanted);
+        print(
+                Map.of("level", after),
+                after.equals(before)
+                        ? "The catalog is at format level %s already.".formatted(after)
+                        : "Raised the catalog from format level %s to %s. Take a backup now: fedcat backup create"
+                                .formatted(before, after));
+    }
+
+    private FormatLevel raiseTo(FormatLevel wanted) {
+        try {
+            return catalog().cluster().raiseLevel(wanted).join().level();
+        } catch (CompletionException e) {
+            Problem problem = Problem.of(e);
+            throw switch (problem.code()) {
+                case UNAVAILABLE ->
+                    CommandFailure.unconfirmed(problem, "See 'fedcat cluster status', or repeat the command.");
+                case UNKNOWN_ROUTE ->
+                    ErrorCode.BAD_MEMBERSHIP.exception(
+                            "expected every voter and read replica to support format level %s; found one that supports only %s. See: fedcat cluster status",
+                            wanted, FormatLevel.OLDEST);
+                default -> e;
+            };
+        }
     }
 
     @Command(description = "Stop a local cluster and its services. Its data stays, and 'up' starts it again.")

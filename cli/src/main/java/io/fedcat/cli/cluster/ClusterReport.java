@@ -5,6 +5,7 @@ import io.fedcat.cli.support.NodeSurvey;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.local.LocalNode;
 import io.fedcat.local.LocalService;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeStatus;
 import java.net.URI;
@@ -44,11 +45,23 @@ record ClusterReport(
             @Nullable String dataDir,
             @Nullable Long term,
             @Nullable Long version,
+            @Nullable FormatLevel level,
+            @Nullable FormatLevel supportedLevel,
             @Nullable String waitingFor) {
         static Node of(
                 Member member, URI url, @Nullable Long pid, @Nullable String dataDir, @Nullable NodeStatus status) {
             if (status == null) {
-                return new Node(member.name(), url, pid, pid == null ? "down" : "silent", dataDir, null, null, null);
+                return new Node(
+                        member.name(),
+                        url,
+                        pid,
+                        pid == null ? "down" : "silent",
+                        dataDir,
+                        null,
+                        null,
+                        null,
+                        null,
+                        null);
             }
             return new Node(
                     member.name(),
@@ -58,6 +71,8 @@ record ClusterReport(
                     dataDir,
                     status.term(),
                     status.version(),
+                    status.level(),
+                    status.supportedLevel(),
                     status.waitingFor());
         }
 
@@ -127,10 +142,18 @@ record ClusterReport(
     }
 
     String text() {
-        Grid grid = new Grid("NODE", "ROLE", "URL", "PID", "TERM", "VERSION");
+        Grid grid = new Grid("NODE", "ROLE", "URL", "PID", "TERM", "VERSION", "LEVEL", "SUPPORTS");
         StringBuilder waits = new StringBuilder();
         for (Node node : nodes) {
-            grid.row(node.name(), node.role(), node.url(), node.pid(), node.term(), node.version());
+            grid.row(
+                    node.name(),
+                    node.role(),
+                    node.url(),
+                    node.pid(),
+                    node.term(),
+                    node.version(),
+                    node.level(),
+                    node.supportedLevel());
             if (node.waitingFor() != null) {
                 waits.append('\n').append(node.name()).append(" waits for: ").append(node.waitingFor());
             }

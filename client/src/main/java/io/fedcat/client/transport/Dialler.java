@@ -1,5 +1,6 @@
 package io.fedcat.client.transport;
 
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Headers;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
@@ -81,6 +82,7 @@ public record Dialler(
     /** Starts a request for the client's catalog, with the credential if the connection keeps it secret. */
     Future<HttpClientRequest> request(HttpClientConnection connection, RequestOptions request) {
         request.putHeader(Headers.CATALOG, catalog.header());
+        request.putHeader(Headers.LEVEL, FormatLevel.NEWEST.toString());
         try {
             if (connection.isSsl()) {
                 credential

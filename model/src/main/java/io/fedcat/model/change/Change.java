@@ -2,6 +2,7 @@ package io.fedcat.model.change;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.table.TableName;
 
 /**
@@ -42,4 +43,9 @@ public sealed interface Change
                 SetMovePolicy,
                 SetProgress {
     TableName table();
+
+    /** The level that a catalog must have before this goes into its log, because earlier releases could not read it. */
+    default FormatLevel level() {
+        return FormatLevel.OLDEST;
+    }
 }

@@ -1,6 +1,7 @@
 package io.fedcat.model.cluster;
 
 import com.fasterxml.jackson.annotation.JsonValue;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.codec.Omittable;
 import java.util.List;
 import java.util.Locale;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param waitingFor what keeps it from answering clients, and what to do about it; absent once it is cleared
  * @param version the newest that it has applied
  * @param firstLogIndex where its Raft log begins; it rises as snapshots let the log be truncated
+ * @param level the catalog's format level, as far as it has applied the log
+ * @param supportedLevel the newest that its release supports
  */
 public record NodeStatus(
         String cluster,
@@ -26,7 +29,9 @@ public record NodeStatus(
         @Omittable @Nullable String waitingFor,
         long version,
         long firstLogIndex,
-        long lastLogIndex) {
+        long lastLogIndex,
+        @Omittable FormatLevel level,
+        @Omittable FormatLevel supportedLevel) {
     public enum Role {
         LEADER,
         FOLLOWER,

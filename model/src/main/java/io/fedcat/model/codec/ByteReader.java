@@ -2,6 +2,7 @@ package io.fedcat.model.codec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Limits;
 import io.fedcat.model.error.ErrorCode;
 import java.util.ArrayList;
@@ -14,7 +15,7 @@ public final class ByteReader {
     private final byte[] bytes;
     private final int end;
     private int position;
-    private int format = Integer.MAX_VALUE;
+    private FormatLevel level = FormatLevel.NEWEST;
 
     public ByteReader(byte[] bytes) {
         this(bytes, 0);
@@ -30,19 +31,20 @@ public final class ByteReader {
         this.position = position;
     }
 
-    /** Says that the bytes come from a backup of an earlier format. */
-    public void useFormat(int earlier) {
-        format = earlier;
+    /** Says at which level the remaining bytes were written. */
+    public ByteReader at(FormatLevel written) {
+        level = written;
+        return this;
     }
 
     /** Whether the bytes come from a backup of format 8. If so, a decoder must not read what was added since. */
     public boolean isFormat8() {
-        return isBeforeFormat(9);
+        return !level.has(FormatLevel.OLDEST);
     }
 
-    /** If so, a decoder must not read what that format added. */
-    public boolean isBeforeFormat(int later) {
-        return format < later;
+    /** In a snapshot or a backup, a decoder must not read what later levels added. */
+    public FormatLevel level() {
+        return level;
     }
 
     public long number() {

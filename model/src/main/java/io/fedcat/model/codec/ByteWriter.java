@@ -2,6 +2,7 @@ package io.fedcat.model.codec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fedcat.model.FormatLevel;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
@@ -19,6 +20,7 @@ public final class ByteWriter {
 
     private byte[] bytes;
     private int size;
+    private FormatLevel level = FormatLevel.NEWEST;
 
     public ByteWriter() {
         this(128);
@@ -26,6 +28,17 @@ public final class ByteWriter {
 
     public ByteWriter(int expectedSize) {
         bytes = new byte[expectedSize];
+    }
+
+    /** Says at which level to write from now on. */
+    public ByteWriter at(FormatLevel wanted) {
+        level = wanted;
+        return this;
+    }
+
+    /** In a snapshot or a backup, an encoder must not write what later levels added. */
+    public FormatLevel level() {
+        return level;
     }
 
     /** Seven bits a byte, lowest first. Small numbers are short; negative ones take ten bytes. */

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.introspect.Annotated;
 import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
+import io.fedcat.model.FormatLevel;
 import java.lang.reflect.Field;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -17,6 +18,10 @@ final class OmittableRules extends JacksonAnnotationIntrospector {
     private static final ClassValue<Optional<Object>> EMPTY = new ClassValue<>() {
         @Override
         protected Optional<Object> computeValue(Class<?> type) {
+            if (type == FormatLevel.class) {
+                // It cannot carry the annotation, since this package uses it.
+                return Optional.of(FormatLevel.OLDEST);
+            }
             return Stream.of(type.getFields())
                     .filter(field -> field.isAnnotationPresent(Omittable.Empty.class))
                     .findAny()

@@ -96,7 +96,9 @@ public enum ErrorCode {
     /** The node has too much waiting. Retry after a pause. */
     OVERLOADED(503),
     /** A bug in fedcat. Nothing was changed. */
-    INTERNAL(500);
+    INTERNAL(500),
+    /** The request needs a format level that the catalog has not been raised to. Nothing was changed. */
+    LEVEL_TOO_LOW(422);
 
     private final int httpStatus;
 

@@ -1,10 +1,19 @@
 package io.fedcat.model.report;
 
+import io.fedcat.model.FormatLevel;
+import io.fedcat.model.codec.Omittable;
+
 /**
  * Where the catalog stands.
  *
  * @param clockMs the catalog clock, which starts at 0 and may run slow but never fast
  * @param horizon the oldest version that may be pinned
  * @param retentionMs how long a cut is pinned by being served
+ * @param level the format level, which only rises
  */
-public record Clock(long version, long clockMs, long horizon, long retentionMs) {}
+public record Clock(
+        long version,
+        long clockMs,
+        long horizon,
+        long retentionMs,
+        @Omittable FormatLevel level) {}

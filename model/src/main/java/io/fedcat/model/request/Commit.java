@@ -1,5 +1,6 @@
 package io.fedcat.model.request;
 
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Limits;
 import io.fedcat.model.change.Change;
 import io.fedcat.model.change.Destination;
@@ -30,6 +31,15 @@ public record Commit(String author, List<Change> changes) implements Request<Rec
     @Override
     public boolean byMover() {
         return changes.get(0) instanceof HandOff;
+    }
+
+    @Override
+    public FormatLevel level() {
+        FormatLevel needed = FormatLevel.OLDEST;
+        for (Change change : changes) {
+            needed = needed.max(change.level());
+        }
+        return needed;
     }
 
     private static int rangesIn(Change change) {

@@ -1,5 +1,7 @@
 package io.fedcat.model.request;
 
+import io.fedcat.model.FormatLevel;
+
 /**
  * Something that a client asks the state machine to do. It is sent under a {@link RequestId} and has an {@link Outcome}.
  *
@@ -19,5 +21,10 @@ public sealed interface Request<R extends Receipt>
     /** Whether it is a hand-off, or asks for a move claim. Those come by the thousand, and are in no hurry. */
     default boolean byMover() {
         return false;
+    }
+
+    /** The level that a catalog must have before this goes into its log, because earlier releases could not read it. */
+    default FormatLevel level() {
+        return FormatLevel.OLDEST;
     }
 }

@@ -120,6 +120,15 @@ public final class NodeDirectory {
         return serving().map(NodeAnnouncement::member).toList();
     }
 
+    /** The voters, and all who were heard from lately and take part or are about to. */
+    public Stream<Member> participants() {
+        return Stream.concat(
+                voters().stream(),
+                present.stream()
+                        .filter(node -> node.role() != NodeStatus.Role.OUTSIDER)
+                        .map(NodeAnnouncement::member));
+    }
+
     /** Whether a read replica, or a node that is catching up and may be one, was heard from lately. */
     public boolean mayHaveReplicas() {
         for (NodeAnnouncement node : present) {

@@ -186,6 +186,7 @@ final class ApiLoop extends VerticleBase {
             case VOTERS -> writes::listVoters;
             case ADD_VOTER -> writes::addVoter;
             case REMOVE_VOTER -> writes::removeVoter;
+            case UPGRADE -> writes::raiseLevel;
             case NODE, HEALTH -> exchange -> exchange.jsonUnlessStranger(node::status);
             case NODES -> exchange -> exchange.jsonLater(services.watch().roll().call(), context);
             case CONSOLE -> exchange -> Console.serve(exchange, Console.PAGE);

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.fedcat.catalog.CatalogView;
 import io.fedcat.catalog.access.Rights;
+import io.fedcat.model.FormatLevel;
+import io.fedcat.model.Headers;
 import io.fedcat.model.Limits;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.ErrorCode;
@@ -99,6 +101,12 @@ final class HttpExchange {
 
     HttpServerRequest request() {
         return request;
+    }
+
+    /** The newest format level that the sender says it supports. */
+    FormatLevel clientLevel() {
+        String named = request.getHeader(Headers.LEVEL);
+        return named == null ? FormatLevel.OLDEST : FormatLevel.of(parseNumber("Fedcat-Level", named));
     }
 
     String pathPart(String name) {

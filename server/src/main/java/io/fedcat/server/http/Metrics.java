@@ -3,6 +3,7 @@ package io.fedcat.server.http;
 import static java.util.Objects.requireNonNull;
 
 import io.fedcat.catalog.Catalog;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.report.Clock;
 import io.fedcat.model.report.PinList;
 import io.fedcat.model.request.RequestKind;
@@ -105,6 +106,11 @@ final class Metrics {
                 "The catalog clock, which stands still without a majority",
                 () -> clock().clockMs() / 1000.0);
         gauge("fedcat.horizon", "The oldest version that may be pinned", () -> clock().horizon());
+        gauge(
+                "fedcat.format.level",
+                "The catalog's format level",
+                () -> clock().level().number());
+        gauge("fedcat.format.level.supported", "The newest that this node supports", FormatLevel.NEWEST::number);
         gauge("fedcat.tables", "Tables", ofVoter(Catalog::tableCount));
         gauge("fedcat.claims", "Live claims", ofVoter(Catalog::claimCount));
         gauge(

@@ -174,7 +174,9 @@ final class ReadEndpoints {
                 exchange,
                 () -> JsonReply.collect(
                         runner.run(
-                                query, exchange.rights(), exchange.requester().authorization()),
+                                query.askedBy(exchange.clientLevel()),
+                                exchange.rights(),
+                                exchange.requester().authorization()),
                         memory),
                 body -> exchange.send(200, HttpExchange.JSON, body));
     }
@@ -344,7 +346,11 @@ final class ReadEndpoints {
 
     private History readChanges(HttpExchange exchange, Query query, ReplyMemory.Reservation memory) {
         Buffer json = JsonReply.collect(
-                runner.run(query, exchange.rights(), exchange.requester().authorization()), memory);
+                runner.run(
+                        query.askedBy(exchange.clientLevel()),
+                        exchange.rights(),
+                        exchange.requester().authorization()),
+                memory);
         return Json.readReply(json.getBytes(), History.class);
     }
 

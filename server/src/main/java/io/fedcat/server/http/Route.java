@@ -30,6 +30,7 @@ public enum Route {
     VOTERS("GET", "/v1/voters", RouteAccess.MONITOR),
     ADD_VOTER("PUT", "/v1/voters/{voter}", RouteAccess.ADMIN),
     REMOVE_VOTER("DELETE", "/v1/voters/{voter}", RouteAccess.ADMIN),
+    UPGRADE("POST", "/v1/upgrade", RouteAccess.ADMIN),
     NODES("GET", "/v1/nodes", RouteAccess.MONITOR),
     NODE("GET", "/v1/node", RouteAccess.MONITOR),
     VOUCH("POST", "/v1/node/vouch", RouteAccess.OPERATOR),

@@ -4,6 +4,7 @@ import io.fedcat.catalog.Catalog;
 import io.fedcat.catalog.CatalogView;
 import io.fedcat.catalog.access.RequiredGrants;
 import io.fedcat.catalog.access.Rights;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Headers;
 import io.fedcat.model.access.Identity;
 import io.fedcat.model.cluster.Member;
@@ -157,6 +158,24 @@ final class WriteEndpoints {
                 .onFailure(exchange::fail);
     }
 
+    /** Answers with the clock, which shows the level. */
+    void raiseLevel(HttpExchange exchange) {
+        Long named = exchange.number("level", FormatLevel.OLDEST.number(), Integer.MAX_VALUE);
+        FormatLevel wanted = named == null ? FormatLevel.NEWEST : FormatLevel.of(named);
+        reads.whenFresh(exchange, fresh -> {
+            if (fresh.level().has(wanted)) {
+                exchange.json(fresh.clock());
+            } else if (!exchange.isAbandoned()) {
+                Future.fromCompletionStage(
+                                forwarder()
+                                        .raiseLevel(wanted, exchange.requester().authorization()),
+                                loop)
+                        .onSuccess(raised -> exchange.handleWith(reads::clock))
+                        .onFailure(exchange::fail);
+            }
+        });
+    }
+
     void addVoter(HttpExchange exchange) {
         changeVoters(exchange, new VoterChange(Member.parse(exchange.pathPart("voter")), null));
     }
@@ -219,9 +238,15 @@ final class WriteEndpoints {
     private CompletableFuture<EncodedOutcome> decide(Identity sender, String authorization, Submission submission) {
         CompletableFuture<CatalogView> confirmed = new CompletableFuture<>();
         reads.whenFresh(confirmed::complete, confirmed::completeExceptionally);
-        return confirmed.thenCompose(fresh -> fresh instanceof Catalog whole && whole.remembers(submission.id())
-                ? CompletableFuture.completedFuture(EncodedOutcome.ofRetry(whole, sender, submission))
-                : forwarder().submit(sender, authorization, submission, onLoop));
+        return confirmed
+                .thenApply(fresh -> {
+                    // The leader may be of an earlier release, which would call the request malformed.
+                    fresh.level().require(submission.request().level(), "this request");
+                    return fresh;
+                })
+                .thenCompose(fresh -> fresh instanceof Catalog whole && whole.remembers(submission.id())
+                        ? CompletableFuture.completedFuture(EncodedOutcome.ofRetry(whole, sender, submission))
+                        : forwarder().submit(sender, authorization, submission, onLoop));
     }
 
     private Forwarder forwarder() {

@@ -1,6 +1,6 @@
 package io.fedcat.server.peer;
 
-/** What one node asks of another. Each verb has its own connection, so a snapshot never delays a read barrier. */
+/** What one node asks of another. Each verb has its own connection, so a snapshot never delays a read barrier. A greeting names the ordinal, so new verbs go at the end. */
 public enum MessageType {
     /** The Raft library's messages. */
     RAFT,
@@ -33,5 +33,12 @@ public enum MessageType {
     /** A voter's call to a voter that it cannot reach, which the receiver passes on. */
     RELAY,
     /** A voter's question about the sender of a Raft message: who are your voters? */
-    VOTERS
+    VOTERS,
+    /** An operator's raise of the format level, passed on to the leader. */
+    RAISE_LEVEL;
+
+    /** Whether the reply holds a part of the catalog, which a read replica of an earlier release could misread. */
+    boolean feedsReplica() {
+        return this == FEED || this == COPY || this == QUERY;
+    }
 }

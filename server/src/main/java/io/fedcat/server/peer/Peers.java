@@ -1,5 +1,6 @@
 package io.fedcat.server.peer;
 
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Limits;
 import io.fedcat.model.access.Strangers;
 import io.fedcat.model.cluster.Member;
@@ -30,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -56,6 +58,7 @@ public final class Peers implements Network {
     private final LongAdder sentBytes = new LongAdder();
     private final Map<Key, Link> links = new ConcurrentHashMap<>();
     private volatile Map<String, Member> relays = Map.of();
+    private volatile Supplier<FormatLevel> level = () -> FormatLevel.OLDEST;
 
     public Peers(NodeConfig config) throws IOException {
         this.config = config;
@@ -77,6 +80,11 @@ public final class Peers implements Network {
         return sentBytes.sum();
     }
 
+    /** Keeps the catalog from each read replica that does not support the level that it has applied. */
+    public void guardLevel(Supplier<FormatLevel> applied) {
+        level = applied;
+    }
+
     public void listen(Map<MessageType, Handler> handlers) throws IOException {
         InetSocketAddress address =
                 new InetSocketAddress(config.bindAddress(), config.member().peerPort());
@@ -91,7 +99,8 @@ public final class Peers implements Network {
                     @Override
                     protected void initChannel(Channel channel) {
                         guard.accept(channel);
-                        Frame.addCodec(channel, sentBytes).addLast(new Responder(config, guard, handlers, strangers));
+                        Frame.addCodec(channel, sentBytes)
+                                .addLast(new Responder(config, guard, handlers, strangers, level));
                     }
                 })
                 .bind(address)
@@ -175,7 +184,7 @@ public final class Peers implements Network {
                 dialler,
                 guard,
                 address,
-                new Hello(config.cluster(), config.member(), callee, key.verb),
+                new Hello(config.cluster(), config.member(), callee, key.verb, FormatLevel.NEWEST),
                 sentBytes);
     }
 

@@ -2,6 +2,7 @@ package io.fedcat.server.peer;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.access.Strangers;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.codec.Json;
@@ -14,10 +15,12 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.GeneralSecurityException;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,10 +40,17 @@ final class Responder extends SimpleChannelInboundHandler<Frame> {
     private final PeerSecurity guard;
     private final Map<MessageType, Peers.Handler> handlers;
     private final Strangers strangers;
+    private final Supplier<FormatLevel> level;
     private @Nullable Hello hello;
     private final AtomicInteger unanswered = new AtomicInteger();
 
-    Responder(NodeConfig config, PeerSecurity guard, Map<MessageType, Peers.Handler> handlers, Strangers strangers) {
+    Responder(
+            NodeConfig config,
+            PeerSecurity guard,
+            Map<MessageType, Peers.Handler> handlers,
+            Strangers strangers,
+            Supplier<FormatLevel> level) {
+        this.level = level;
         this.config = config;
         this.guard = guard;
         this.handlers = handlers;
@@ -76,14 +86,30 @@ final class Responder extends SimpleChannelInboundHandler<Frame> {
             return;
         }
         unanswered.incrementAndGet();
-        requireNonNull(handlers.get(hello.verb()))
-                .handle(hello.from(), request.payload())
+        answer(hello, request.payload())
                 .whenComplete((reply, failure) -> unanswered.decrementAndGet())
                 .whenComplete((reply, failure) -> context.writeAndFlush(
                         failure == null
                                 ? new Frame(request.id(), false, reply)
                                 : new Frame(request.id(), true, Json.write(Problem.of(failure))),
                         context.voidPromise()));
+    }
+
+    /** The level is checked after the reply was made, since it may rise meanwhile. */
+    private CompletableFuture<byte[]> answer(Hello caller, byte[] request) {
+        CompletableFuture<byte[]> reply =
+                requireNonNull(handlers.get(caller.verb())).handle(caller.from(), request);
+        return !caller.verb().feedsReplica()
+                ? reply
+                : reply.thenApply(made -> {
+                    FormatLevel needed = level.get();
+                    if (!caller.supported().has(needed)) {
+                        throw ErrorCode.UNAVAILABLE.exception(
+                                "expected a read replica that supports format level %s; found that %s supports only %s. Upgrade it",
+                                needed, caller.from().name(), caller.supported());
+                    }
+                    return made;
+                });
     }
 
     /** The caller cannot tell a slow link from a dead one, since its kernel and any proxy take its bytes at once. */

@@ -1,6 +1,7 @@
 package io.fedcat.server.query;
 
 import io.fedcat.catalog.access.Rights;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.access.Privilege;
 import io.fedcat.model.access.Scope;
 import io.fedcat.model.codec.ByteReader;
@@ -13,9 +14,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * A read that needs the whole catalog, as a value that a read replica can send to a voter. The factory methods say what
  * the fields mean for each kind.
+ *
+ * @param client the newest level that the asker supports. It is written last, where the oldest level's release does not look
  */
 public record Query(
-        Kind kind, List<TableName> tables, @Nullable String name, long version, int limit) {
+        Kind kind, List<TableName> tables, @Nullable String name, long version, int limit, FormatLevel client) {
     private static final List<Kind> KINDS = List.of(Kind.values());
 
     public enum Kind {
@@ -36,6 +39,14 @@ public record Query(
         BACKUP,
         HEALTH,
         TROUBLED_TABLES
+    }
+
+    private Query(Kind kind, List<TableName> tables, @Nullable String name, long version, int limit) {
+        this(kind, tables, name, version, limit, FormatLevel.OLDEST);
+    }
+
+    public Query askedBy(FormatLevel supported) {
+        return new Query(kind, tables, name, version, limit, supported);
     }
 
     /** A query with no parameter but these tables. */
@@ -77,12 +88,16 @@ public record Query(
                 in.list(TableName::read),
                 in.flag() ? in.text() : null,
                 in.number(),
-                in.upTo(Integer.MAX_VALUE));
+                in.upTo(Integer.MAX_VALUE),
+                in.remaining() == 0 ? FormatLevel.OLDEST : FormatLevel.of(in.number()));
     }
 
     public ByteWriter write(ByteWriter out) {
         out.number(KINDS.indexOf(kind)).list(tables, TableName::write).flag(name != null);
-        return (name == null ? out : out.text(name)).number(version).number(limit);
+        return (name == null ? out : out.text(name))
+                .number(version)
+                .number(limit)
+                .number(client.number());
     }
 
     /**

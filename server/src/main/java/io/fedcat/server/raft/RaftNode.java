@@ -21,6 +21,7 @@ import io.fedcat.model.request.Submission;
 import io.fedcat.server.history.HistoryFiles;
 import io.fedcat.server.peer.Peers;
 import io.fedcat.server.rejoin.RejoinGate;
+import io.fedcat.server.runtime.Halt;
 import io.fedcat.server.state.Leadership;
 import io.fedcat.server.state.ReplicatedCatalog;
 import io.fedcat.server.state.Result;
@@ -84,6 +85,13 @@ public final class RaftNode {
         Node node = RaftServiceFactory.createRaftNode(GROUP, self);
         HistoryFiles history = new HistoryFiles(directory.subdirectory("history"));
         ReplicatedCatalog machine = new ReplicatedCatalog(config.member(), history::offload);
+        machine.onNewLevel(level -> {
+            try {
+                directory.raiseTo(level);
+            } catch (IOException e) {
+                throw Halt.because("the data directory cannot be marked with format level " + level, e);
+            }
+        });
         SnapshotStore snapshots = new SnapshotStore(directory.subdirectory(SNAPSHOTS));
         RaftOutbox outbox =
                 new RaftOutbox(config.member(), peers, gate, disk, new SnapshotRepair(node, snapshots, machine));

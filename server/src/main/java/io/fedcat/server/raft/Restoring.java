@@ -45,7 +45,7 @@ public final class Restoring {
         } catch (IllegalArgumentException e) {
             throw new IOException(e.getMessage(), e);
         }
-        DataDirectory.found(config, directory -> {
+        DataDirectory.found(config, catalog.level(), directory -> {
             writeSnapshot(catalog, config, directory.resolve(RaftNode.SNAPSHOTS));
             beginLogAt(catalog.version() + 1, directory.resolve(RaftNode.LOG));
             new TermFile(Files.createDirectories(directory.resolve(RaftNode.TERM))).write(TERM, "");

@@ -2,10 +2,12 @@ package io.fedcat.server.state;
 
 import io.fedcat.catalog.Catalog;
 import io.fedcat.catalog.CatalogView;
+import io.fedcat.model.FormatLevel;
 
 /** A catalog, the last entry that it includes, and the running hash of the entries and outcomes that led to it. */
 public record Applied(long index, long hash, CatalogView view) {
-    public static final Applied NOTHING = new Applied(0, 0, Catalog.EMPTY);
+    /** Every log begins at the oldest level. A new catalog's first tick raises it. */
+    public static final Applied NOTHING = new Applied(0, 0, Catalog.empty(FormatLevel.OLDEST));
 
     /** The whole catalog, which only a voter has. */
     public Catalog catalog() {

@@ -2,6 +2,7 @@ package io.fedcat.server.state;
 
 import io.fedcat.catalog.Command;
 import io.fedcat.catalog.budget.Capacity;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.access.Identity;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
@@ -10,10 +11,13 @@ import io.fedcat.model.table.CatalogId;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Commands as a log entry: a format, a kind and a stamp, then one of the leader's own or many clients' requests. */
 public final class Entries {
+    /** That of the oldest level. An entry that needs a later level begins with that level, and an earlier release halts there. */
     private static final int FORMAT = 6;
+
     private static final int USUAL_REQUEST_BYTES = 200;
 
     private static final int SUBMIT = 0;
@@ -38,7 +42,7 @@ public final class Entries {
     }
 
     private static byte[] tick(Command.Tick tick, int kind) {
-        ByteWriter out = header(tick.stampMs(), kind, 0)
+        ByteWriter out = header(tick.level(), tick.stampMs(), kind, 0)
                 .number(tick.appliedVersion())
                 .number(tick.retentionMs())
                 .number(tick.segmentBytes())
@@ -47,7 +51,7 @@ public final class Entries {
     }
 
     public static byte[] submit(long stampMs, List<AttributedRequest> requests) {
-        return header(stampMs, SUBMIT, USUAL_REQUEST_BYTES * requests.size())
+        return header(FormatLevel.OLDEST, stampMs, SUBMIT, USUAL_REQUEST_BYTES * requests.size())
                 .list(
                         requests,
                         (out, sent) ->
@@ -71,7 +75,13 @@ public final class Entries {
         return switch (kind) {
             case TICK, CONFIRMING_TICK ->
                 List.of(new Command.Tick(
-                        stampMs, in.number(), in.number(), in.number(), new CatalogId(in.number()), Capacity.read(in)));
+                        stampMs,
+                        in.number(),
+                        in.number(),
+                        in.number(),
+                        new CatalogId(in.number()),
+                        Capacity.read(in),
+                        in.level()));
 
             default -> {
                 List<LoggedRequest> requests = readRequests(in, stampMs);
@@ -91,7 +101,7 @@ public final class Entries {
     }
 
     static boolean hasKnownFormat(ByteBuffer entry) {
-        return entry.hasRemaining() && entry.get(entry.position()) == FORMAT;
+        return entry.hasRemaining() && levelOf(entry.get(entry.position())) != null;
     }
 
     private static List<LoggedRequest> readRequests(ByteReader in, long stampMs) {
@@ -103,14 +113,28 @@ public final class Entries {
         entry.duplicate().get(bytes);
         ByteReader in = new ByteReader(bytes);
         long format = in.number();
-        if (format != FORMAT) {
-            throw new IllegalStateException(
-                    "Expected a log entry of format " + FORMAT + "; found " + format + ". Upgrade this node.");
+        FormatLevel level = levelOf(format);
+        if (level == null) {
+            throw new IllegalStateException("Expected a log entry of format " + FormatLevel.NEWEST + " at most; found "
+                    + format + ". Upgrade this node.");
         }
-        return in;
+        return in.at(level);
     }
 
-    private static ByteWriter header(long stampMs, int kind, int bodyBytes) {
-        return new ByteWriter(48 + bodyBytes).number(FORMAT).number(kind).number(stampMs);
+    /** Null if this release cannot read that format. */
+    private static @Nullable FormatLevel levelOf(long format) {
+        if (format == FORMAT) {
+            return FormatLevel.OLDEST;
+        }
+        return format > FormatLevel.OLDEST.number() && format <= FormatLevel.NEWEST.number()
+                ? FormatLevel.of(format)
+                : null;
+    }
+
+    private static ByteWriter header(FormatLevel level, long stampMs, int kind, int bodyBytes) {
+        return new ByteWriter(48 + bodyBytes)
+                .number(level.equals(FormatLevel.OLDEST) ? FORMAT : level.number())
+                .number(kind)
+                .number(stampMs);
     }
 }

@@ -5,6 +5,7 @@ import io.fedcat.catalog.CatalogChanges;
 import io.fedcat.catalog.CatalogView;
 import io.fedcat.catalog.Command;
 import io.fedcat.catalog.Step;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.table.CatalogId;
 import io.fedcat.model.table.CatalogTag;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +47,7 @@ public final class ReplicatedCatalog {
     private final List<LeaderListener> leaderListeners = new CopyOnWriteArrayList<>();
 
     private volatile Runnable applyListener = () -> {};
+    private volatile Consumer<FormatLevel> levelListener = level -> {};
 
     private volatile @Nullable ChangeListener changeListener;
     private volatile @Nullable ObjLongConsumer<Leadership> corroborator;
@@ -178,6 +181,11 @@ public final class ReplicatedCatalog {
         this.corroborator = corroborator;
     }
 
+    /** The listener is told of a new format level on the apply thread, before any reader can see it. */
+    public void onNewLevel(Consumer<FormatLevel> listener) {
+        levelListener = listener;
+    }
+
     public void onChange(ChangeListener listener) {
         changeListener = listener;
     }
@@ -269,6 +277,11 @@ public final class ReplicatedCatalog {
     }
 
     private void publish(Applied entry) {
+        FormatLevel level = entry.view().level();
+        if (!view().level().has(level)) {
+            levelListener.accept(level);
+            LOG.info("The catalog is at format level {}", level);
+        }
         checkpoints.add(entry.index(), entry.hash());
         applied = entry;
         applyListener.run();

@@ -2,6 +2,7 @@ package io.fedcat.server.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.codec.Json;
@@ -24,8 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's directory, locked for one process, and marked with whose it is. */
 public final class DataDirectory implements AutoCloseable {
-    /** Raise it with the format of the log or of a snapshot, so that a node says at its start what is wrong. */
-    private static final int FORMAT = 11;
 
     private static final String IDENTITY = "identity.json";
     private static final String IDENTITY_DRAFT = "identity.tmp";
@@ -37,6 +36,7 @@ public final class DataDirectory implements AutoCloseable {
     private static final List<String> SIGNS_OF_A_NODE = List.of("term/vote", "log-end");
 
     /**
+     * @param format the highest level that the catalog on this disk has had, so that an earlier release refuses the disk at its start
      * @param founders the first voters, if this directory was made by founding
      * @param checksum of the cluster, the member and the founders, so that damage is not taken for a mistake in the configuration
      */
@@ -56,9 +56,10 @@ public final class DataDirectory implements AutoCloseable {
 
     private final Path path;
     private final FileChannel lock;
-    private final Identity identity;
+    private volatile Identity identity;
 
-    private DataDirectory(NodeConfig config, List<Member> founders, Contents contents) throws IOException {
+    private DataDirectory(NodeConfig config, List<Member> founders, FormatLevel level, Contents contents)
+            throws IOException {
         path = Files.createDirectories(Path.of(config.dataDir())).toAbsolutePath();
         lock = FileChannel.open(path.resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         try {
@@ -73,7 +74,7 @@ public final class DataDirectory implements AutoCloseable {
                 }
                 mark(
                         new Identity(
-                                FORMAT,
+                                level.number(),
                                 config.cluster(),
                                 config.member(),
                                 founders,
@@ -93,15 +94,20 @@ public final class DataDirectory implements AutoCloseable {
 
     /** Makes this node one of the first voters of a new cluster, together with its configured peers. */
     public static void found(NodeConfig config) throws IOException {
-        found(config, Contents.NONE);
+        found(config, FormatLevel.NEWEST);
+    }
+
+    /** Likewise. The catalog will begin at this level, if this node leads first. */
+    public static void found(NodeConfig config, FormatLevel level) throws IOException {
+        found(config, level, Contents.NONE);
     }
 
     /** The directory is marked last, so that no node starts on a part of these contents. */
-    public static void found(NodeConfig config, Contents contents) throws IOException {
+    public static void found(NodeConfig config, FormatLevel level, Contents contents) throws IOException {
         if (config.replica()) {
             throw new IOException("A read replica founds nothing. Just start it.");
         }
-        new DataDirectory(config, foundersOf(config), contents).close();
+        new DataDirectory(config, foundersOf(config), level, contents).close();
     }
 
     public static List<Member> foundersOf(NodeConfig config) {
@@ -112,12 +118,27 @@ public final class DataDirectory implements AutoCloseable {
 
     /** Opens the directory. An empty one makes a node that can only join a cluster, never found one. */
     public static DataDirectory open(NodeConfig config) throws IOException {
-        return new DataDirectory(config, List.of(), Contents.NONE);
+        return new DataDirectory(config, List.of(), FormatLevel.OLDEST, Contents.NONE);
     }
 
     /** The voters until the log names others. Empty unless the directory was made by {@link #found}. */
     public List<Member> founders() {
         return identity.founders();
+    }
+
+    /** The level at which it was founded, until the catalog has had a higher one. */
+    public FormatLevel level() {
+        return new FormatLevel(identity.format());
+    }
+
+    /** From now on, a release that lacks this level does not start here. */
+    public void raiseTo(FormatLevel level) throws IOException {
+        Identity was = identity;
+        if (!level().has(level)) {
+            Identity raised = new Identity(level.number(), was.cluster(), was.member(), was.founders(), was.checksum());
+            write(raised);
+            identity = raised;
+        }
     }
 
     /** A subdirectory that is sure to outlast a power loss. */
@@ -173,11 +194,15 @@ public final class DataDirectory implements AutoCloseable {
             }
         }
         contents.writeTo(path);
+        write(newIdentity);
+        sync(requireNonNull(path.getParent()));
+    }
+
+    private void write(Identity newIdentity) throws IOException {
         Path draft = Files.write(path.resolve(IDENTITY_DRAFT), Json.write(newIdentity));
         sync(draft);
         Files.move(draft, path.resolve(IDENTITY), StandardCopyOption.ATOMIC_MOVE);
         sync(path);
-        sync(requireNonNull(path.getParent()));
     }
 
     private Identity readIdentity(NodeConfig config) throws IOException {
@@ -187,10 +212,10 @@ public final class DataDirectory implements AutoCloseable {
         } catch (CatalogException e) {
             throw damaged(e);
         }
-        if (found.format() != FORMAT) {
+        if (!new FormatLevel(found.format()).isSupported()) {
             throw new IOException(
-                    "Expected disk format %d in %s; found %d. Run the release that wrote it. To upgrade, take a backup with that release, and restore it with this one."
-                            .formatted(FORMAT, path, found.format()));
+                    "Expected disk format %s to %s in %s; found %d. Run the release that wrote it, and see docs/upgrading.md."
+                            .formatted(FormatLevel.OLDEST, FormatLevel.NEWEST, path, found.format()));
         }
         if (found.checksum() != checksum(found.cluster(), found.member(), found.founders())) {
             throw damaged(null);

@@ -3,6 +3,7 @@ package io.fedcat.server.write;
 import static java.util.Objects.requireNonNull;
 
 import io.fedcat.catalog.access.RequiredGrants;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.access.Identity;
 import io.fedcat.model.access.Privilege;
 import io.fedcat.model.access.Scope;
@@ -24,11 +25,13 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Lets any node take any write, by passing it to the leader. */
 public final class Forwarder {
     private static final long SUBMIT_TIMEOUT_MS = 1500;
+    private static final long RAISE_TIMEOUT_MS = 5000;
     private static final long VOTER_CHANGE_TIMEOUT_MS = Duration.ofMinutes(2).toMillis();
 
     /** Parsing a large request must not hold up the peer loop, which read barriers run on. */
@@ -38,13 +41,20 @@ public final class Forwarder {
     private final Member self;
     private final Peers peers;
     private final ReplicatedCatalog machine;
+    private final LevelSupport levels;
     private final @Nullable LeaderServices leaderServices;
 
     /** @param leader services absent on a read replica */
-    public Forwarder(Member self, Peers peers, ReplicatedCatalog machine, @Nullable LeaderServices leaderServices) {
+    public Forwarder(
+            Member self,
+            Peers peers,
+            ReplicatedCatalog machine,
+            LevelSupport levels,
+            @Nullable LeaderServices leaderServices) {
         this.self = self;
         this.peers = peers;
         this.machine = machine;
+        this.levels = levels;
         this.leaderServices = leaderServices;
         machine.onLeaderChange((old, leader) -> {
             if (old != null) {
@@ -102,6 +112,28 @@ public final class Forwarder {
                         .thenApply(json -> Json.readReply(json, Voters.class));
     }
 
+    /** This node asks the others first, since a leader of an earlier release would just hang up. */
+    public CompletableFuture<Void> raiseLevel(FormatLevel level, String authorization) {
+        Member leader = machine.leader();
+        if (leader == null) {
+            return noLeader();
+        }
+        byte[] message = opening(authorization, 0).number(level.number()).toArray();
+        return leader.equals(self)
+                ? raiseHere(level)
+                : levels.requireOfAll(level)
+                        .thenCompose(unused -> peers.call(leader, MessageType.RAISE_LEVEL, message, RAISE_TIMEOUT_MS))
+                        .thenAccept(nothing -> {});
+    }
+
+    public CompletableFuture<byte[]> receiveRaise(Member node, byte[] bytes) {
+        return CompletableFuture.completedFuture(new ByteReader(bytes))
+                .thenApply(this::afterTag)
+                .thenCompose(in -> requireAllowed(node, in.text(), Privilege.ADMIN)
+                        .thenCompose(allowed -> raiseHere(FormatLevel.of(in.number()))))
+                .thenApply(unused -> new byte[0]);
+    }
+
     public CompletableFuture<byte[]> receiveSubmission(Member node, byte[] bytes) {
         return CompletableFuture.completedFuture(new ByteReader(bytes))
                 .thenApply(this::afterTag)
@@ -126,17 +158,25 @@ public final class Forwarder {
     }
 
     private CompletableFuture<Voters> changeIfAllowed(Member node, String authorization, VoterChange change) {
+        Privilege needed = change.equals(VoterChange.NONE) ? Privilege.MONITOR : Privilege.ADMIN;
+        return requireAllowed(node, authorization, needed).thenCompose(allowed -> changeHere(change));
+    }
+
+    private CompletableFuture<Void> requireAllowed(Member node, String authorization, Privilege needed) {
         ForwardedCallers callers = leaderServices().callers();
         if (callers.believes(node)) {
-            return changeHere(change);
+            return CompletableFuture.completedFuture(null);
         }
-        Privilege needed = change.equals(VoterChange.NONE) ? Privilege.MONITOR : Privilege.ADMIN;
         return callers.check(node, authorization)
                 .thenCompose(caller -> leaderServices().confirmedCatalog().get().thenApply(caller::rightsIn))
-                .thenCompose(rights -> {
-                    rights.require(needed, Scope.ALL);
-                    return changeHere(change);
-                });
+                .thenAccept(rights -> rights.require(needed, Scope.ALL));
+    }
+
+    private CompletableFuture<Void> raiseHere(FormatLevel level) {
+        return levels.requireOfAll(level)
+                .thenComposeAsync(unused -> leaderServices().proposer().raiseLevel(level), worker)
+                .orTimeout(RAISE_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                .thenAccept(result -> {});
     }
 
     /** The node that forwarded the write has checked its grants, but may lag and not know of a revocation. */

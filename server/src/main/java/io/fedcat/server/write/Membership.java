@@ -31,11 +31,13 @@ public final class Membership {
     private final RaftNode raft;
     private final Proposer proposer;
     private final Recovery recovery;
+    private final LevelSupport levels;
 
     /** The voters whose change has passed its last check, or is about to take it. */
     private final List<Member> underWay = new CopyOnWriteArrayList<>();
 
-    public Membership(Path configFile, RaftNode raft, Proposer proposer, Recovery recovery) {
+    public Membership(Path configFile, RaftNode raft, Proposer proposer, Recovery recovery, LevelSupport levels) {
+        this.levels = levels;
         this.configFile = configFile;
         this.raft = raft;
         this.proposer = proposer;
@@ -59,8 +61,10 @@ public final class Membership {
     }
 
     private CompletableFuture<List<Member>> change(VoterChange change, long deadlineNanos) {
-        return attempt(change).thenCompose(voters -> {
-            Member newcomer = change.add();
+        Member newcomer = change.add();
+        CompletableFuture<?> notTooOld =
+                newcomer == null ? CompletableFuture.completedFuture(null) : supportsLevel(newcomer);
+        return notTooOld.thenCompose(unused -> attempt(change)).thenCompose(voters -> {
             if (newcomer == null) {
                 return CompletableFuture.completedFuture(voters);
             }
@@ -195,12 +199,18 @@ public final class Membership {
 
     /** The library notices that a newcomer has caught up only when it acknowledges an entry, so one follows a yes. */
     private CompletableFuture<Boolean> askNewcomerIfCleared(Member newcomer) {
-        return recovery.isCleared(newcomer).thenApplyAsync(cleared -> {
-            if (cleared) {
-                proposer.tick();
-            }
-            return cleared;
-        });
+        return recovery.isCleared(newcomer)
+                .thenCombine(supportsLevel(newcomer).exceptionally(tooOld -> false), Boolean::logicalAnd)
+                .thenApplyAsync(cleared -> {
+                    if (cleared) {
+                        proposer.tick();
+                    }
+                    return cleared;
+                });
+    }
+
+    private CompletableFuture<Boolean> supportsLevel(Member newcomer) {
+        return levels.confirmOfNewcomer(newcomer, raft.machine().catalog().level());
     }
 
     private static Member differenceOf(List<Member> before, List<Member> after) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.fedcat.catalog.Command;
 import io.fedcat.catalog.budget.Capacity;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.access.Identity;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.error.CatalogException;
@@ -44,6 +45,7 @@ public final class Proposer {
     private final long segmentBytes;
     private final Supplier<Capacity> capacity;
     private final CatalogId candidateId = CatalogId.random();
+    private final FormatLevel foundingLevel;
     private final RaftNode raft;
     private final ReplicatedCatalog machine;
     private final HeapLimiter heap = new HeapLimiter(OldHeap.OF_THIS_PROCESS);
@@ -51,14 +53,21 @@ public final class Proposer {
     private final Batcher batcher;
 
     /**
+     * @param foundingLevel at which a new catalog begins
      * @param capacity what a majority of the voters can hold. It must not block
      * @param syncMs how long a majority takes to sync
      */
-    public Proposer(NodeConfig config, RaftNode raft, Supplier<Capacity> capacity, LongSupplier syncMs) {
+    public Proposer(
+            NodeConfig config,
+            RaftNode raft,
+            FormatLevel foundingLevel,
+            Supplier<Capacity> capacity,
+            LongSupplier syncMs) {
         this.retentionMs = config.retentionMs();
         this.segmentBytes = Math.min(MAX_SEGMENT_BYTES, HISTORY_BYTES_PER_COMMIT * config.snapshotEvery());
         this.capacity = capacity;
         this.raft = raft;
+        this.foundingLevel = foundingLevel;
         this.machine = raft.machine();
         this.batcher = new Batcher(machine::leadership, raft::propose, heap::count, syncMs);
     }
@@ -89,6 +98,8 @@ public final class Proposer {
         long groupBytes = sender.groups().stream().mapToLong(String::length).sum();
         long bytes = submission.bytes().length + groupBytes + HeapLimiter.growth(submission.request());
         try {
+            // A voter of an earlier release would halt at a request that it cannot read.
+            machine.catalog().level().require(submission.request().level(), "this request");
             requireRoomInHeap(submission);
             heap.requireRoom(submission.request());
         } catch (CatalogException full) {
@@ -122,6 +133,11 @@ public final class Proposer {
         return tick(Entries::tick);
     }
 
+    /** Every voter must support the level, since one that does not halts at this entry. */
+    CompletableFuture<Result> raiseLevel(FormatLevel level) {
+        return tick(tick -> Entries.tick(tick.raisingTo(level.max(tick.level()))));
+    }
+
     /** Once this is applied, no leader accepts a change of the voters that was asked for before it. */
     CompletableFuture<Result> confirmVoters() {
         return tick(Entries::tickConfirmingVoters);
@@ -140,6 +156,8 @@ public final class Proposer {
         long sealAtBytes = Math.min(segmentBytes, limits.unsealedHistoryBytes());
         Command.Tick tick =
                 new Command.Tick(leadership.stampMs(), version, retentionMs, sealAtBytes, candidateId, limits);
-        return raft.propose(leadership, encode.apply(tick)).thenApply(results -> results.get(0));
+        boolean isNew = machine.catalog().id().equals(CatalogId.NONE);
+        return raft.propose(leadership, encode.apply(isNew ? tick.raisingTo(foundingLevel) : tick))
+                .thenApply(results -> results.get(0));
     }
 }

@@ -6,6 +6,8 @@ import {badge, code, count, duration, figure, grid, note, number, panel, who} fr
 
 const TABLES_PER_PAGE = 50;
 const TROUBLED_SHOWN = 10;
+// A reply that names no format level means this one.
+const OLDEST_LEVEL = 11;
 const SERVING_ROLES = ['leader', 'follower', 'replica'];
 
 const isServing = node => SERVING_ROLES.includes(node.status?.role);
@@ -45,20 +47,22 @@ const figures = ({clock, rate}) =>
     figure('version', number(clock.version)),
     figure('commits a second', rate == null ? '…' : number(rate)),
     figure('horizon', number(clock.horizon)),
-    figure('retention', duration(clock.retention_ms)));
+    figure('retention', duration(clock.retention_ms)),
+    figure('format level', number(clock.level ?? OLDEST_LEVEL)));
 
 function nodesPanel(nodes) {
   const newest = Math.max(...nodes.map(node => node.status?.version ?? 0));
   const row = node => {
     const [name, host, port] = node.member.split(/[@:]/);
-    const {role, term, version, waiting_for: waitingFor} = node.status ?? {};
+    const {role, term, version, waiting_for: waitingFor, supported_level: supported = OLDEST_LEVEL} = node.status ?? {};
     const identity = [html('b', {}, name), code(`${host}:${port}`)];
-    if (!node.status) return [...identity, badge('bad', 'silent'), '', '', '', ''];
+    if (!node.status) return [...identity, badge('bad', 'silent'), '', '', '', '', ''];
     const tone = role === 'leader' ? 'good' : isServing(node) ? 'plain' : 'warning';
-    return [...identity, badge(tone, role), number(term), number(version), count(newest - version, 'version'), waitingFor];
+    return [...identity, badge(tone, role), number(term), number(version), count(newest - version, 'version'),
+      number(supported), waitingFor];
   };
   return panel('Nodes', 'Each by its own account',
-    grid(['Node', 'Address', 'Role', 'Term#', 'Version#', 'Behind by#', 'Waits for'], nodes.map(row)));
+    grid(['Node', 'Address', 'Role', 'Term#', 'Version#', 'Behind by#', 'Supports level#', 'Waits for'], nodes.map(row)));
 }
 
 function tablesPanel(list, query) {

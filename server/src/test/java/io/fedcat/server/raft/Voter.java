@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.Message;
 import io.fedcat.catalog.Command;
 import io.fedcat.catalog.budget.Capacity;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.codec.Json;
@@ -28,6 +29,7 @@ import io.fedcat.server.storage.GenerationStore;
 import io.fedcat.server.storage.Position;
 import io.fedcat.server.write.Forwarder;
 import io.fedcat.server.write.LeaderServices;
+import io.fedcat.server.write.LevelSupport;
 import io.fedcat.server.write.Membership;
 import io.fedcat.server.write.Proposer;
 import java.io.IOException;
@@ -136,13 +138,14 @@ final class Voter {
 
     /** The way in for clients' requests. */
     Forwarder forwarder() {
-        Proposer proposer = new Proposer(config, raft, () -> Capacity.UNLIMITED, () -> 0);
+        Proposer proposer = new Proposer(config, raft, FormatLevel.OLDEST, () -> Capacity.UNLIMITED, () -> 0);
+        LevelSupport levels = new LevelSupport(config.member(), peers, () -> disk.voters().stream());
         LeaderServices leaderServices = new LeaderServices(
                 proposer,
-                new Membership(Path.of("unread"), raft, proposer, recovery),
+                new Membership(Path.of("unread"), raft, proposer, recovery, levels),
                 CompletableFuture::new,
                 ForwardedCallers.UNSECURED);
-        return new Forwarder(config.member(), peers, raft.machine(), leaderServices);
+        return new Forwarder(config.member(), peers, raft.machine(), levels, leaderServices);
     }
 
     void writeAtOnce(int entries) {

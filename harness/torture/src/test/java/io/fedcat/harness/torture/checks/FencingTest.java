@@ -7,6 +7,7 @@ import io.fedcat.harness.torture.history.Event.ClaimsRead;
 import io.fedcat.harness.torture.history.Event.ClockRead;
 import io.fedcat.harness.torture.history.Promise;
 import io.fedcat.harness.torture.workload.Tables;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.Change;
 import io.fedcat.model.change.DropTable;
 import io.fedcat.model.change.LaneRange;
@@ -145,7 +146,7 @@ class FencingTest {
 
     @Test
     void theCatalogClockJumps() {
-        story.add(new ClockRead(story.call(), new Clock(1, 900_000, 0, Story.PIN_MS)));
+        story.add(new ClockRead(story.call(), new Clock(1, 900_000, 0, Story.PIN_MS, FormatLevel.NEWEST)));
         assertThat(story.broken()).containsExactly(Promise.CLAIM_LASTS);
     }
 

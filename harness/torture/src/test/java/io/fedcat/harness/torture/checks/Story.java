@@ -12,6 +12,7 @@ import io.fedcat.harness.torture.history.Promise;
 import io.fedcat.harness.torture.history.Recording;
 import io.fedcat.harness.torture.wire.Writes;
 import io.fedcat.harness.torture.workload.Tables;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.Alter;
 import io.fedcat.model.change.Change;
 import io.fedcat.model.change.CreateTable;
@@ -150,7 +151,7 @@ final class Story {
     }
 
     void clock(long version, long horizon) {
-        add(new ClockRead(call(), new Clock(version, now / 1000 - 1, horizon, PIN_MS)));
+        add(new ClockRead(call(), new Clock(version, now / 1000 - 1, horizon, PIN_MS, FormatLevel.NEWEST)));
     }
 
     /** The table under its first schema, with these bounds on lane 0 of its log. */
