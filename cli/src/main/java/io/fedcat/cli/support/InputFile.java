@@ -1,8 +1,7 @@
 package io.fedcat.cli.support;
 
-import com.fasterxml.jackson.dataformat.yaml.YAMLFactory;
-import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.CatalogException;
+import io.fedcat.server.runtime.Yaml;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,7 +23,7 @@ public final class InputFile {
         }
         byte[] bytes = piped ? System.in.readAllBytes() : Files.readAllBytes(path);
         try {
-            return Json.read(Json.mapper(new YAMLFactory()), bytes, type);
+            return Yaml.read(bytes, type);
         } catch (CatalogException e) {
             throw e.code()
                     .exception(

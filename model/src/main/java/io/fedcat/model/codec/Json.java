@@ -80,7 +80,7 @@ public final class Json {
             return readOne(
                     STRICT, STRICT.createParser(text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text), type);
         } catch (IOException e) {
-            throw JsonMistakes.explain(e, STRICT, json);
+            throw JsonMistakes.explain(e, () -> STRICT.createParser(json));
         }
     }
 
@@ -91,10 +91,20 @@ public final class Json {
 
     /** @throws CatalogException saying where the input is wrong and how */
     public static <T> T read(ObjectMapper mapper, byte[] input, Class<T> type) {
+        return read(mapper, () -> mapper.createParser(input), type);
+    }
+
+    /** Input in any syntax. It is read a second time to explain a mistake. */
+    public interface Tokens {
+        JsonParser open() throws IOException;
+    }
+
+    /** @throws CatalogException saying where the input is wrong and how */
+    public static <T> T read(ObjectMapper mapper, Tokens input, Class<T> type) {
         try {
-            return readOne(mapper, mapper.createParser(input), type);
+            return readOne(mapper, input.open(), type);
         } catch (IOException e) {
-            throw JsonMistakes.explain(e, mapper, input);
+            throw JsonMistakes.explain(e, input);
         }
     }
 

@@ -12,7 +12,6 @@ import com.fasterxml.jackson.core.filter.FilteringParserDelegate;
 import com.fasterxml.jackson.core.filter.JsonPointerBasedFilter;
 import com.fasterxml.jackson.core.filter.TokenFilter;
 import com.fasterxml.jackson.databind.JsonMappingException;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.exc.InvalidTypeIdException;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
@@ -30,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class JsonMistakes {
     private JsonMistakes() {}
 
-    static CatalogException explain(IOException failure, ObjectMapper mapper, byte[] input) {
+    static CatalogException explain(IOException failure, Json.Tokens input) {
         if (!(failure instanceof JsonMappingException e)) {
             return ErrorCode.MALFORMED.exception("%s", badSyntax(failure));
         }
@@ -40,10 +39,10 @@ final class JsonMistakes {
         return e.getCause() instanceof CatalogException invalid
                 ? invalid.code()
                         .exception("at %.200s: %s", path, invalid.problem().message())
-                : ErrorCode.MALFORMED.exception("at %.200s: %s", path, misfit(e, mapper, input));
+                : ErrorCode.MALFORMED.exception("at %.200s: %s", path, misfit(e, input));
     }
 
-    private static String misfit(JsonMappingException e, ObjectMapper mapper, byte[] input) {
+    private static String misfit(JsonMappingException e, Json.Tokens input) {
         if (e instanceof UnrecognizedPropertyException unknown) {
             return "expected one of the keys %s; found '%.200s'"
                     .formatted(unknown.getKnownPropertyIds(), unknown.getPropertyName());
@@ -59,12 +58,10 @@ final class JsonMistakes {
                             untyped.getTypeId() == null ? "none" : "'" + untyped.getTypeId() + "'");
         }
         if (e instanceof MismatchedInputException mismatch) {
-            return "expected %s; found %s"
-                    .formatted(formOf(mismatch.getTargetType()), valueAt(e.getPath(), mapper, input));
+            return "expected %s; found %s".formatted(formOf(mismatch.getTargetType()), valueAt(e.getPath(), input));
         }
         if (e.getCause() instanceof InputCoercionException overflow) {
-            return "expected %s; found %s"
-                    .formatted(formOf(overflow.getTargetType()), valueAt(e.getPath(), mapper, input));
+            return "expected %s; found %s".formatted(formOf(overflow.getTargetType()), valueAt(e.getPath(), input));
         }
         return badSyntax(e);
     }
@@ -99,7 +96,7 @@ final class JsonMistakes {
     }
 
     /** Streams to the place, since a tree of hostile input could take many times the input's size. */
-    private static String valueAt(List<JsonMappingException.Reference> path, ObjectMapper mapper, byte[] input) {
+    private static String valueAt(List<JsonMappingException.Reference> path, Json.Tokens input) {
         JsonPointer pointer = JsonPointer.empty();
         for (JsonMappingException.Reference step : path) {
             pointer = step.getFieldName() == null
@@ -107,8 +104,8 @@ final class JsonMistakes {
                     : pointer.appendProperty(step.getFieldName());
         }
         TokenFilter filter = path.isEmpty() ? TokenFilter.INCLUDE_ALL : new JsonPointerBasedFilter(pointer);
-        try (JsonParser parser = new FilteringParserDelegate(
-                mapper.createParser(input), filter, TokenFilter.Inclusion.ONLY_INCLUDE_ALL, false)) {
+        try (JsonParser parser =
+                new FilteringParserDelegate(input.open(), filter, TokenFilter.Inclusion.ONLY_INCLUDE_ALL, false)) {
             JsonToken token = parser.nextToken();
             if (token == null) {
                 return "nothing";
@@ -117,6 +114,7 @@ final class JsonMistakes {
                 case START_OBJECT -> "an object";
                 case START_ARRAY -> "an array";
                 case VALUE_STRING -> "the string '%.200s'".formatted(parser.getText());
+                case VALUE_EMBEDDED_OBJECT -> "%.200s".formatted(parser.getEmbeddedObject());
                 default -> "%.200s".formatted(parser.getText());
             };
         } catch (IOException brokenLaterOn) {

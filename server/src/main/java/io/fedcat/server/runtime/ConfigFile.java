@@ -1,17 +1,12 @@
 package io.fedcat.server.runtime;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.dataformat.yaml.YAMLFactory;
 import io.fedcat.model.cluster.NodeConfig;
-import io.fedcat.model.codec.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Reads a node's configuration. JSON is YAML too. */
 public final class ConfigFile {
-    private static final ObjectMapper YAML = Json.mapper(new YAMLFactory());
-
     private ConfigFile() {}
 
     public static NodeConfig read(Path file) throws IOException {
@@ -19,6 +14,6 @@ public final class ConfigFile {
     }
 
     public static NodeConfig parse(byte[] content) {
-        return Json.read(YAML, content, NodeConfig.class);
+        return Yaml.read(content, NodeConfig.class);
     }
 }

@@ -1,8 +1,11 @@
 package io.fedcat.stores;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.type.TypeReference;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.fedcat.stores.error.StoreException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,7 +21,10 @@ import java.util.function.Supplier;
 final class SettingsFile implements Supplier<SortedMap<String, Map<String, String>>> {
     private static final System.Logger LOG = System.getLogger(SettingsFile.class.getName());
     private static final Duration READ_EVERY = Duration.ofSeconds(1);
-    private static final ObjectMapper JSON = new ObjectMapper();
+    private static final ObjectMapper JSON = JsonMapper.builder()
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            .build();
 
     private final Path file;
     private final AtomicLong readAtNanos = new AtomicLong(System.nanoTime());

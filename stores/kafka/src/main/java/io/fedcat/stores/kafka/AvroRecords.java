@@ -2,19 +2,14 @@ package io.fedcat.stores.kafka;
 
 import io.fedcat.model.codec.Utf8;
 import io.fedcat.model.schema.ColumnType;
-import io.fedcat.stores.error.StoreException;
-import io.fedcat.stores.error.UnreadableRecordException;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.Values;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.UUID;
 import org.apache.avro.Conversions;
 import org.apache.avro.LogicalType;
@@ -31,44 +26,22 @@ import org.apache.avro.io.DecoderFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Records in Avro, whose fields are the mapping's. A field with dots is a path through records and maps. Each is read under its writer's schema, which it names by a
- * schema registry's id or, in Avro's single-object encoding, by a fingerprint. One thread at a time may use it.
+ * Records in Avro, whose fields are the mapping's. A field with dots is a path through records and maps. Each is read under its writer's schema.
+ * One thread at a time may use it.
  */
 final class AvroRecords {
-    private static final byte BY_ID = 0;
-    private static final int BY_ID_BYTES = 5;
-    private static final byte BY_FINGERPRINT = (byte) 0xC3;
-    private static final int BY_FINGERPRINT_BYTES = 10;
-
     private static final GenericData WITH_LOGICAL_TYPES = withLogicalTypes();
 
     private final Projection columns;
-    private final AvroSchemas schemas;
     private final IdentityHashMap<Schema, GenericDatumReader<GenericRecord>> readers = new IdentityHashMap<>();
 
-    /** Kept for one range only, since a producer may add a schema with a known fingerprint before it writes the next. */
-    private Map<Long, Schema> byFingerprint = Map.of();
-
-    AvroRecords(Projection columns, AvroSchemas schemas) {
+    AvroRecords(Projection columns) {
         this.columns = columns;
-        this.schemas = schemas;
     }
 
-    static boolean isAvro(byte[] value) {
-        return (value.length >= BY_ID_BYTES && value[0] == BY_ID)
-                || (value.length >= BY_FINGERPRINT_BYTES && value[0] == BY_FINGERPRINT && value[1] == 1);
-    }
-
-    Row decode(int lane, long position, byte[] value) {
-        boolean byId = value[0] == BY_ID;
-        Schema schema = schemaOf(lane, position, value)
-                .orElseThrow(() -> columns.misfit(
-                        lane,
-                        position,
-                        "expected Avro under a known schema; found another. If it is a producer's new one, add it to the registry"
-                                + " or the directory"));
-        int header = byId ? BY_ID_BYTES : BY_FINGERPRINT_BYTES;
-        BinaryDecoder bytes = DecoderFactory.get().binaryDecoder(value, header, value.length - header, null);
+    /** Reads the record that takes the bytes from {@code start} on. */
+    Row decode(int lane, long position, Schema schema, byte[] value, int start) {
+        BinaryDecoder bytes = DecoderFactory.get().binaryDecoder(value, start, value.length - start, null);
         @Nullable Object[] values = new Object[columns.size()];
         try {
             GenericRecord record =
@@ -85,25 +58,6 @@ final class AvroRecords {
         }
         columns.fit(lane, position, values);
         return Row.of(new Origin(columns.source(), lane, position), position, values);
-    }
-
-    private Optional<Schema> schemaOf(int lane, long position, byte[] value) {
-        ByteBuffer header = ByteBuffer.wrap(value);
-        try {
-            return value[0] == BY_ID
-                    ? schemas.withId(header.getInt(1))
-                    : withFingerprint(header.order(ByteOrder.LITTLE_ENDIAN).getLong(2));
-        } catch (StoreException e) {
-            // Any stray record may begin as Avro does, so this must not fail the records around it.
-            throw new UnreadableRecordException(lane, position, e);
-        }
-    }
-
-    private Optional<Schema> withFingerprint(long fingerprint) {
-        if (!byFingerprint.containsKey(fingerprint)) {
-            byFingerprint = schemas.byFingerprint();
-        }
-        return Optional.ofNullable(byFingerprint.get(fingerprint));
     }
 
     /** A map's keys may hold dots themselves, so the whole path is tried first, and then each way to split it. */

@@ -53,7 +53,7 @@ final class KafkaLog implements LogStore {
     private final Topic topic;
     private final TopicChecks checks;
     private final Map<Uuid, TopicBoard> boardsByTopicId = new ConcurrentHashMap<>();
-    private final AvroSchemas schemas;
+    private final WriterSchemas schemas;
     private final BatchFetch batchFetch;
     private volatile @Nullable KnownPolicy knownPolicy;
 
@@ -75,7 +75,7 @@ final class KafkaLog implements LogStore {
         this.topic = new Topic(clients, topicName);
         this.checks = new TopicChecks(topic, new LogErrors(tenancy));
         this.batchFetch = new BatchFetch(topic, checks);
-        this.schemas = new AvroSchemas(clients.settings());
+        this.schemas = new WriterSchemas(clients.settings());
     }
 
     @Override

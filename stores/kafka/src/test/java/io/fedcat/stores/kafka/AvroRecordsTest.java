@@ -29,6 +29,7 @@ import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.avro.generic.GenericRecordBuilder;
 import org.apache.avro.message.BinaryMessageEncoder;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.assertj.core.util.Throwables;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,15 +63,15 @@ class AvroRecordsTest {
 
     @Test
     void readsASingleObjectByItsFingerprint(@TempDir Path dir) throws IOException {
-        AvroRecords records = records(Map.of("avro.schema.directory", dir.toString()));
-        assertThatExceptionOfType(MisfitException.class).isThrownBy(() -> records.decode(0, 0, singleObject()));
+        RecordDecoder records = records(Map.of("avro.schema.directory", dir.toString()));
+        assertThatExceptionOfType(MisfitException.class).isThrownBy(() -> records.decode(at(0, 0, singleObject())));
 
         Files.writeString(dir.resolve("event.avsc"), WRITTEN.toString());
-        assertThat(records.decode(0, 0, singleObject()).values()).isEqualTo(ROW);
+        assertThat(records.decode(at(0, 0, singleObject())).values()).isEqualTo(ROW);
 
         for (int change : new int[] {-1, 1}) {
             byte[] damaged = Arrays.copyOf(singleObject(), singleObject().length + change);
-            assertThatExceptionOfType(MisfitException.class).isThrownBy(() -> records.decode(0, 0, damaged));
+            assertThatExceptionOfType(MisfitException.class).isThrownBy(() -> records.decode(at(0, 0, damaged)));
         }
     }
 
@@ -85,17 +86,17 @@ class AvroRecordsTest {
             exchange.close();
         });
         registry.start();
-        AvroRecords records = records(Map.of(
+        RecordDecoder records = records(Map.of(
                 "schema.registry.url",
                 "http://localhost:" + registry.getAddress().getPort()));
         try {
-            assertThat(records.decode(0, 0, withId(42)).values()).isEqualTo(ROW);
-            assertThatExceptionOfType(MisfitException.class).isThrownBy(() -> records.decode(0, 0, withId(7)));
+            assertThat(records.decode(at(0, 0, withId(42))).values()).isEqualTo(ROW);
+            assertThatExceptionOfType(MisfitException.class).isThrownBy(() -> records.decode(at(0, 0, withId(7))));
         } finally {
             registry.stop(0);
         }
         assertThatExceptionOfType(StoreException.class)
-                .isThrownBy(() -> records.decode(0, 0, withId(7)))
+                .isThrownBy(() -> records.decode(at(0, 0, withId(7))))
                 .isNotInstanceOf(MisfitException.class);
     }
 
@@ -112,31 +113,31 @@ class AvroRecordsTest {
                 "http://127.0.0.1:1,http://ana:hunter2@127.0.0.1:2"
             })
     void noErrorShowsAPasswordThatIsInTheRegistrysUrl(String url) {
-        AvroRecords records = records(Map.of("schema.registry.url", url));
+        RecordDecoder records = records(Map.of("schema.registry.url", url));
 
         assertThatExceptionOfType(StoreException.class)
-                .isThrownBy(() -> records.decode(0, 0, withId(7)))
+                .isThrownBy(() -> records.decode(at(0, 0, withId(7))))
                 .satisfies(error -> assertThat(Throwables.getStackTrace(error)).doesNotContain("hunter2"));
     }
 
     @Test
     void aStrayRecordThatBeginsAsAvroDoesIsNamed() {
         assertThatExceptionOfType(StoreException.class)
-                .isThrownBy(() -> records(Map.of()).decode(2, 50, withId(7)))
+                .isThrownBy(() -> records(Map.of()).decode(at(2, 50, withId(7))))
                 .matches(failure -> failure instanceof RecordFailure at && at.lane() == 2 && at.position() == 50)
                 .withMessageContaining("schema.registry.url");
     }
 
     @Test
     void aRunningProcessSeesASecondSchemaWithAKnownFingerprint(@TempDir Path schemas) throws IOException {
-        AvroSchemas ofProcess = new AvroSchemas(Map.of("avro.schema.directory", schemas.toString()));
+        WriterSchemas ofProcess = new WriterSchemas(Map.of("avro.schema.directory", schemas.toString()));
         Files.writeString(schemas.resolve("first.avsc"), WRITTEN.toString());
-        new AvroRecords(EVENTS.all(), ofProcess).decode(0, 0, singleObject());
+        new RecordDecoder(EVENTS.all(), ofProcess).decode(at(0, 0, singleObject()));
 
         Files.writeString(
                 schemas.resolve("second.avsc"), WRITTEN.toString().replaceAll("\"scale\":\\d+", "\"scale\":0"));
 
-        assertThatThrownBy(() -> new AvroRecords(EVENTS.all(), ofProcess).decode(0, 1, singleObject()))
+        assertThatThrownBy(() -> new RecordDecoder(EVENTS.all(), ofProcess).decode(at(0, 1, singleObject())))
                 .hasMessageContaining("one schema for each fingerprint");
     }
 
@@ -146,8 +147,12 @@ class AvroRecordsTest {
                 .isEqualTo(new RegistryAddress("https://127.0.0.1:1/registry", "ana:a/b"));
     }
 
-    private static AvroRecords records(Map<String, String> settings) {
-        return new AvroRecords(EVENTS.all(), new AvroSchemas(settings));
+    private static RecordDecoder records(Map<String, String> settings) {
+        return new RecordDecoder(EVENTS.all(), new WriterSchemas(settings));
+    }
+
+    static ConsumerRecord<byte[], byte[]> at(int lane, long position, byte[] value) {
+        return new ConsumerRecord<>("events", lane, position, null, value);
     }
 
     private static byte[] withId(int id) throws IOException {

@@ -102,9 +102,9 @@ class AvroValuesTest {
         Source log = any.sources().get(0).with(List.of(new Field(1, field, 1, true)), MarkChain.NONE);
         List<Column> columns = List.of(new Column(1, "value", ColumnType.parse(columnType), false));
         Table table = new Table(any.name(), any.id(), 1, new io.fedcat.model.schema.Schema(1, columns), List.of(log));
-        AvroSchemas schemas = new AvroSchemas(Map.of("avro.schema.directory", dir.toString()));
-        return new AvroRecords(Projection.all(table, log), schemas)
-                .decode(0, 0, record.toByteArray())
+        WriterSchemas schemas = new WriterSchemas(Map.of("avro.schema.directory", dir.toString()));
+        return new RecordDecoder(Projection.all(table, log), schemas)
+                .decode(AvroRecordsTest.at(0, 0, record.toByteArray()))
                 .get(0);
     }
 }

@@ -2,7 +2,9 @@ package io.fedcat.stores.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.fedcat.model.codec.Json;
+import io.fedcat.model.codec.Omittable;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.error.StoreException;
@@ -15,39 +17,58 @@ import java.nio.file.Path;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaNormalization;
+import org.jspecify.annotations.Nullable;
 
 /** Finds writers' schemas where the settings say. A schema is absent only if that place was asked, and has none. */
-final class AvroSchemas {
+final class WriterSchemas {
     private static final String REGISTRY = "schema.registry.url";
     private static final String REGISTRY_LOGIN = "basic.auth.user.info";
     private static final String DIRECTORY = "avro.schema.directory";
     private static final int TIMEOUT_MS = 30_000;
 
     private final Map<String, String> settings;
-    private final Map<Integer, Schema> byId = new ConcurrentHashMap<>();
+    private final Map<SchemaName.Registered, WriterSchema> byName = new ConcurrentHashMap<>();
     private final Map<String, Schema> byText = new ConcurrentHashMap<>();
 
-    record Registered(String schema) {}
+    /** A registry's reply, which gives no type for Avro. */
+    record Reply(
+            String schema,
+            @Omittable @JsonProperty("schemaType") @Nullable String type) {}
 
-    AvroSchemas(Map<String, String> settings) {
+    WriterSchemas(Map<String, String> settings) {
         this.settings = settings;
     }
 
-    Optional<Schema> withId(int id) {
-        if (!byId.containsKey(id)) {
-            fetch(id).ifPresent(schema -> byId.putIfAbsent(id, schema));
-        }
-        return Optional.ofNullable(byId.get(id));
+    Optional<WriterSchema> registered(SchemaName.Registered name) {
+        WriterSchema known = byName.get(name);
+        return known == null
+                ? fetch(name).map(reply -> byName.computeIfAbsent(name, absent -> parse(reply, name)))
+                : Optional.of(known);
     }
 
-    private Optional<Schema> fetch(int id) {
+    private static WriterSchema parse(Reply reply, SchemaName.Registered name) {
+        try {
+            return switch (Objects.requireNonNullElse(reply.type(), "AVRO")) {
+                case "AVRO" -> new WriterSchema.Avro(new Schema.Parser().parse(reply.schema()));
+                case "JSON" -> new WriterSchema.Json();
+                default ->
+                    throw new StoreException("expected a schema of the type AVRO or JSON at %s; found %.100s"
+                            .formatted(name.path(), reply.type()));
+            };
+        } catch (AvroRuntimeException e) {
+            throw new StoreException("could not read the Avro schema at " + name.path(), e);
+        }
+    }
+
+    private Optional<Reply> fetch(SchemaName.Registered name) {
         RegistryAddress registry = RegistryAddress.parse(REGISTRY, required(REGISTRY));
-        String url = registry.url() + "/schemas/ids/" + id;
+        String url = registry.url() + name.path();
         try {
             HttpURLConnection http = (HttpURLConnection) URI.create(url).toURL().openConnection();
             http.setConnectTimeout(TIMEOUT_MS);
@@ -61,12 +82,10 @@ final class AvroSchemas {
                 return Optional.empty();
             }
             try (InputStream reply = http.getInputStream()) {
-                return Optional.of(new Schema.Parser()
-                        .parse(Json.readReply(reply.readAllBytes(), Registered.class)
-                                .schema()));
+                return Optional.of(Json.readReply(reply.readAllBytes(), Reply.class));
             }
-        } catch (IOException | CatalogException | AvroRuntimeException e) {
-            throw new StoreException("could not get an Avro schema from " + url, e);
+        } catch (IOException | CatalogException e) {
+            throw new StoreException("could not get a schema from " + url, e);
         }
     }
 
@@ -94,7 +113,7 @@ final class AvroSchemas {
         String value = settings.get(setting);
         if (value == null) {
             throw new StoreException(
-                    "expected the setting %s, since a record is in Avro; found none".formatted(setting));
+                    "expected the setting %s, since a record names its schema; found none".formatted(setting));
         }
         return value;
     }

@@ -1,0 +1,11 @@
+package io.fedcat.stores.kafka;
+
+import org.apache.avro.Schema;
+
+/** What a record's schema says about how to decode it. */
+sealed interface WriterSchema {
+    record Avro(Schema schema) implements WriterSchema {}
+
+    /** A JSON Schema only constrains a record, which reads the same without it. */
+    record Json() implements WriterSchema {}
+}

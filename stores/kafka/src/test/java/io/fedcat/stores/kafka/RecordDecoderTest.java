@@ -1,0 +1,156 @@
+package io.fedcat.stores.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import com.sun.net.httpserver.HttpServer;
+import io.fedcat.model.codec.Json;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.stores.contract.Fixture;
+import io.fedcat.stores.error.MisfitException;
+import io.fedcat.stores.error.UnreadableRecordException;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Which schema a record is read under. The registry is a stand-in. */
+class RecordDecoderTest {
+    private static final Fixture EVENTS = Fixture.of(SourceKind.LOG, "kafka://broker/events");
+    private static final UUID GUID = UUID.fromString("123e4567-e89b-12d3-a456-426614174000");
+
+    private static final String MEANT = """
+            {"type": "record", "name": "Meant", "fields": [
+              {"name": "a", "type": ["null", "long"]}, {"name": "b", "type": ["null", "long"]},
+              {"name": "c", "type": ["null", "long"]}, {"name": "d", "type": ["null", "long"]},
+              {"name": "id", "type": ["null", "long"]}]}""";
+
+    private static final String OTHER = """
+            {"type": "record", "name": "Other", "fields": [{"name": "id", "type": "long"}]}""";
+
+    /** Four nulls and the id 40 under {@link #MEANT}, which also look like the name of {@link #OTHER} and a record of it. */
+    private static final byte[] NULLS_FIRST = {0, 0, 0, 0, 2, 80};
+
+    private static final byte[] JSON = "{\"id\": 40}".getBytes(UTF_8);
+    private static final List<Object> ROW = Arrays.asList(40L, null);
+
+    private HttpServer registry;
+
+    @BeforeEach
+    void start() throws IOException {
+        registry = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        register("/schemas/guids/" + GUID, Map.of("schema", MEANT));
+        register("/schemas/ids/1", Map.of("schema", MEANT, "schemaType", "AVRO"));
+        register("/schemas/ids/2", Map.of("schema", OTHER.replace("\"id\"", "\"x\"")));
+        register("/schemas/ids/3", Map.of("schema", OTHER));
+        register("/schemas/ids/4", Map.of("schema", "{\"type\": \"object\"}", "schemaType", "JSON"));
+        register("/schemas/ids/5", Map.of("schema", "syntax = \"proto3\";", "schemaType", "PROTOBUF"));
+        registry.start();
+    }
+
+    @AfterEach
+    void stop() {
+        registry.stop(0);
+    }
+
+    @Test
+    void aHeaderNamesTheSchemaWhateverTheValueBeginsWith() {
+        assertThat(read(NULLS_FIRST, guid())).isEqualTo(ROW);
+        assertThat(read(NULLS_FIRST, id(1))).isEqualTo(ROW);
+        assertThat(read(new byte[] {2, 2, 0, 0, 0, 2, 80}, guid())).isEqualTo(ROW);
+        assertThat(read(new byte[] {'{'}, id(3))).isEqualTo(Arrays.asList(-62L, null));
+    }
+
+    @Test
+    void theLastHeaderIsTheWritersAndTheOthersWerePassedOn() {
+        assertThat(read(NULLS_FIRST, id(2), guid())).isEqualTo(ROW);
+    }
+
+    @Test
+    void aGuidMayStandBeforeTheValue() {
+        assertThat(read(join(guid(), NULLS_FIRST))).isEqualTo(ROW);
+    }
+
+    @Test
+    void theRegistrySaysWhichFormatARecordIsIn() {
+        assertThat(read(JSON, id(4))).isEqualTo(ROW);
+        assertThat(read(join(id(4), JSON))).isEqualTo(ROW);
+        assertThatExceptionOfType(UnreadableRecordException.class)
+                .isThrownBy(() -> read(NULLS_FIRST, join(id(5), new byte[] {0})))
+                .withMessageContaining("PROTOBUF");
+    }
+
+    @Test
+    void aHeaderThatNamesNoKnownSchemaIsNotPassedOver() {
+        byte[] sound = join(id(1), NULLS_FIRST);
+        assertThat(read(sound)).isEqualTo(ROW);
+        for (byte[] header : List.of(id(9), Arrays.copyOf(guid(), 16), "1".getBytes(UTF_8), new byte[0])) {
+            assertThatExceptionOfType(MisfitException.class).isThrownBy(() -> read(sound, header));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"apicurio.value.globalId, 7", "value.schema.version.id, 7", "content-type, avro/binary+7"})
+    void aBareValueOfAnotherRegistryIsNotTakenForAName(String key, String header) {
+        ConsumerRecord<byte[], byte[]> record = AvroRecordsTest.at(0, 0, join(id(3), new byte[] {80}));
+        record.headers().add(key, header.getBytes(UTF_8));
+
+        assertThatExceptionOfType(MisfitException.class)
+                .isThrownBy(() -> read(record))
+                .withMessageContaining(key);
+    }
+
+    private List<?> read(byte[] value, byte[]... headers) {
+        ConsumerRecord<byte[], byte[]> record = AvroRecordsTest.at(0, 0, value);
+        for (byte[] header : headers) {
+            record.headers().add("__value_schema_id", header);
+        }
+        return read(record);
+    }
+
+    private List<?> read(ConsumerRecord<byte[], byte[]> record) {
+        String url = "http://localhost:" + registry.getAddress().getPort();
+        return new RecordDecoder(EVENTS.all(), new WriterSchemas(Map.of("schema.registry.url", url)))
+                .decode(record)
+                .values();
+    }
+
+    private void register(String path, Map<String, String> schema) {
+        registry.createContext(path, exchange -> {
+            byte[] reply = Json.write(schema);
+            exchange.sendResponseHeaders(200, reply.length);
+            exchange.getResponseBody().write(reply);
+            exchange.close();
+        });
+    }
+
+    private static byte[] id(int id) {
+        return ByteBuffer.allocate(5).put((byte) 0).putInt(id).array();
+    }
+
+    private static byte[] guid() {
+        return ByteBuffer.allocate(17)
+                .put((byte) 1)
+                .putLong(GUID.getMostSignificantBits())
+                .putLong(GUID.getLeastSignificantBits())
+                .array();
+    }
+
+    private static byte[] join(byte[] first, byte[] second) {
+        return ByteBuffer.allocate(first.length + second.length)
+                .put(first)
+                .put(second)
+                .array();
+    }
+}
