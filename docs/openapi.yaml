@@ -603,6 +603,38 @@ paths:
             example: {tables: [tidewater.shipment_events]}
       responses: *outcomes
 
+  /v1/backup/record:
+    post:
+      operationId: recordBackup
+      tags: [cluster]
+      summary: Have collectors free nothing that a backup names, until a newer one is recorded.
+      description: >-
+        Send it without a version, take the backup, make it durable, and send it again with the backup's version.
+        The receipt is `released`. It needs `admin` on the whole catalog, and format level 12.
+      parameters: [$ref: "#/components/parameters/RequestId"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/RecordBackup"}
+            example: {version: 1}
+      responses: *outcomes
+
+  /v1/backup/release:
+    post:
+      operationId: releaseBackup
+      tags: [cluster]
+      summary: Let collectors free what the newest backup names.
+      description: The receipt is `released`. It needs `admin` on the whole catalog, and format level 12.
+      parameters: [$ref: "#/components/parameters/RequestId"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/ReleaseBackup"}
+            example: {}
+      responses: *outcomes
+
   /v1/departures/forget:
     post:
       operationId: forgetDeparture
@@ -1550,6 +1582,11 @@ components:
         stores: {type: array, items: {$ref: "#/components/schemas/RetainedStore"}}
         departed: {type: array, items: {$ref: "#/components/schemas/DepartedSource"}}
         catalog_id: {$ref: "#/components/schemas/CatalogId"}
+        paused:
+          type: boolean
+          description: >-
+            The horizon has passed the newest backup. Free nothing but the cache, and move no hold.
+            Such a retention is refused to a client that does not send `Fedcat-Level` 12 or more.
         sharers:
           description: The other tables that have published from one of this table's logs. A collector must find each one's hold before it trims that log.
           type: array
@@ -1685,7 +1722,7 @@ components:
       required: [name, status, sources]
       properties:
         name: {$ref: "#/components/schemas/TableName"}
-        status: {enum: [failing, unattended, stale, late, unmonitored, healthy], description: See monitoring.md.}
+        status: {enum: [failing, unattended, stale, late, paused, unmonitored, healthy], description: See monitoring.md.}
         pool: {$ref: "#/components/schemas/Text", description: The worker pool that runs the table.}
         sources: {type: array, items: {$ref: "#/components/schemas/SourceHealth"}}
         problems: {type: array, items: {type: string}, description: For people.}
@@ -1863,6 +1900,13 @@ components:
         table: {$ref: "#/components/schemas/TableName"}
         version: {$ref: "#/components/schemas/Version", description: That of the departed source.}
         source: {type: string}
+    RecordBackup:
+      type: object
+      properties:
+        version: {$ref: "#/components/schemas/Version", description: "Without it, the present version is protected, unless another is already."}
+    ReleaseBackup:
+      type: object
+      properties: {}
     LiftQuarantine:
       type: object
       required: [tables]

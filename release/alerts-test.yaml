@@ -12,6 +12,8 @@ tests:
       - {series: 'fedcat_handoff_lag_seconds{job="fedcat", instance="n1", table="a.b", source="log", kind="log"}', values: 30x20 30+60x180}
       - {series: 'fedcat_handoff_lag_seconds{job="fedcat", instance="n1", table="a.b", source="rows", kind="rows"}', values: 0+60x200}
       - {series: 'fedcat_pins_holding_horizon{job="fedcat", instance="n1"}', values: 0x10 1x190}
+      - {series: 'fedcat_collection_paused{job="fedcat", instance="n1"}', values: 0x20 1x180}
+      - {series: 'fedcat_backups_failing{job="fedcat", instance="n1"}', values: 0x20 1x180}
       - {series: 'fedcat_disk_bytes{job="fedcat", instance="n1"}', values: 2000000000x200}
       - {series: 'fedcat_disk_free_bytes{job="fedcat", instance="n1"}', values: 9000000000x20 3000000000x180}
       - {series: 'fedcat_disk_stalled{job="fedcat", instance="n1"}', values: 0x19 1 0x5 1x175}
@@ -30,6 +32,8 @@ tests:
           - {labels: '{alertname="FedcatLeaderUnsteady"}', value: 1}
           - {labels: '{alertname="FedcatLaneNotMoving"}', value: 1}
           - {labels: '{alertname="FedcatHorizonHeldBack"}', value: 1}
+          - {labels: '{alertname="FedcatCollectionPaused"}', value: 1}
+          - {labels: '{alertname="FedcatBackupsFailing"}', value: 1}
           - {labels: '{alertname="FedcatDiskFilling"}', value: 1}
           - {labels: '{alertname="FedcatDiskStalled"}', value: 2}
           - {labels: '{alertname="FedcatHeapFilling"}', value: 1}

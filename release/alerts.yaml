@@ -91,6 +91,22 @@ groups:
           summary: "Named pins have held back the horizon of {{ $labels.job }} for 2 hours. History and the stores grow."
           runbook: a-horizon-held-back
 
+      - alert: FedcatCollectionPaused
+        expr: max by (job) (fedcat_collection_paused) == 1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The stores of {{ $labels.job }} grow, because its newest backup is too old. Run 'fedcat backup create FILE', or 'fedcat backup release --yes'."
+          runbook: paused-collection
+
+      - alert: FedcatBackupsFailing
+        expr: fedcat_backups_failing == 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write to its backup_dir. Its log says why."
+          runbook: paused-collection
+
       # A new snapshot is written before the old one is deleted.
       - alert: FedcatDiskFilling
         expr: fedcat_disk_free_bytes < 2 * fedcat_disk_bytes or fedcat_disk_free_bytes < 1e9

@@ -163,6 +163,7 @@ def restoring(w, _):
             reply = old.cli('correct', sound.name, '--key', f'id={min(latest)}', '--set', 'note=x')
             w.expect(86, reply['exit'] != 0 and 'restored' in reply['err'], 'its corrections are fenced', reply)
             for pin in old.decided('GET', '/v1/pins')[1]['pins']: old.saved('/v1/pins/release', dict(name=pin['name']))
+            old.do('backup', 'release', '--yes'); new.do('backup', 'release', '--yes')  # Or neither's collector would free anything.
             old.past_the_horizon(); old.cli('collector', sound.name, '--once')
             w.expect(86, files_under(sound.where['files']) == before, 'its workers change no file', set(files_under(sound.where['files'])) ^ set(before))
             sound.holds(86, 'the restored table has the rows of the backup, and the later records of its log')

@@ -8,6 +8,25 @@ cluster: ""
 # See journal/kubernetes.md.
 founding: false
 
+# With founding: begin with a backup, and not with an empty catalog.
+restore:
+  # The volume claim that has it, such as backups-RELEASE-voter-0.
+  claimName: ""
+  # A file on that volume. Default: its newest backup.
+  file: ""
+  # More arguments of 'fedcat backup restore', such as [--keys=keep, --grants=keep].
+  arguments: []
+
+# The voters back the catalog up by themselves.
+backups:
+  enabled: true
+  # Each voter gets a second volume. Choose a class whose volumes do not fail together with those of voters.storage.
+  storage:
+    size: 10Gi
+    className: ""
+  # In place of those, a ReadWriteMany claim of your own, on which the voters share the work.
+  claimName: ""
+
 image:
   # Where you pushed the image. Required.
   repository: ""

@@ -21,6 +21,9 @@
       "witness_dir" "/run/fedcat-witness"
       "replica" (eq $component "replica")
       "unsecured" (not $root.Values.security.enabled) }}
+{{- if and (eq $component "voter") ($root.Values.backups).enabled }}
+{{- $_ := set $config "backup_dir" "/var/backups/fedcat" }}
+{{- end }}
 {{- if $root.Values.security.enabled }}
 {{- $_ := set $config "security" (merge (dict
       "certificate" (printf "/etc/fedcat/secrets/node-%s.pem" $pod)

@@ -10,6 +10,8 @@ loses its disk can never come back as a founder. The pods stay until the next up
 {{- $founder := list . "founder" .Values.voters }}
 {{- range $ordinal := until (int .Values.voters.count) }}
 {{- $pod := printf "%s-%d" (include "fedcat.name" $voter) $ordinal }}
+{{- /* One founder restores, and the others copy from it. */}}
+{{- $restores := and (eq $ordinal 0) $.Values.restore.claimName }}
 ---
 apiVersion: v1
 kind: PersistentVolumeClaim
@@ -36,12 +38,20 @@ spec:
   terminationGracePeriodSeconds: 1
   initContainers:
     - name: found
-      args: [cluster, found, --config, /etc/fedcat/config/{{ $pod }}.yaml]
+      {{- $config := printf "/etc/fedcat/config/%s.yaml" $pod }}
+      {{- if $restores }}
+      args: {{ concat (list "backup" "restore" (printf "/restore/%s" $.Values.restore.file) "--config" $config) $.Values.restore.arguments | toJson }}
+      {{- else }}
+      args: [cluster, found, --config, {{ $config }}]
+      {{- end }}
       {{- include "fedcat.container" $founder | nindent 6 }}
       volumeMounts:
         - {name: config, mountPath: /etc/fedcat/config, readOnly: true}
         - {name: tmp, mountPath: /tmp}
         - {name: data, mountPath: /var/lib/fedcat}
+        {{- if $restores }}
+        - {name: restore, mountPath: /restore, readOnly: true}
+        {{- end }}
   containers:
     - name: wait
       command: [sleep, infinity]
@@ -50,5 +60,9 @@ spec:
     {{- include "fedcat.nodeVolumes" $voter | nindent 4 }}
     - name: data
       persistentVolumeClaim: {claimName: data-{{ $pod }}}
+    {{- if $restores }}
+    - name: restore
+      persistentVolumeClaim: {claimName: {{ $.Values.restore.claimName }}, readOnly: true}
+    {{- end }}
 {{- end }}
 {{- end }}

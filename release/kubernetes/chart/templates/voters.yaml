@@ -1,4 +1,6 @@
 {{- $voter := list . "voter" .Values.voters }}
+{{- /* An upgrade with --reuse-values has none. */}}
+{{- $backups := .Values.backups | default dict }}
 {{- include "fedcat.nodeConfigMap" $voter }}
 {{- if not .Values.founding }}
 ---
@@ -26,6 +28,9 @@ spec:
       containers:
         - {{ include "fedcat.nodeContainer" $voter | indent 10 | trim }}
             - {name: witness, mountPath: /run/fedcat-witness}
+            {{- if $backups.enabled }}
+            - {name: backups, mountPath: /var/backups/fedcat}
+            {{- end }}
       volumes:
         {{- include "fedcat.nodeVolumes" $voter | nindent 8 }}
         # Never a disk: the witness must not go back in time together with the data.
@@ -35,10 +40,19 @@ spec:
           {{- else }}
           emptyDir: {medium: Memory, sizeLimit: 1Mi}
           {{- end }}
+        {{- if and $backups.enabled $backups.claimName }}
+        - name: backups
+          persistentVolumeClaim: {claimName: {{ $backups.claimName }}}
+        {{- end }}
   volumeClaimTemplates:
     - metadata: {name: data}
       spec:
         {{- include "fedcat.diskSpec" $voter | nindent 8 }}
+    {{- if and $backups.enabled (not $backups.claimName) }}
+    - metadata: {name: backups}
+      spec:
+        {{- include "fedcat.diskSpec" (list . "voter" $backups) | nindent 8 }}
+    {{- end }}
 ---
 # A voter that has moved waits for all the others, so only one may move at a time, also out of five.
 apiVersion: policy/v1

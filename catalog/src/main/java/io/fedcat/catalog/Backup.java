@@ -7,6 +7,7 @@ import io.fedcat.catalog.error.BrokenInvariant;
 import io.fedcat.catalog.history.VersionEntry;
 import io.fedcat.catalog.history.Versions;
 import io.fedcat.catalog.outcomes.Outcomes;
+import io.fedcat.catalog.restore.Backups;
 import io.fedcat.catalog.restore.Restores;
 import io.fedcat.catalog.retention.Horizon;
 import io.fedcat.catalog.retention.Pins;
@@ -40,13 +41,19 @@ public final class Backup {
      */
     public record Label(String cluster, long takenAtMs, long version, long lastToken, long clockMs, long retentionMs) {}
 
+    /** Equal for two values of one catalog if a backup of the one would do for the other. Comparing them takes no time. */
+    public record Contents(FormatLevel level, long version, Access access, Restores restores) {}
+
     private final FormatLevel level;
     private final Label label;
     private final Tables tables;
     private final Access access;
     private final Restores restores;
+    private final boolean noticesRequired;
 
-    private Backup(FormatLevel level, Label label, Tables tables, Access access, Restores restores) {
+    private Backup(
+            FormatLevel level, Label label, Tables tables, Access access, Restores restores, boolean noticesRequired) {
+        this.noticesRequired = noticesRequired;
         this.level = level;
         this.label = label;
         this.tables = tables;
@@ -69,7 +76,13 @@ public final class Backup {
         Departures departures = state.tables()
                 .departures()
                 .sparedUntil(state.horizon().version(), state.pins().expiries());
-        return new Backup(state.level(), label, state.tables().with(departures), state.access(), state.restores());
+        return new Backup(
+                state.level(),
+                label,
+                state.tables().with(departures),
+                state.access(),
+                state.restores(),
+                state.backups().requireNotices(state.restores()));
     }
 
     /** The catalog's level when the backup was taken. It is written at that level, so that the release before can restore it. */
@@ -79,6 +92,16 @@ public final class Backup {
 
     public Label label() {
         return label;
+    }
+
+    public static Contents contentsOf(Catalog catalog) {
+        State state = catalog.state();
+        return new Contents(state.level(), state.version(), state.access(), state.restores());
+    }
+
+    /** Those that the catalog had been through, oldest first. */
+    public List<Restore> restores() {
+        return restores.past();
     }
 
     public int tableCount() {
@@ -91,7 +114,7 @@ public final class Backup {
 
     /** The grants stay, so a new key gives a principal all that it had. */
     public Backup withoutKeys() {
-        return new Backup(level, label, tables, access.withoutKeys(), restores);
+        return new Backup(level, label, tables, access.withoutKeys(), restores, noticesRequired);
     }
 
     public List<Grant> grants() {
@@ -99,7 +122,7 @@ public final class Backup {
     }
 
     public Backup withoutGrants() {
-        return new Backup(level, label, tables, access.withoutGrants(), restores);
+        return new Backup(level, label, tables, access.withoutGrants(), restores, noticesRequired);
     }
 
     /**
@@ -125,7 +148,7 @@ public final class Backup {
                         nowMs,
                         tables.restoredAt(first)
                                 .with(tables.departures().afterRestore(label.clockMs, nowMs, label.retentionMs))
-                                .forgetOld(first, first, nowMs),
+                                .forgetOld(first, first, nowMs, true),
                         Versions.after(first - 1).plus(VersionEntry.encode(first, nowMs, "a restore", null, List.of())),
                         Claims.none(first),
                         Pins.none(first),
@@ -135,7 +158,8 @@ public final class Backup {
                         restores.plus(
                                 new Restore(label.cluster, label.version, first),
                                 tables.list(null, null).map(Table::name).toList()),
-                        Budgets.UNLIMITED)
+                        Budgets.UNLIMITED,
+                        Backups.afterRestoreOf(label.version, noticesRequired))
                 .raisedTo(FormatLevel.NEWEST));
     }
 
@@ -153,6 +177,9 @@ public final class Backup {
         tables.write(out);
         access.write(out);
         restores.write(out);
+        if (out.level().has(FormatLevel.LEVEL_12)) {
+            out.item().flag(noticesRequired);
+        }
         out.finish();
     }
 
@@ -160,18 +187,40 @@ public final class Backup {
     public static Backup read(InputStream stream) throws IOException {
         FrameReader in = new FrameReader(stream);
         try {
-            ByteReader head = in.item();
-            String format = head.text();
-            in.useLevel(levelOf(format));
-            Label label =
-                    new Label(head.text(), head.number(), head.number(), head.number(), head.number(), head.number());
-            Backup backup = new Backup(in.level(), label, Tables.read(in), Access.read(in), Restores.read(in));
+            Label label = readLabel(in);
+            Backup backup = new Backup(
+                    in.level(),
+                    label,
+                    Tables.read(in),
+                    Access.read(in),
+                    Restores.read(in),
+                    in.level().has(FormatLevel.LEVEL_12) && in.item().flag());
             in.finish();
             backup.tables.names().forEach(backup.tables::verify);
             return backup;
         } catch (BrokenInvariant | CatalogException | IllegalArgumentException e) {
-            throw new IOException("expected a whole backup; found one that is damaged, cut short or something else", e);
+            throw damaged(e);
         }
+    }
+
+    /** Reads only the beginning, so the rest may be damaged. */
+    public static Label readLabel(InputStream stream) throws IOException {
+        try {
+            return readLabel(new FrameReader(stream));
+        } catch (BrokenInvariant | CatalogException | IllegalArgumentException e) {
+            throw damaged(e);
+        }
+    }
+
+    private static Label readLabel(FrameReader in) throws IOException {
+        ByteReader head = in.item();
+        in.useLevel(levelOf(head.text()));
+        return new Label(head.text(), head.number(), head.number(), head.number(), head.number(), head.number());
+    }
+
+    private static IOException damaged(RuntimeException cause) {
+        return new IOException(
+                "expected a whole backup; found one that is damaged, cut short or something else", cause);
     }
 
     private static FormatLevel levelOf(String heading) throws IOException {

@@ -7,6 +7,7 @@ import io.fedcat.catalog.history.Timeline;
 import io.fedcat.catalog.history.Versions;
 import io.fedcat.catalog.outcomes.Answer;
 import io.fedcat.catalog.outcomes.Outcomes;
+import io.fedcat.catalog.restore.Backups;
 import io.fedcat.catalog.retention.Sharers;
 import io.fedcat.catalog.retention.StoreUse;
 import io.fedcat.catalog.tables.TableState;
@@ -340,7 +341,17 @@ public final class Catalog implements CatalogView {
                         use.stores(),
                         departed,
                         id(),
-                        newest == null ? List.of() : Sharers.of(newest.table(), state.tables())));
+                        newest == null ? List.of() : Sharers.of(newest.table(), state.tables()),
+                        isCollectionPaused()));
+    }
+
+    /** Whether the horizon has passed the newest backup. */
+    public boolean isCollectionPaused() {
+        return state.isCollectionPaused();
+    }
+
+    public Backups backups() {
+        return state.backups();
     }
 
     /** A page of the quarantined tables follows {@code after}. */

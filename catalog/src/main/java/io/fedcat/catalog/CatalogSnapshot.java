@@ -6,6 +6,7 @@ import io.fedcat.catalog.claims.Claims;
 import io.fedcat.catalog.error.BrokenInvariant;
 import io.fedcat.catalog.history.Versions;
 import io.fedcat.catalog.outcomes.Outcomes;
+import io.fedcat.catalog.restore.Backups;
 import io.fedcat.catalog.restore.Restores;
 import io.fedcat.catalog.retention.Horizon;
 import io.fedcat.catalog.retention.Pins;
@@ -49,6 +50,7 @@ public final class CatalogSnapshot {
         state.access().write(out);
         state.restores().write(out);
         state.budgets().write(out);
+        state.backups().write(out);
         out.finish();
     }
 
@@ -85,7 +87,8 @@ public final class CatalogSnapshot {
                     Outcomes.read(in),
                     Access.read(in),
                     Restores.read(in),
-                    Budgets.read(in));
+                    Budgets.read(in),
+                    Backups.read(in));
             in.finish();
             runner.accept(checksOf(state));
             return new Catalog(state);

@@ -5,6 +5,7 @@ import io.fedcat.catalog.access.Rights;
 import io.fedcat.catalog.access.TenantPins;
 import io.fedcat.catalog.claims.Claims;
 import io.fedcat.catalog.error.BrokenInvariant;
+import io.fedcat.catalog.restore.Backups;
 import io.fedcat.catalog.rules.Committer;
 import io.fedcat.catalog.tables.Departures;
 import io.fedcat.catalog.tables.Tables;
@@ -20,6 +21,7 @@ import io.fedcat.model.request.ForgetDeparture;
 import io.fedcat.model.request.LiftQuarantine;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.Receipt;
+import io.fedcat.model.request.RecordBackup;
 import io.fedcat.model.request.ReleaseClaim;
 import io.fedcat.model.request.ReleasePin;
 import io.fedcat.model.request.RenewClaims;
@@ -83,6 +85,8 @@ record Decision(State state, Outcome<?> outcome, List<TableName> changed) {
             case CHANGE_ACCESS ->
                 saved(state.with(state.access().change((ChangeAccess) request)), new Receipt.AccessChanged());
             case FORGET_DEPARTURE -> forget(state, (ForgetDeparture) request);
+            case RECORD_BACKUP -> recordBackup(state, ((RecordBackup) request).version());
+            case RELEASE_BACKUP -> released(state.with(state.backups().released()));
             case LIFT_QUARANTINE -> released(state.with(state.restores().lift(((LiftQuarantine) request).tables())));
         };
     }
@@ -117,6 +121,19 @@ record Decision(State state, Outcome<?> outcome, List<TableName> changed) {
         Tables tables = state.tables();
         return state.with(tables.with(tables.departures().without(name, state.version())))
                 .with(state.restores().lift(List.of(name)));
+    }
+
+    private static Decision recordBackup(State state, @Nullable Long version) {
+        Backups backups = state.backups();
+        if (version == null) {
+            return released(backups.isSet() ? state : state.with(backups.recorded(state.version())));
+        }
+        state.requireVersion(version);
+        if (!backups.isSet()) {
+            // Nothing has held the collectors back since it was taken.
+            state.horizon().requireRetained(version);
+        }
+        return released(state.with(backups.recorded(version)));
     }
 
     private static Decision forget(State state, ForgetDeparture request) {

@@ -7,6 +7,7 @@ import io.fedcat.catalog.claims.Claims;
 import io.fedcat.catalog.error.BrokenInvariant;
 import io.fedcat.catalog.history.Versions;
 import io.fedcat.catalog.outcomes.Outcomes;
+import io.fedcat.catalog.restore.Backups;
 import io.fedcat.catalog.restore.Restores;
 import io.fedcat.catalog.retention.Horizon;
 import io.fedcat.catalog.retention.Pins;
@@ -31,7 +32,8 @@ record State(
         Outcomes outcomes,
         Access access,
         Restores restores,
-        Budgets budgets) {
+        Budgets budgets,
+        Backups backups) {
     static State empty(FormatLevel level) {
         return new State(
                 level,
@@ -44,11 +46,16 @@ record State(
                 Outcomes.EMPTY,
                 Access.EMPTY,
                 Restores.NONE,
-                Budgets.UNLIMITED);
+                Budgets.UNLIMITED,
+                Backups.NONE);
     }
 
     long version() {
         return versions.last();
+    }
+
+    boolean isCollectionPaused() {
+        return backups.pauseAt(horizon.version());
     }
 
     /** Which departed sources may be freed now. */
@@ -87,7 +94,8 @@ record State(
                 outcomes,
                 access,
                 restores,
-                budgets);
+                budgets,
+                backups);
     }
 
     /**
@@ -98,7 +106,8 @@ record State(
         return level.has(wanted)
                 ? this
                 : new State(
-                        wanted, clockMs, tables, versions, claims, pins, horizon, outcomes, access, restores, budgets);
+                        wanted, clockMs, tables, versions, claims, pins, horizon, outcomes, access, restores, budgets,
+                        backups);
     }
 
     /** Moves the horizon, and forgets what has fallen behind it. */
@@ -112,7 +121,8 @@ record State(
         return new State(
                 level,
                 clockMs,
-                tables.identified(tick.candidateId()).forgetOld(horizon.version(), moved.version(), clockMs),
+                tables.identified(tick.candidateId())
+                        .forgetOld(horizon.version(), moved.version(), clockMs, backups.pauseAt(moved.version())),
                 kept,
                 claims,
                 pins,
@@ -120,7 +130,8 @@ record State(
                 outcomes.forgetOld(clockMs),
                 access,
                 restores,
-                budgets.ticked(tick.capacity(), kept.bytes(), kept.bytesAfter(moved.withoutPins())));
+                budgets.ticked(tick.capacity(), kept.bytes(), kept.bytesAfter(moved.withoutPins())),
+                backups);
     }
 
     State with(Committer.Result commit, Rights sender) {
@@ -140,42 +151,100 @@ record State(
                         commit.entry().length,
                         sender.has(Privilege.ADMIN, Scope.ALL)
                                 ? null
-                                : sender.identity().principal()));
+                                : sender.identity().principal()),
+                backups);
     }
 
     State with(Tables newTables) {
         return new State(
-                level, clockMs, newTables, versions, claims, pins, horizon, outcomes, access, restores, budgets);
+                level, clockMs, newTables, versions, claims, pins, horizon, outcomes, access, restores, budgets,
+                backups);
     }
 
     State with(Versions newVersions) {
         return new State(
-                level, clockMs, tables, newVersions, claims, pins, horizon, outcomes, access, restores, budgets);
+                level,
+                clockMs,
+                tables,
+                newVersions,
+                claims,
+                pins,
+                horizon,
+                outcomes,
+                access,
+                restores,
+                budgets,
+                backups);
     }
 
     State with(Claims newClaims) {
         return new State(
-                level, clockMs, tables, versions, newClaims, pins, horizon, outcomes, access, restores, budgets);
+                level, clockMs, tables, versions, newClaims, pins, horizon, outcomes, access, restores, budgets,
+                backups);
     }
 
     State with(Pins newPins) {
         return new State(
-                level, clockMs, tables, versions, claims, newPins, horizon, outcomes, access, restores, budgets);
+                level, clockMs, tables, versions, claims, newPins, horizon, outcomes, access, restores, budgets,
+                backups);
     }
 
     State with(Outcomes newOutcomes) {
         return new State(
-                level, clockMs, tables, versions, claims, pins, horizon, newOutcomes, access, restores, budgets);
+                level,
+                clockMs,
+                tables,
+                versions,
+                claims,
+                pins,
+                horizon,
+                newOutcomes,
+                access,
+                restores,
+                budgets,
+                backups);
     }
 
     State with(Access newAccess) {
         return new State(
-                level, clockMs, tables, versions, claims, pins, horizon, outcomes, newAccess, restores, budgets);
+                level, clockMs, tables, versions, claims, pins, horizon, outcomes, newAccess, restores, budgets,
+                backups);
     }
 
     State with(Restores newRestores) {
         return new State(
-                level, clockMs, tables, versions, claims, pins, horizon, outcomes, access, newRestores, budgets);
+                level,
+                clockMs,
+                tables,
+                versions,
+                claims,
+                pins,
+                horizon,
+                outcomes,
+                access,
+                newRestores,
+                budgets,
+                backups);
+    }
+
+    /** A source that departed before or during a pause gets its whole week once that ends. */
+    State with(Backups newBackups) {
+        Tables resumed = isCollectionPaused() && !newBackups.pauseAt(horizon.version())
+                ? tables.with(tables.departures().waitingAnew(horizon.version(), clockMs))
+                : tables;
+        return new State(
+                level,
+                clockMs,
+                resumed,
+                versions,
+                claims,
+                pins,
+                horizon,
+                outcomes,
+                access,
+                restores,
+                budgets,
+                newBackups);
     }
 
     /** Fails unless this catalog has had that version. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fedcat.catalog.claims.Claims;
 import io.fedcat.catalog.error.BrokenInvariant;
+import io.fedcat.catalog.restore.Backups;
 import io.fedcat.catalog.snapshot.FrameReader;
 import io.fedcat.catalog.snapshot.FrameWriter;
 import io.fedcat.catalog.snapshot.Values;
@@ -139,7 +140,8 @@ class CatalogSnapshotTest {
                 old.outcomes(),
                 old.access(),
                 old.restores(),
-                old.budgets())));
+                old.budgets(),
+                Backups.NONE)));
     }
 
     private static void assertBroken(byte[] snapshot, String reason) {

@@ -97,6 +97,7 @@ class BackupLongIT {
             work();
             run("backup create", backup).text();
             work();
+            run("backup release --yes").text();
             long version = client.clock().join().version();
             await().atMost(PATIENCE).until(() -> client.clock().join().horizon() >= version);
             run("collector t.events --once").text();
@@ -142,6 +143,9 @@ class BackupLongIT {
             run("backup discard t.events --yes").assertFailed(ExitCode.REFUSED, "quarantined");
 
             run("backup accept t.events --yes").text();
+            Run.of("--catalog " + cluster.catalogUrl() + " backup release --yes")
+                    .text();
+            run("backup release --yes").text();
             long version = client.clock().join().version();
             await().atMost(PATIENCE).until(() -> client.clock().join().horizon() >= version);
             Run.of("--catalog " + cluster.catalogUrl() + " collector t.events --once");

@@ -54,6 +54,10 @@ class UpIT {
                             .lines())
                     .contains(Long.toString(rows));
 
+            await().untilAsserted(() -> assertThat(
+                            Run.of("backup show", dir.resolve("backups")).out())
+                    .contains("with 1 table"));
+
             String select = " sql --server " + up.get("sql_url").asText();
             Run.of(catalog + select, "SELECT 1").text();
             try (LocalCluster other =

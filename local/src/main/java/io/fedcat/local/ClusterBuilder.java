@@ -34,6 +34,7 @@ public final class ClusterBuilder {
     private String heap = "1g";
     private boolean detached;
     private @Nullable Path backup;
+    private @Nullable Path backupDir;
     private RestoreChoices restoreChoices = RestoreChoices.NONE;
     private boolean proxied;
     private boolean slowableDisks;
@@ -122,6 +123,12 @@ public final class ClusterBuilder {
     /** Adds flags for each node's JVM. They come last, so they win. */
     public ClusterBuilder jvmFlags(String... flags) {
         jvmFlags.addAll(List.of(flags));
+        return this;
+    }
+
+    /** Where the voters write backups by themselves; nowhere if not set. */
+    public ClusterBuilder backupDir(Path directory) {
+        backupDir = directory;
         return this;
     }
 
@@ -242,7 +249,8 @@ public final class ClusterBuilder {
                             ? null
                             : security.apply(LocalCluster.keyringIn(root).certify(id, member))
                                     .withReplicas(members.subList(nodes, members.size())),
-                    false);
+                    false,
+                    backupDir == null ? null : backupDir.toAbsolutePath().toString());
             home.found(
                     config,
                     backup == null ? level : FormatLevel.NEWEST,

@@ -201,6 +201,14 @@ public final class LocalCluster implements AutoCloseable {
         return add(true);
     }
 
+    /** Has each voter write backups there, from its next start on. */
+    public void backUpTo(Path directory) {
+        indexesIn(dir)
+                .forEach(index -> home(dir, index)
+                        .change(config ->
+                                config.withBackupDir(directory.toAbsolutePath().toString())));
+    }
+
     private synchronized LocalNode add(boolean replica) {
         List<Integer> indexes = indexesIn(dir);
         int index = indexes.get(indexes.size() - 1) + 1;
@@ -234,7 +242,8 @@ public final class LocalCluster implements AutoCloseable {
                         first.security() == null
                                 ? null
                                 : first.security().withFilesOf(keyringIn(dir).certify(first.cluster(), member)),
-                        false));
+                        false,
+                        first.backupDir()));
         indexes.forEach(other ->
                 home(dir, other).change(config -> replica ? config.withReplica(member) : config.withPeer(member)));
         LocalNode node = new LocalNode(home, reaper, credentials);

@@ -59,7 +59,8 @@ final class ReadReplica {
                         node,
                         nodeDirectory,
                         new Usage(Path.of(config.dataDir()), peers),
-                        watch));
+                        watch,
+                        () -> false));
         nodeDirectory.start(node::status);
         subscription.start();
         barrier.keepUpWhileIdle();

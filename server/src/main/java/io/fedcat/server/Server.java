@@ -6,6 +6,8 @@ import io.fedcat.catalog.Catalog;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.server.audit.Auditor;
 import io.fedcat.server.audit.Corroboration;
+import io.fedcat.server.backup.AutomaticBackups;
+import io.fedcat.server.backup.BackupDirectory;
 import io.fedcat.server.directory.NodeDirectory;
 import io.fedcat.server.election.ClassPreloader;
 import io.fedcat.server.election.LeaderFailureDetector;
@@ -48,6 +50,7 @@ import io.fedcat.server.write.Proposer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -155,6 +158,15 @@ final class Server {
         ClassPreloader.start();
         nodeDirectory.start(node::status);
         proposer.startTicking();
+        BackingVoter voter = new BackingVoter(
+                config, node, raft.machine(), confirmedCatalog(peers, barrier), forwarder, disk::voters);
+        Optional<AutomaticBackups> backups = Optional.ofNullable(config.backupDir())
+                .map(path -> new AutomaticBackups(
+                        new BackupDirectory(Path.of(path)),
+                        config.cluster(),
+                        config.member().name(),
+                        voter));
+        backups.ifPresent(AutomaticBackups::start);
         HttpApi api = HttpApi.start(
                 config,
                 security,
@@ -166,7 +178,8 @@ final class Server {
                         node,
                         nodeDirectory,
                         new Usage(Path.of(config.dataDir()), peers),
-                        watch));
+                        watch,
+                        () -> backups.filter(AutomaticBackups::isFailing).isPresent()));
         LOG.info(
                 "{} of cluster {} is listening at {}, with term {} and its log at {}",
                 config.member().name(),

@@ -35,6 +35,8 @@ import io.fedcat.model.request.ChangeAccess;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.ForgetDeparture;
 import io.fedcat.model.request.LiftQuarantine;
+import io.fedcat.model.request.RecordBackup;
+import io.fedcat.model.request.ReleaseBackup;
 import io.fedcat.model.request.ReleaseClaim;
 import io.fedcat.model.request.ReleasePin;
 import io.fedcat.model.request.RenewClaims;
@@ -100,6 +102,8 @@ class EveryRouteGuardedIT {
                         new RenewPin("held", 7_200_000),
                         new ReleasePin("held"),
                         new LiftQuarantine(List.of(TABLE)),
+                        RecordBackup.BEGINNING,
+                        new ReleaseBackup(),
                         new ForgetDeparture(TABLE, 1, Events.LOG),
                         ChangeAccess.addGrants(new Grant("eve", ADMIN, Scope.ALL)))
                 .collect(Collectors.toMap(request -> RequestKind.of(request).path(), request -> request));

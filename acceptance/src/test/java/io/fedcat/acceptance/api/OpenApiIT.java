@@ -57,6 +57,8 @@ import io.fedcat.model.request.ForgetDeparture;
 import io.fedcat.model.request.LiftQuarantine;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.Receipt;
+import io.fedcat.model.request.RecordBackup;
+import io.fedcat.model.request.ReleaseBackup;
 import io.fedcat.model.request.ReleaseClaim;
 import io.fedcat.model.request.ReleasePin;
 import io.fedcat.model.request.RenewClaims;
@@ -244,7 +246,10 @@ class OpenApiIT {
     }
 
     private void backUp() {
+        expect(200, Call.post(RecordBackup.BEGINNING));
         expect(200, Call.get("/v1/backup"));
+        expect(200, Call.post(new RecordBackup(1L)));
+        expect(200, Call.post(new ReleaseBackup()));
         expect(200, Call.get("/v1/restores"));
         expect(200, Call.post(new LiftQuarantine(List.of(TABLE))));
         expect(200, Call.post(new ForgetDeparture(TABLE, 1, "log")));

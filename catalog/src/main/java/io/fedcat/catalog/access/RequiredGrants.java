@@ -35,6 +35,7 @@ public final class RequiredGrants {
             case TAKE_PIN, RENEW_PIN, RELEASE_PIN -> () -> rights.requireSomewhere(Privilege.READ);
             case CHANGE_ACCESS -> () -> checkAccess(rights, (ChangeAccess) request);
             case FORGET_DEPARTURE -> () -> rights.require(Privilege.WRITE, ((ForgetDeparture) request).table());
+            case RECORD_BACKUP, RELEASE_BACKUP -> () -> rights.require(Privilege.ADMIN, Scope.ALL);
             case LIFT_QUARANTINE ->
                 () -> ((LiftQuarantine) request).tables().forEach(table -> rights.require(Privilege.ADMIN, table));
         };

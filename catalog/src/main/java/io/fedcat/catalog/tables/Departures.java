@@ -187,6 +187,14 @@ public final class Departures {
                         entry -> entry.from(Math.max(entry.clockMs(), clockMs)));
     }
 
+    /** Begins the week again for those that the horizon has passed, and that no collector has freed. */
+    public Departures waitingAnew(long horizon, long clockMs) {
+        List<Entry> waiting = byAge.headSet(firstAt(horizon + 1)).stream()
+                .filter(entry -> !entry.source().freed() && entry.clockMs() < clockMs)
+                .toList();
+        return changing(waiting, entry -> entry.from(clockMs));
+    }
+
     /**
      * Adds the sources that a commit took from a name.
      *

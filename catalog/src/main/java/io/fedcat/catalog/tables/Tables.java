@@ -216,13 +216,14 @@ public final class Tables {
                 charges);
     }
 
-    public Tables forgetOld(long formerHorizon, long horizon, long clockMs) {
+    public Tables forgetOld(long formerHorizon, long horizon, long clockMs, boolean collectionPaused) {
+        Departures passed = departures.passed(formerHorizon, horizon, clockMs);
         return new Tables(
                 catalogId,
                 live,
                 names,
                 dropped.forgetBelow(horizon),
-                departures.passed(formerHorizon, horizon, clockMs).forgetOld(horizon, clockMs),
+                collectionPaused ? passed : passed.forgetOld(horizon, clockMs),
                 lastId,
                 charges);
     }

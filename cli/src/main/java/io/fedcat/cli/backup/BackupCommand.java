@@ -9,8 +9,11 @@ import io.fedcat.cli.support.LocationsOption;
 import io.fedcat.cli.support.Text;
 import io.fedcat.engines.restore.Quarantine;
 import io.fedcat.engines.restore.StoreCheck;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.access.Grant;
 import io.fedcat.model.cluster.NodeConfig;
+import io.fedcat.model.request.RecordBackup;
+import io.fedcat.model.request.ReleaseBackup;
 import io.fedcat.model.request.TakePin;
 import io.fedcat.model.table.TableName;
 import io.fedcat.server.raft.RestoreChoices;
@@ -39,6 +42,8 @@ public final class BackupCommand extends CatalogCommand {
     /** What {@code --json} prints of a discard. */
     record Kept(TableName table, List<String> kept, boolean discarded) {}
 
+    private static final String FILE_OR_DIRECTORY = "A backup, or a backup_dir for its newest.";
+
     private static final String WAYS_ON = " Restore a later backup, or bring back the stores as they were."
             + " To go on without what is missing: fedcat backup accept TABLE --yes, and then, before any write: fedcat salvage TABLE."
             + " If a store has moved: accept the table, run fedcat table relocate, and then: fedcat backup check TABLE";
@@ -49,28 +54,55 @@ public final class BackupCommand extends CatalogCommand {
             @Option(
                             names = "--pin",
                             paramLabel = "TIME",
-                            description = "Have the stores keep what it names for this long. Default: as for any cut.")
+                            description =
+                                    "Have the stores keep what it names for this long. Default: until the next backup.")
                     @Nullable
-                    Duration pin)
+                    Duration pin,
+            @Option(
+                            names = "--copy",
+                            description =
+                                    "A casual copy: collectors go on waiting for the last backup, and not for this one.")
+                    boolean copy)
             throws IOException {
         if (pin != null) {
             save(new TakePin("backup-" + Instant.now().toEpochMilli(), null, user(), pin.toMillis()));
         }
-        describe(BackupFile.write(file, catalog().cluster().backup().join()), false);
+        boolean recorded = !copy && catalog().clock().join().level().has(FormatLevel.LEVEL_12);
+        Backup backup = BackupFile.write(file, () -> {
+            if (recorded) {
+                save(RecordBackup.BEGINNING);
+            }
+            return catalog().cluster().backup().join();
+        });
+        if (recorded) {
+            save(new RecordBackup(backup.label().version()));
+        } else if (!copy) {
+            note("collectors will not wait for this backup. They do for those taken after: fedcat cluster upgrade");
+        }
+        describe(backup, false);
+    }
+
+    @Command(description = "Let collectors free what the newest backup names. It may then fail its check.")
+    void release(
+            @Option(names = "--yes", required = true, description = "Confirm that you give that backup up.")
+                    boolean unusedYes) {
+        save(new ReleaseBackup());
+        print(Map.of("released", true), "Collectors wait for no backup until the next one is taken.");
     }
 
     @Command(description = "Check that a file is a whole backup, say of what, and list its grants.")
-    void show(@Parameters(paramLabel = "FILE") Path file) {
-        describe(BackupFile.read(file), true);
+    void show(@Parameters(paramLabel = "FILE|DIR", description = FILE_OR_DIRECTORY) Path given) {
+        describe(BackupFile.read(fileAt(given)), true);
     }
 
     @Command(description = "Like 'cluster found', but the new cluster begins with the tables and grants of a backup.")
     void restore(
-            @Parameters(paramLabel = "FILE") Path file,
+            @Parameters(paramLabel = "FILE|DIR", description = FILE_OR_DIRECTORY) Path given,
             @Option(names = "--config", required = true, paramLabel = "FILE", description = "With a new cluster id.")
                     Path configFile,
             @Mixin RestoreOptions options)
             throws IOException {
+        Path file = fileAt(given);
         RestoreChoices choices = options.choicesFor(file);
         warnIfFromTheFuture(BackupFile.read(file).label());
         NodeConfig config = ConfigFile.read(configFile);
@@ -154,6 +186,14 @@ public final class BackupCommand extends CatalogCommand {
                     new Kept(table, kept, yes),
                     kept.isEmpty() ? "Nothing is kept for " + table + "." : String.join("\n", kept) + "\n" + next);
         }
+    }
+
+    private Path fileAt(Path given) {
+        Path file = RestoreOptions.fileAt(given);
+        if (!file.equals(given)) {
+            note("the newest backup there is " + file);
+        }
+        return file;
     }
 
     private Quarantine quarantine(LocationsOption locations) {

@@ -1,16 +1,16 @@
 package io.fedcat.cli.backup;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.Objects.requireNonNull;
 
 import io.fedcat.catalog.Backup;
 import io.fedcat.cli.support.ExitCode;
-import io.fedcat.server.storage.DataDirectory;
+import io.fedcat.server.backup.BackupDraft;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.Supplier;
 
 /** A backup on the local disk. */
 final class BackupFile {
@@ -24,18 +24,39 @@ final class BackupFile {
         }
     }
 
-    /** It replaces an earlier backup only once it is synced and has been read back. Only its owner may read it. */
-    static Backup write(Path file, byte[] bytes) throws IOException {
-        Path directory = requireNonNull(file.toAbsolutePath().getParent());
-        Path draft = Files.createTempFile(directory, "backup-", ".tmp");
-        try {
-            DataDirectory.sync(Files.write(draft, bytes));
-            Backup backup = read(draft);
-            Files.move(draft, file, ATOMIC_MOVE);
-            DataDirectory.sync(directory);
+    /**
+     * It replaces an earlier backup only once it is synced and has been read back.
+     *
+     * @param take is called only once the directory has proved writable, so that a mistyped name changes nothing in the catalog
+     */
+    static Backup write(Path file, Supplier<byte[]> take) throws IOException {
+        if (Files.isDirectory(file)) {
+            throw ExitCode.USAGE.failure("expected the name of a file; found the directory " + file);
+        }
+        try (BackupDraft draft =
+                new BackupDraft(requireNonNull(file.toAbsolutePath().getParent()), "backup-")) {
+            byte[] bytes = take.get();
+            draft.write(out -> out.write(bytes));
+            Backup backup = read(draft.file());
+            requireNoNewer(file, backup);
+            draft.publishAs(file);
             return backup;
-        } finally {
-            Files.deleteIfExists(draft);
+        }
+    }
+
+    /** Collectors may have passed this backup already, on the strength of the newer one. */
+    private static void requireNoNewer(Path file, Backup backup) {
+        Backup.Label present;
+        try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
+            present = Backup.readLabel(in);
+        } catch (IOException absentOrNoBackup) {
+            return;
+        }
+        if (present.cluster().equals(backup.label().cluster())
+                && present.version() > backup.label().version()) {
+            throw ExitCode.REFUSED.failure(
+                    "expected %s to hold no newer backup than this one, of version %d; found version %d, which was left there"
+                            .formatted(file, backup.label().version(), present.version()));
         }
     }
 }

@@ -1,7 +1,10 @@
 package io.fedcat.cli.backup;
 
 import io.fedcat.cli.support.ExitCode;
+import io.fedcat.server.backup.BackupDirectory;
 import io.fedcat.server.raft.RestoreChoices;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +33,15 @@ public final class RestoreOptions {
 
     public boolean areGiven() {
         return keys != null || grants != null || clock != null;
+    }
+
+    /** The file itself, or the newest backup of a directory that voters have written to. */
+    public static Path fileAt(Path fileOrDirectory) {
+        try {
+            return Files.isDirectory(fileOrDirectory) ? new BackupDirectory(fileOrDirectory).newest() : fileOrDirectory;
+        } catch (IOException e) {
+            throw ExitCode.FAILED.failure("cannot read %s: %s".formatted(fileOrDirectory, e.getMessage()));
+        }
     }
 
     /** Ends the command, before it has founded anything, if the backup needs an option that was not given. */

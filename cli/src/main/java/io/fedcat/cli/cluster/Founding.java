@@ -46,12 +46,31 @@ final class Founding {
     @Option(names = "--secured", description = "With TLS and credentials. It prints how to act as the operator.")
     boolean secured;
 
-    @Option(names = "--restore", paramLabel = "FILE", description = "Begin with the tables of this backup.")
+    // It has no default under 'cluster up', which starts no collector. See journal/decisions/automatic-backups.md.
+    @Option(
+            names = "--backup-dir",
+            paramLabel = "DIR",
+            description = "Where the voters write backups. Default of 'up': backups, in the cluster's directory.")
+    @Nullable
+    Path backupDir;
+
+    @Option(
+            names = "--restore",
+            paramLabel = "FILE|DIR",
+            description = "Begin with the tables of this backup, or of a directory's newest.")
     @Nullable
     Path backup;
 
     @Mixin
     RestoreOptions restoreOptions = new RestoreOptions();
+
+    private @Nullable Path usualBackupDir;
+
+    /** For a cluster that has no other place for its backups. */
+    Founding backingUpTo(Path directory) {
+        usualBackupDir = directory;
+        return this;
+    }
 
     /**
      * Founds the cluster unless it exists, starts the nodes that are down, and waits until they serve.
@@ -84,6 +103,9 @@ final class Founding {
         requireAsFounded("--base-port", basePort, first.member().httpPort());
         requireAsFounded("--retention", retention, Duration.ofMillis(first.retentionMs()));
         requireAsFounded("--secured", secured ? Boolean.TRUE : null, first.security() != null);
+        Optional.ofNullable(backupDir)
+                .or(() -> Optional.ofNullable(first.backupDir() == null ? usualBackupDir : null))
+                .ifPresent(cluster::backUpTo);
         cluster.start();
         return cluster;
     }
@@ -95,7 +117,10 @@ final class Founding {
         Optional.ofNullable(basePort).ifPresent(builder::basePort);
         Optional.ofNullable(retention).ifPresent(builder::retention);
         Optional.ofNullable(heap).ifPresent(builder::heap);
-        Optional.ofNullable(backup).ifPresent(file -> builder.restoring(file, restoreOptions.choicesFor(file)));
+        Optional.ofNullable(backupDir == null ? usualBackupDir : backupDir).ifPresent(builder::backupDir);
+        Optional.ofNullable(backup)
+                .map(RestoreOptions::fileAt)
+                .ifPresent(file -> builder.restoring(file, restoreOptions.choicesFor(file)));
         return secured ? builder.secured() : builder;
     }
 

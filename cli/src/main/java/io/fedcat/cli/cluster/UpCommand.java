@@ -32,7 +32,8 @@ public final class UpCommand extends CatalogCommand implements Runnable {
 
     @Override
     public void run() {
-        LocalCluster cluster = founding.bringUp(local.dir, running -> Service.startAll(running, fedcat.getClass()));
+        LocalCluster cluster = founding.backingUpTo(local.dir.resolve("backups"))
+                .bringUp(local.dir, running -> Service.startAll(running, fedcat.getClass()));
         ClusterReport report = ClusterReport.of(cluster);
         Map<String, String> variables = new LinkedHashMap<>();
         variables.put("FEDCAT_URL", cluster.catalogUrl());

@@ -140,12 +140,13 @@ final class TableText {
             String keeps = "nothing of '%s', gone since version %d".formatted(source.source(), source.version());
             grid.row(source.kind(), keeps, source.location());
         }
-        return "Versions %d to %d are retained. The last token is %d, and this table has %s.\n\n%s"
+        return "Versions %d to %d are retained. The last token is %d, and this table has %s.%s\n\n%s"
                 .formatted(
                         retention.horizon(),
                         retention.version(),
                         retention.lastToken(),
                         count(retention.liveTokens().size(), "live claim"),
+                        retention.paused() ? "\n" + Retention.PAUSE : "",
                         grid);
     }
 

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param peers where to look for the cluster. At founding, these and this node become the voters. A lone voter
  *     must list a node here before it can add it, and after a reboot it waits for all that it lists.
  * @param witnessDir memory-backed storage that outlives the process but not the boot; {@code /dev/shm} if absent
+ * @param backupDir where a voter writes backups by itself. Put it on storage that outlives the voters' disks. Voters may share it.
+ *     It has no default, since only the operator knows such a place. See journal/decisions/automatic-backups.md.
  * @param bind the address to listen on, if not the member's host
  * @param routes {@code host:port} to dial in place of a peer's own address, by the peer's name, for tunnels and proxies
  * @param retentionMs how long a served cut stays pinned; 10 minutes if 0. A cluster's retention only ever grows.
@@ -57,7 +59,8 @@ public record NodeConfig(
         @Omittable boolean replica,
         @Omittable @Nullable String zone,
         @Omittable @Nullable SecurityConfig security,
-        @Omittable boolean unsecured) {
+        @Omittable boolean unsecured,
+        @Omittable @Nullable String backupDir) {
     private static final Pattern CLUSTER = Pattern.compile("[\\w-]{1,64}");
     private static final Pattern ZONE = Pattern.compile("[\\w.-]{0,64}");
 
@@ -80,6 +83,10 @@ public record NodeConfig(
         Limits.between("event_loops", eventLoops, 0, 256);
         if (zone != null) {
             checkZone(zone);
+        }
+        if (backupDir != null && (backupDir.isBlank() || absolute(backupDir).startsWith(absolute(dataDir)))) {
+            throw ErrorCode.MALFORMED.exception(
+                    "expected a backup_dir outside data_dir, which a backup must outlive; found '%.200s'", backupDir);
         }
         if (replica && peers.isEmpty()) {
             throw ErrorCode.MALFORMED.exception("expected a read replica's peers to name a voter; found none");
@@ -104,7 +111,11 @@ public record NodeConfig(
     }
 
     public NodeConfig withPeers(List<Member> newPeers) {
-        return with(newPeers, security);
+        return with(newPeers, security, backupDir);
+    }
+
+    public NodeConfig withBackupDir(String directory) {
+        return with(peers, security, directory);
     }
 
     /** Lets this node name another read replica to its clients. Without security it names all. */
@@ -114,10 +125,12 @@ public record NodeConfig(
                 : with(
                         peers,
                         security.withReplicas(Stream.concat(security.replicas().stream(), Stream.of(trusted))
-                                .toList()));
+                                .toList()),
+                        backupDir);
     }
 
-    private NodeConfig with(List<Member> newPeers, @Nullable SecurityConfig newSecurity) {
+    private NodeConfig with(
+            List<Member> newPeers, @Nullable SecurityConfig newSecurity, @Nullable String newBackupDir) {
         return new NodeConfig(
                 cluster,
                 member,
@@ -135,7 +148,8 @@ public record NodeConfig(
                 replica,
                 zone,
                 newSecurity,
-                unsecured);
+                unsecured,
+                newBackupDir);
     }
 
     /** Where clients find a node of this cluster. */
@@ -155,6 +169,10 @@ public record NodeConfig(
     public Path witnessFile() {
         return Path.of(
                 witnessDir == null ? "/dev/shm" : witnessDir, "fedcat-" + cluster + "-" + member.name() + ".witness");
+    }
+
+    private static Path absolute(String directory) {
+        return Path.of(directory).toAbsolutePath().normalize();
     }
 
     private static long orDefault(String what, long value, long fallback) {

@@ -29,6 +29,8 @@ public record TableHealth(
         STALE,
         /** Hand-offs are behind. */
         LATE,
+        /** Collectors wait for a backup, so the stores grow. */
+        PAUSED,
         /** No pool has reported on the table, so nothing is known of its stores. */
         UNMONITORED,
         HEALTHY;

@@ -17,7 +17,9 @@ public sealed interface Request<R extends Receipt>
                 ReleasePin,
                 ChangeAccess,
                 LiftQuarantine,
-                ForgetDeparture {
+                ForgetDeparture,
+                RecordBackup,
+                ReleaseBackup {
     /** Whether it is a hand-off, or asks for a move claim. Those come by the thousand, and are in no hurry. */
     default boolean byMover() {
         return false;

@@ -14,7 +14,9 @@ public enum RequestKind {
     RELEASE_PIN(ReleasePin.class, "/v1/pins/release"),
     CHANGE_ACCESS(ChangeAccess.class, "/v1/access"),
     LIFT_QUARANTINE(LiftQuarantine.class, "/v1/restores/lift"),
-    FORGET_DEPARTURE(ForgetDeparture.class, "/v1/departures/forget");
+    FORGET_DEPARTURE(ForgetDeparture.class, "/v1/departures/forget"),
+    RECORD_BACKUP(RecordBackup.class, "/v1/backup/record"),
+    RELEASE_BACKUP(ReleaseBackup.class, "/v1/backup/release");
 
     private static final List<RequestKind> ALL = List.of(values());
 

@@ -69,7 +69,8 @@ public final class IncrementalRetention {
                 stores,
                 newest.departed(),
                 newest.catalogId(),
-                newest.sharers());
+                newest.sharers(),
+                newest.paused());
     }
 
     /** @param uses of one store, newest first */

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param departed the sources that tables of this name had before the horizon, and whose data nobody needs
  * @param catalogId of the catalog that gave it out. It says nothing about the data of any other.
  * @param sharers the other tables that have published from one of this table's logs
+ * @param paused whether the horizon has passed the newest backup, which may name what this does not. Nothing but the cache may be
+ *     freed by it then, and no hold moved.
  */
 public record Retention(
         long version,
@@ -33,7 +35,13 @@ public record Retention(
         List<Store> stores,
         @Omittable List<Departed> departed,
         @Omittable CatalogId catalogId,
-        @Omittable List<Sharer> sharers) {
+        @Omittable List<Sharer> sharers,
+        @Omittable boolean paused) {
+    /** What every report of a pause says. */
+    public static final String PAUSE =
+            "Nothing is freed, because the newest backup is older than the retention. Take one with"
+                    + " 'fedcat backup create FILE', or give it up with 'fedcat backup release --yes'.";
+
     public Retention {
         liveTokens = List.copyOf(liveTokens);
         stores = List.copyOf(stores);
@@ -50,7 +58,7 @@ public record Retention(
             List<Store> stores,
             List<Departed> departed,
             CatalogId catalogId) {
-        this(version, horizon, lastToken, liveTokens, stores, departed, catalogId, List.of());
+        this(version, horizon, lastToken, liveTokens, stores, departed, catalogId, List.of(), false);
     }
 
     /**
@@ -165,7 +173,7 @@ public record Retention(
     }
 
     public Retention withSharers(List<Sharer> others) {
-        return new Retention(version, horizon, lastToken, liveTokens, stores, departed, catalogId, others);
+        return new Retention(version, horizon, lastToken, liveTokens, stores, departed, catalogId, others, paused);
     }
 
     /** Whether the token has been issued and has ended, so that no later commit can add a file that carries it. */

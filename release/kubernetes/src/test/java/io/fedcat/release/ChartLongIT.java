@@ -23,11 +23,13 @@ import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.server.runtime.ConfigFile;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,6 +62,8 @@ class ChartLongIT {
             strings = {
                 "founding=true",
                 "founding=false",
+                "founding=true restore.claimName=old restore.arguments[0]=--keys",
+                "backups.claimName=shared",
                 "founding=true security.enabled=false voters.storage.className=fast",
                 "security.enabled=false voters.count=5 voters.witnessHostPath=/dev/shm",
                 "stores.secret=stores stores.serviceAccountName=lake stores.env[0].name=A stores.env[0].value=b"
@@ -106,6 +110,44 @@ class ChartLongIT {
                         .at("/emptyDir/medium")
                         .asText())
                 .isEqualTo("Memory");
+    }
+
+    @Test
+    void votersBackUpToAnotherVolumeThanTheirData() throws IOException {
+        List<JsonNode> objects = render("");
+        JsonNode voters = find(objects, "StatefulSet", "fedcat-voter").path("spec");
+
+        assertThat(with(
+                                voters.at("/template/spec/containers/0/volumeMounts"),
+                                "mountPath",
+                                String.valueOf(backupDirIn(objects)))
+                        .path("name")
+                        .asText())
+                .isEqualTo("backups");
+        assertThat(voters.path("volumeClaimTemplates").findValuesAsText("name")).containsExactly("data", "backups");
+
+        JsonNode sharing = find(render("backups.claimName=shared"), "StatefulSet", "fedcat-voter")
+                .path("spec");
+        assertThat(sharing.path("volumeClaimTemplates").findValuesAsText("name"))
+                .containsExactly("data");
+        assertThat(sharing.findValuesAsText("claimName")).containsExactly("shared");
+        assertThat(backupDirIn(render("backups=null"))).isNull();
+    }
+
+    @Test
+    void oneFounderRestores() throws IOException {
+        List<JsonNode> objects = render("founding=true restore.claimName=old");
+
+        assertThat(commandsIn(objects)).containsExactly("backup", "cluster", "cluster");
+        assertThat(find(objects, "Pod", "fedcat-founder-0").findValuesAsText("claimName"))
+                .contains("old");
+    }
+
+    private static @Nullable String backupDirIn(List<JsonNode> objects) {
+        String file = find(objects, "ConfigMap", "fedcat-voter")
+                .at("/data/fedcat-voter-1.yaml")
+                .asText();
+        return ConfigFile.parse(file.getBytes(StandardCharsets.UTF_8)).backupDir();
     }
 
     @Test

@@ -57,6 +57,10 @@ final class Metrics {
         lags = new LagGauges(services.watch().lags(), registry);
         health = new HealthGauges(services.watch().health(), registry);
         ofTheCatalog();
+        gauge(
+                "fedcat.backups.failing",
+                "1 while this voter cannot write to its backup_dir",
+                () -> services.backupsFail().getAsBoolean() ? 1 : 0);
         ofReplication(services);
         ofTheProcess(services.usage());
         services.node().diskHealth().ifPresent(this::ofTheDisk);
@@ -111,6 +115,14 @@ final class Metrics {
                 "The catalog's format level",
                 () -> clock().level().number());
         gauge("fedcat.format.level.supported", "The newest that this node supports", FormatLevel.NEWEST::number);
+        gauge(
+                "fedcat.collection.paused",
+                "1 while collectors wait for a backup",
+                ofVoter(catalog -> catalog.isCollectionPaused() ? 1 : 0));
+        gauge(
+                "fedcat.backup.version",
+                "The version of the backup for which collectors wait, or -1",
+                ofVoter(catalog -> catalog.backups().version()));
         gauge("fedcat.tables", "Tables", ofVoter(Catalog::tableCount));
         gauge("fedcat.claims", "Live claims", ofVoter(Catalog::claimCount));
         gauge(

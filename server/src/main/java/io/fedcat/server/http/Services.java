@@ -7,6 +7,7 @@ import io.fedcat.server.read.ReadBarrier;
 import io.fedcat.server.runtime.Usage;
 import io.fedcat.server.state.ReplicatedCatalog;
 import io.fedcat.server.write.Forwarder;
+import java.util.function.BooleanSupplier;
 
 /** The parts of a node that the API is served from. */
 public record Services(
@@ -17,4 +18,5 @@ public record Services(
         ThisNode node,
         NodeDirectory nodeDirectory,
         Usage usage,
-        NodeMonitor watch) {}
+        NodeMonitor watch,
+        BooleanSupplier backupsFail) {}

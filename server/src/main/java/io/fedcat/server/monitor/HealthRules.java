@@ -6,6 +6,7 @@ import io.fedcat.model.report.PoolReport;
 import io.fedcat.model.report.SourceHealth;
 import io.fedcat.model.report.TableHealth;
 import io.fedcat.model.report.TableHealth.Status;
+import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.MovePolicy;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
@@ -58,6 +59,10 @@ final class HealthRules {
                             > Math.max(MAX_LAG_MS, source.move().every().ms())) {
                 fitting.add(Status.LATE);
             }
+        }
+        if (catalog.isCollectionPaused()) {
+            fitting.add(Status.PAUSED);
+            problems.add(Retention.PAUSE);
         }
         return new TableHealth(table.name(), Collections.min(fitting), pool, sources, problems);
     }

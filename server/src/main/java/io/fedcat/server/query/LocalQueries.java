@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNull;
 import io.fedcat.catalog.Backup;
 import io.fedcat.catalog.Catalog;
 import io.fedcat.catalog.access.Rights;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.access.Privilege;
 import io.fedcat.model.access.Scope;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.report.PinList;
 import io.fedcat.server.monitor.NodeMonitor;
 import io.fedcat.server.read.ReadBarrier;
+import java.util.Set;
 
 /**
  * Runs queries on a voter's own catalog. Each query takes the newest confirmed catalog once its turn has come. If every
@@ -20,9 +22,15 @@ import io.fedcat.server.read.ReadBarrier;
 public record LocalQueries(String cluster, ReadBarrier barrier, NodeMonitor monitor) implements QueryRunner {
     private static final WalkMemory WALKS = new WalkMemory(Runtime.getRuntime().maxMemory() / 10);
 
+    private static final Set<Query.Kind> RETENTIONS = Set.of(Query.Kind.RETENTION, Query.Kind.RETENTION_SINCE);
+
     @Override
     public Payload run(Query query, Rights asker, String authorization) {
         Catalog catalog = barrier.fresh().catalog();
+        if (catalog.isCollectionPaused() && RETENTIONS.contains(query.kind())) {
+            // An earlier collector would pass over the flag, and free what the newest backup names.
+            query.client().requireOfClient(FormatLevel.LEVEL_12, "a retention while collection waits for a backup");
+        }
         return switch (query.kind()) {
             case TABLES -> json(catalog.tablesWithDropped(query.name(), query.pageAfter(), query.limit(), asker));
             case HEALTH ->

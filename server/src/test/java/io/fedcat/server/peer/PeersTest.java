@@ -171,7 +171,7 @@ class PeersTest {
 
     private Peers start(Member member, String cluster, Map<String, String> routes) throws IOException {
         Peers peers = new Peers(new NodeConfig(
-                cluster, member, "", List.of(), null, null, routes, 0, 0, 0, 0, 0, 0, false, null, null, false));
+                cluster, member, "", List.of(), null, null, routes, 0, 0, 0, 0, 0, 0, false, null, null, false, null));
         started.add(peers);
         return peers;
     }

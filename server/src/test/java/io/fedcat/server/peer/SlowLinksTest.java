@@ -119,7 +119,7 @@ class SlowLinksTest {
 
     private Peers peers(Member member, Map<String, String> routes) throws IOException {
         Peers peers = new Peers(new NodeConfig(
-                "ours", member, "", List.of(), null, null, routes, 0, 0, 0, 0, 0, 0, false, null, null, false));
+                "ours", member, "", List.of(), null, null, routes, 0, 0, 0, 0, 0, 0, false, null, null, false, null));
         opened.add(peers::close);
         return peers;
     }

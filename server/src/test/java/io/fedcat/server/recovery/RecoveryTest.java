@@ -66,7 +66,7 @@ class RecoveryTest {
                 new RejoinGate(Witness.at(dir.resolve("witness"), Member.parse("a@host:1:2")), GenerationStore.in(dir));
         DiskState disk = new DiskState(voters, gate);
         NodeConfig config = new NodeConfig(
-                "ours", LEADER, "", voters, null, null, Map.of(), 0, 0, 0, 0, 0, 0, false, null, null, false);
+                "ours", LEADER, "", voters, null, null, Map.of(), 0, 0, 0, 0, 0, 0, false, null, null, false, null);
         return new Recovery(
                 config,
                 network,

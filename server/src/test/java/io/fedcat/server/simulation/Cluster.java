@@ -56,7 +56,8 @@ final class Cluster {
                     false,
                     null,
                     null,
-                    false);
+                    false,
+                    null);
             nodes.add(new Node(config, founders.contains(member) ? Disk.founded(founders) : Disk.EMPTY, wire, ledger));
         }
         nodes.subList(0, voters).forEach(Node::start);

@@ -43,10 +43,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Frees what no version from the horizon on needs: moved records, old revisions, dropped columns, replaced files,
  * orphans, and the stores of dropped tables and detached sources. It needs no claim, because what a retention lets go is
- * never needed again, however late it is acted on.
+ * never needed again, however late it is acted on. While the retention is {@linkplain Retention#paused paused}, it frees only the cache.
  */
 public final class Collector extends Worker {
     public static final Duration DEFAULT_EVERY = Duration.ofSeconds(30);
+
+    private static final String WHOLE_TABLE = "";
 
     private final TableClient catalog;
     private final Salvages salvages;
@@ -77,6 +79,11 @@ public final class Collector extends Worker {
             // restore.
             return true;
         }
+        reportWithheld(WHOLE_TABLE, retention.paused() ? List.of(Retention.PAUSE) : List.of());
+        if (retention.paused()) {
+            found.ifPresent(table -> tendWhilePaused(table, retention));
+            return false;
+        }
         if (found.isPresent() && !surveyAndCollectFiles(found.get(), retention)) {
             return false;
         }
@@ -98,6 +105,20 @@ public final class Collector extends Worker {
             }
         }
         return false;
+    }
+
+    /** No backup names the cache. The survey goes on too, since it finds damaged stores and guards against a catalog that goes back. */
+    private void tendWhilePaused(Table table, Retention retention) {
+        if (Survey.of(context, table, retention.lastToken())
+                .filter(Survey::confirm)
+                .isPresent()) {
+            collectCacheAndKeepRoom(table, retention);
+        }
+    }
+
+    private void collectCacheAndKeepRoom(Table table, Retention retention) {
+        TableCache.homeOf(table).ifPresent(home -> collectCache(table, home, retention.horizon()));
+        table.sources().forEach(source -> context.stores().keepRoomToCollect(table, source));
     }
 
     private void collectCache(Table table, Source home, long horizon) {
@@ -150,8 +171,7 @@ public final class Collector extends Worker {
                 collectEach(table, retention, source -> source.kind() == kind);
             }
         }
-        TableCache.homeOf(table).ifPresent(home -> collectCache(table, home, retention.horizon()));
-        table.sources().forEach(source -> context.stores().keepRoomToCollect(table, source));
+        collectCacheAndKeepRoom(table, retention);
     }
 
     private void collectEach(Table table, Retention retention, Predicate<Source> wanted) {

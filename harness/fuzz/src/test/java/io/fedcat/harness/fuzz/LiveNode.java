@@ -77,7 +77,8 @@ final class LiveNode {
                 false,
                 null,
                 null,
-                false);
+                false,
+                null);
         DataDirectory.found(config);
         Path file = Files.write(home.resolve("config.json"), Json.write(config));
         Executors.newSingleThreadExecutor(task -> {

@@ -12,6 +12,7 @@ import io.fedcat.harness.torture.history.Event.Demand;
 import io.fedcat.harness.torture.history.Promise;
 import io.fedcat.harness.torture.workload.Tables;
 import io.fedcat.local.LocalCluster;
+import io.fedcat.model.request.ReleaseBackup;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
@@ -73,6 +74,8 @@ record Takeover(Stage stage, Stores stores) {
             expectRows(Promise.TAKEOVER, "the restored table after the old collector", table(restored), backedUp);
 
             ingestOneRow(restored, -2);
+            // Or its collector would only wait for a backup.
+            restored.submit(new ReleaseBackup()).join().orThrow();
             collect(restored);
             expectRows(Promise.TAKEOVER, "the restored table after a write", table(restored), backedUp + 1);
             expectKept(later, table(restored));
