@@ -18,7 +18,7 @@ That left the loss of both boards at once. Two things outlive it, and both are n
 
 Whoever notices posts a keep mark, which stops every catalog's collector until an operator has run all publishers and discards it.
 
-**What is left.** A collector trims another catalog's rows if the boards have forgotten that table, and no table that they have forgotten runs a worker first. That takes one of these:
+**What was left** until [trimming needed a permit](decisions/trimming-needs-a-permit.md). A collector trims another catalog's rows if the boards have forgotten that table, and no table that they have forgotten runs a worker first. That takes one of these:
 both of Kafka's topics are lost, and a new table is the first to trim; a log is put back, with its boards, to a time before that table joined; or a local log also loses its identity.
 For boards that are lost one after the other, see [N220](a-new-roster-forgot-the-other-tables.md), and [N221 and N222](new-holds-forgot-the-missing-tables.md).
 

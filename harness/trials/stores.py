@@ -119,6 +119,7 @@ def sharing(w, c):
         for where in (dict(log=location + '?trim=true', rows=w.postgres + 'postgres'), dict(log=home + '/log', rows=home + '/rows')):
             fast = Table(c, files=home + '/files', **where)
             slow = [Table(c, files=home + '/files', **where), Table(second, fast.name, files=home + '/files', **where)]
+            c.do('table', 'trim', fast.name, '--yes')
             for step in range(2):
                 logged = fast.ingest(20)
                 for t in slow:
@@ -138,6 +139,7 @@ def trimming(w, c):
         name, location = topic(w)
         early = produce(w, name, {-1: 'early', -2: 'early'})  # and a marker at 2
         t = Table(c, log=location + option, start=start)
+        c.do('table', 'trim', t.name, '--yes')
         t.rows.update({} if start else early)
         produce(w, name, t.fresh(5), commit=False)
         t.rows.update(produce(w, name, t.fresh(5)))

@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -76,6 +77,7 @@ class TopicChangesLongIT extends OnALog {
         assertThat(firstOffset()).isZero();
 
         run("table relocate @ log", topic + "?trim=true").text();
+        run("table trim @ --yes").text();
         assertThat(run("collector @ --once --json").text()).contains("never took its positions 0 to 990");
         assertThat(firstOffset()).isZero();
 
@@ -83,6 +85,46 @@ class TopicChangesLongIT extends OnALog {
         run("collector @ --once").text();
         assertThat(firstOffset()).isEqualTo(1000);
         assertThat(ids()).isEqualTo(range(990, 1000));
+    }
+
+    /** The catalog does not list a table that has published nothing, so that one stands for a table of another catalog. */
+    @Test
+    void aNewTableTrimsNothingOfATopicWhoseHoldsAndRosterWereLost() throws Exception {
+        kafka.topics().create(name, 1, Map.of());
+        TopicChangesLongIT slow = new TopicChangesLongIT();
+        slow.create(topic, "lanes: 1");
+        slow.run("table trim @ --yes").text();
+        List<String> boards = List.of("fedcat-holds." + name, "fedcat-roster." + name);
+        admin.deleteTopics(boards).all().get();
+        for (KafkaBroker broker : kafka.brokers()) {
+            try (Admin one = Admin.create(Map.of("bootstrap.servers", broker.address()))) {
+                await().atMost(PATIENCE)
+                        .until(() ->
+                                Collections.disjoint(one.listTopics().names().get(), boards));
+            }
+        }
+        produce(0, 100);
+        create(topic + "?trim=true", "lanes: 1");
+        run("publisher @ --once").text();
+        move().text();
+        awaitHorizon();
+
+        assertThat(run("collector @ --once --json").text()).contains("fedcat table trim " + table + " log");
+        assertThat(run("table trim @").assertFailed(ExitCode.REFUSED, "--yes").out())
+                .contains(table)
+                .doesNotContain(slow.table);
+        run("collector @ --once").text();
+        assertThat(firstOffset()).isZero();
+
+        slow.run("publisher @ --once").text();
+        assertThat(slow.ids()).isEqualTo(range(0, 100));
+        assertThat(run("table trim @ log --yes").text()).contains(table, slow.table);
+        slow.move().text();
+        slow.awaitHorizon();
+        slow.run("collector @ --once").text();
+        run("collector @ --once").text();
+        assertThat(firstOffset()).isEqualTo(100);
+        assertThat(slow.ids()).isEqualTo(range(0, 100));
     }
 
     @Test
@@ -112,6 +154,7 @@ class TopicChangesLongIT extends OnALog {
                 .get();
         kafka.topics().create(frail.name, 1, Map.of());
         frail.create(frail.topic + "?trim=true", "lanes: 1");
+        frail.run("table trim @ --yes").text();
         frail.ingest("log", 0, 10).text();
         frail.move().text();
         frail.awaitHorizon();
@@ -186,7 +229,7 @@ class TopicChangesLongIT extends OnALog {
     @Test
     void aTopicThatIsCreatedAgainIsAnErrorAndLosesNoRecord() throws Exception {
         kafka.topics().create(name, 1, Map.of());
-        create(topic + "?trim=true", "lanes: 1");
+        createTrimmed();
         ingest("log", 0, 10).text();
         move().text();
         awaitHorizon();
@@ -266,7 +309,7 @@ class TopicChangesLongIT extends OnALog {
     @Test
     void verifyTellsMarkersFromLostRowsOnceTheTopicIsTrimmedToo() throws Exception {
         kafka.topics().create(name, 1, Map.of());
-        create(topic + "?trim=true", "lanes: 1");
+        createTrimmed();
         ingest("log", 0, 10).text();
         move().text();
         ingest("log", 10, 20).text();
@@ -290,7 +333,7 @@ class TopicChangesLongIT extends OnALog {
     @Test
     void verifyMissesNoRowThatIsLostAfterAHandOffThatCouldNotCount() throws Exception {
         kafka.topics().create(name, 1, Map.of());
-        create(topic + "?trim=true", "lanes: 1");
+        createTrimmed();
         produce(0, 20);
         run("publisher @ --once").text();
         handOffToNowhere(0, 11, RowCounts.UNCOUNTED);
@@ -331,7 +374,7 @@ class TopicChangesLongIT extends OnALog {
                 .all()
                 .get();
         kafka.topics().create(name, 1, risky);
-        create(topic + "?trim=true", "lanes: 1");
+        createTrimmed();
         ingest("log", 0, 10).text();
         TopicChangesLongIT safe = new TopicChangesLongIT();
         kafka.topics().create(safe.name, 3, Map.of());
@@ -367,6 +410,11 @@ class TopicChangesLongIT extends OnALog {
         safe.awaitPublished(60);
         safe.move().text();
         safe.run("verify @").text();
+    }
+
+    private void createTrimmed() {
+        create(topic + "?trim=true", "lanes: 1");
+        run("table trim @ --yes").text();
     }
 
     private void awaitPublished(long rows) {

@@ -40,6 +40,7 @@ import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
 import io.fedcat.workers.collect.Collector;
+import io.fedcat.workers.collect.Trimming;
 import io.fedcat.workers.correct.Correction;
 import io.fedcat.workers.event.Event;
 import io.fedcat.workers.event.Listener;
@@ -240,6 +241,7 @@ class BrokenStoresIT {
         try (Shipments slow = new Shipments(cluster, dir)) {
             publish(slow);
             Disk.deleteTree(dir.resolve(LOG).resolve("holds"));
+            Trimming.permit(shipments.context("operator"), LOG, holders -> true);
             shipments.move(LOG, FILES);
             awaitHorizon();
 
@@ -396,6 +398,7 @@ class BrokenStoresIT {
             publish(slow);
             shipments.ingest(LOG, 20);
             Disk.deleteTree(dir.resolve(LOG).resolve("holds"));
+            Trimming.permit(shipments.context("operator"), LOG, holders -> true);
             shipments.move(LOG, FILES);
             awaitHorizon();
 
@@ -468,7 +471,7 @@ class BrokenStoresIT {
 
             publish(slow);
             assertThat(slow.scan(slow.table())).hasSize(20);
-            assertThat(steps.of(Step.WITHHELD)).singleElement().asString().contains("both lost", "backup discard");
+            assertThat(steps.of(Step.WITHHELD)).singleElement().asString().contains("both lost", "table trim");
         }
     }
 

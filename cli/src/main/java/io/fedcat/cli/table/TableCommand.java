@@ -7,6 +7,7 @@ import io.fedcat.cli.support.CommandFailure;
 import io.fedcat.cli.support.ExitCode;
 import io.fedcat.cli.support.Grid;
 import io.fedcat.cli.support.InputFile;
+import io.fedcat.cli.support.LocationsOption;
 import io.fedcat.cli.support.NodeSurvey;
 import io.fedcat.cli.support.Text;
 import io.fedcat.engines.splits.TableNames;
@@ -43,6 +44,7 @@ import io.fedcat.stores.OwnLocations;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.attach.ExistingTable;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.workers.WorkerContext;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -280,6 +282,34 @@ public final class TableCommand extends CatalogCommand {
                 name,
                 table -> new SetMovePolicy(name, table.schema().id(), source, move),
                 (move == null ? "Removed" : "Set") + " the move policy of '" + source + "'");
+    }
+
+    @Command(
+            description =
+                    "List the tables that hold a log, and confirm that no other reads it. Collectors trim a topic only after that.")
+    void trim(
+            @Parameters(index = "0", paramLabel = "TABLE") TableName name,
+            @Parameters(
+                            index = "1",
+                            arity = "0..1",
+                            paramLabel = "SOURCE",
+                            description = "Default: the table's only log.")
+                    @Nullable
+                    String source,
+            @Option(
+                            names = "--yes",
+                            description = "Confirm that every table that reads the log, in any catalog, is listed.")
+                    boolean yes,
+            @Mixin LocationsOption locations) {
+        try (Stores stores = new Stores(locations.storeSettings(clientOptions()))) {
+            TrimListing listing = TrimListing.of(WorkerContext.of(catalog(), stores, name, user()), source, yes);
+            print(listing, listing.grid());
+        }
+        if (!yes) {
+            throw ExitCode.REFUSED.failure("if these are all the tables that read the log, in any catalog, add --yes."
+                    + " If one is missing, run 'fedcat publisher --once' for it first, or it would lose rows");
+        }
+        note("collectors may now delete the records that all of these have let go. A topic also needs ?trim=true");
     }
 
     @Command(name = "add-lanes", description = "Add empty lanes to a log or a row store.")

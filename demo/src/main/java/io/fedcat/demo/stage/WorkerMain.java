@@ -10,6 +10,7 @@ import io.fedcat.model.error.CatalogException;
 import io.fedcat.stores.Stores;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.collect.Collector;
+import io.fedcat.workers.collect.Trimming;
 import io.fedcat.workers.event.Event;
 import io.fedcat.workers.event.Listener;
 import io.fedcat.workers.event.Step;
@@ -63,6 +64,7 @@ public final class WorkerMain {
             case KEEPER -> {
                 new Publisher(context, Shipments.LOG, Duration.ofMillis(200)).start();
                 new Folder(context, Shipments.FILES, HOUSEKEEPING, FILE_BYTES).start();
+                Trimming.permit(context, Shipments.LOG, holders -> true);
                 new Collector(context, HOUSEKEEPING).start();
             }
             case LOG_TO_ROWS -> new Mover(telling, INTO_ROWS).start();

@@ -5,9 +5,11 @@ import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.stores.hold.Board;
+import io.fedcat.stores.hold.Holder;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Predicate;
 
 /**
  * A partitioned append log. Producers need no claim: a record belongs to a table once a publish covers its position.
@@ -23,6 +25,14 @@ public interface LogStore extends LaneStore {
      * @return for each lane, the position below which records may be gone. The table must publish none of those.
      */
     LaneVector join(long schemaId, int lanes);
+
+    /**
+     * Lets collectors trim the log, until its holds are lost. The table must have joined it.
+     *
+     * @param areAll is asked whether these are all the tables, of any catalog, that read the log
+     * @return whether they are
+     */
+    boolean permitTrimming(Predicate<List<Holder>> areAll);
 
     /** What {@link #join} returns, without taking a hold. */
     LaneVector floor(int lanes);

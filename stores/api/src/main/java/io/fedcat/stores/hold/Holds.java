@@ -11,6 +11,7 @@ import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -35,8 +37,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A restored table that finds records which its backup did not know also posts a <b>keep mark</b>: a hold that only an operator
  * ends. Those records may have values of columns that the restore has lost, which no mover copies.
+ *
+ * <p>Nothing is trimmed unless the same reading of the holds shows a {@link TrimPermit}.
  */
 public final class Holds {
+    private static final String HOLD = "hold-";
+
+    /** Begins the name of a hold whose writer knows of permits. */
+    private static final String HOLD_SINCE_PERMITS = HOLD + "v2-";
+
     private static final String KEEP_MARK = "keep-";
 
     /** Says that a restore has looked at the log, so that a keep mark that was discarded is not posted again. */
@@ -143,10 +152,59 @@ public final class Holds {
 
     /** It must come before a table writes about itself on either board. */
     private void callRoll(TableName table, long version) {
+        // A log that was being trimmed before there were permits goes on being trimmed.
+        permitIf(names ->
+                names.stream().anyMatch(name -> name.startsWith(HOLD) && !name.startsWith(HOLD_SINCE_PERMITS)));
         RollCall roll = new RollCall(this, roster);
         roll.carryLossOver(new Roster.Entry(catalogId, table, version), () -> keepAll(table, version));
         roll.noteAbsentees(catalogId, table);
         roll.enterHolders(catalogId, table);
+    }
+
+    /**
+     * Lets collectors trim the log, until its holds are lost. It also ends the keep mark for an earlier loss.
+     *
+     * @param areAll is asked whether these are all the tables, of any catalog, that read the log
+     * @return whether they are
+     */
+    public boolean permitTrimming(Predicate<List<Holder>> areAll) {
+        List<String> lossMarks = new ArrayList<>();
+        boolean granted = TrimPermit.ask(board, notes -> {
+            notes.keySet().stream().filter(name -> name.startsWith(LOSS_MARK)).forEach(lossMarks::add);
+            return areAll.test(among(notes, Holds::isHoldOrFloor, note -> !note.isFloor()).values().stream()
+                    .map(hold -> new Holder(hold.catalogId(), Objects.requireNonNull(hold.table())))
+                    .distinct()
+                    .sorted(Comparator.comparing(Holder::table))
+                    .toList());
+        });
+        if (granted && !lossMarks.isEmpty()) {
+            removeKeepMarks(lossMarks);
+        }
+        return granted;
+    }
+
+    /** Posts a permit for a log that can itself tell that no table has had a hold on it yet. */
+    public void permitTrimmingIfNew(BooleanSupplier isNew) {
+        if (isNew.getAsBoolean()) {
+            permitIf(names -> isNew.getAsBoolean());
+        }
+    }
+
+    private void permitIf(Predicate<Set<String>> isWhole) {
+        Set<String> names = board.read().keySet();
+        if (!TrimPermit.isAmong(names) && isWhole.test(names)) {
+            TrimPermit.ask(board, notes -> isWhole.test(notes.keySet()));
+        }
+    }
+
+    /** Says, for people, why nothing may be trimmed, if the log has no permit. */
+    public Optional<String> missingPermit(TableName table, String source) {
+        return TrimPermit.isAmong(board.read().keySet())
+                ? Optional.empty()
+                : Optional.of(
+                        ("no lane is trimmed until somebody confirms that every table that reads the log has a hold on it."
+                                        + " That is needed once for a new topic, and again if the holds are lost: fedcat table trim %s %s")
+                                .formatted(table, source));
     }
 
     /**
@@ -174,7 +232,7 @@ public final class Holds {
     }
 
     private void keepAll(TableName table, long version) {
-        if (read(name -> name.startsWith(LOSS_MARK), mark -> true).isEmpty()) {
+        if (!hasLossMark()) {
             post(LOSS_MARK, new Note(catalogId, table, version, LaneVector.EMPTY, LaneVector.EMPTY, LaneVector.EMPTY));
         }
     }
@@ -190,11 +248,15 @@ public final class Holds {
     }
 
     /** Says, for people, why nothing may be trimmed, if a table has found that both boards were lost. */
-    public Optional<String> lostBoards() {
-        return read(name -> name.startsWith(LOSS_MARK), mark -> true).values().stream()
-                .findFirst()
-                .map(mark -> "no lane is trimmed, because %s. Then, in the catalog %s: fedcat backup discard %s --yes"
-                        .formatted(LOSS_ADVICE, mark.catalogId(), mark.table()));
+    public Optional<String> lostBoards(TableName table, String source) {
+        return hasLossMark()
+                ? Optional.of("no lane is trimmed, because %s. Then: fedcat table trim %s %s"
+                        .formatted(LOSS_ADVICE, table, source))
+                : Optional.empty();
+    }
+
+    private boolean hasLossMark() {
+        return board.read().keySet().stream().anyMatch(name -> name.startsWith(LOSS_MARK));
     }
 
     /** For each lane, the position below which a collector may have trimmed, or may be about to. */
@@ -416,11 +478,13 @@ public final class Holds {
 
     /** Takes down a table's keep marks, but for those of a later restore than the catalog at this version has seen. */
     public void discardKept(TableName table, long version) {
-        Set<String> marks =
-                keepMarks(note -> note.isCoveredBy(catalogId, table, version)).keySet();
+        removeKeepMarks(
+                keepMarks(note -> note.isCoveredBy(catalogId, table, version)).keySet());
+    }
+
+    private void removeKeepMarks(Collection<String> marks) {
         board.remove(marks);
-        if (marks.stream().anyMatch(name -> name.startsWith(LOSS_MARK))
-                && lostBoards().isEmpty()) {
+        if (marks.stream().anyMatch(name -> name.startsWith(LOSS_MARK)) && !hasLossMark()) {
             // On a log that all tables have left, the next roll call would take this discard for another loss.
             roster.removeLossNotes(roster.list().lossNotes());
         }
@@ -431,8 +495,12 @@ public final class Holds {
     }
 
     private LaneVector unheld(LaneVector limit) {
-        Collection<Note> holds = read(
-                        name -> isHoldOrFloor(name) || name.startsWith(KEEP_MARK), note -> !note.isFloor())
+        Map<String, byte[]> notes = board.read();
+        if (!TrimPermit.isAmong(notes.keySet())) {
+            return LaneVector.zeros(limit.size());
+        }
+        Collection<Note> holds = among(
+                        notes, name -> isHoldOrFloor(name) || name.startsWith(KEEP_MARK), note -> !note.isFloor())
                 .values();
         return LaneVector.of(IntStream.range(0, limit.size())
                 .mapToLong(
@@ -479,7 +547,7 @@ public final class Holds {
     }
 
     private void post(Note note) {
-        post(note.isFloor() ? "floor-" : "hold-", note);
+        post(note.isFloor() ? "floor-" : HOLD_SINCE_PERMITS, note);
     }
 
     void remove(Collection<String> names) {
@@ -507,8 +575,12 @@ public final class Holds {
     }
 
     Map<String, Note> read(Predicate<String> named, Predicate<Note> wanted) {
+        return among(board.read(), named, wanted);
+    }
+
+    private static Map<String, Note> among(Map<String, byte[]> all, Predicate<String> named, Predicate<Note> wanted) {
         Map<String, Note> notes = new HashMap<>();
-        board.read().forEach((name, json) -> {
+        all.forEach((name, json) -> {
             if (named.test(name)) {
                 notes.put(name, Json.read(json, Note.class));
             }

@@ -23,10 +23,11 @@ public record TrimLimit(LaneVector below, List<String> withheld) {
      */
     public static TrimLimit of(
             Tenancy tenancy, Retention retention, LaneVector first, Holds holds, Consumer<LaneBounds> check) {
-        Optional<String> doubt = holds.lostBoards()
+        Optional<String> doubt = holds.lostBoards(tenancy.table(), tenancy.source())
                 .or(() -> holds.missingHold(retention, tenancy.identity()))
                 .or(holds::lostHold)
-                .or(() -> holds.outdatedHold(tenancy.table(), check));
+                .or(() -> holds.outdatedHold(tenancy.table(), check))
+                .or(() -> holds.missingPermit(tenancy.table(), tenancy.source()));
         if (doubt.isPresent()) {
             return new TrimLimit(LaneVector.EMPTY, List.of(doubt.get()));
         }

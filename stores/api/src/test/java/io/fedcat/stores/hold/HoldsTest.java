@@ -9,8 +9,6 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Location;
 import io.fedcat.stores.Tenancy;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -23,16 +21,17 @@ class HoldsTest {
     private static final TableName EVENTS = TableName.parse("test.events");
     private static final TableName AUDIT = TableName.parse("test.audit");
     private static final long RESTORED_AT = 1000;
+    private static final Map<String, byte[]> PERMIT = permit();
 
-    private final Interrupted board = new Interrupted();
+    private final InterruptedBoard board = new InterruptedBoard();
     private final CatalogId catalogId = CatalogId.random();
-    private final Interrupted roster = new Interrupted();
+    private final InterruptedBoard roster = new InterruptedBoard();
     private final Holds holds = new Holds(board, roster, catalogId);
     private final Holds ofAnotherCatalog = new Holds(board, roster, CatalogId.random());
 
     /** More than a collector takes, so that the last ones come after it has decided. */
     static IntStream steps() {
-        return IntStream.range(0, 12);
+        return IntStream.range(0, 16);
     }
 
     @ParameterizedTest
@@ -106,7 +105,7 @@ class HoldsTest {
 
         assertThat(holds.lostHold()).get().asString().contains("test.audit");
         assertThat(collect(EVENTS, 5, LaneVector.of(100))).isEqualTo(LaneVector.of(0));
-        assertThat(holds.lostBoards()).get().asString().contains("backup discard test.events");
+        assertThat(holds.lostBoards(EVENTS, "log")).get().asString().contains("table trim test.events log");
     }
 
     @ParameterizedTest
@@ -193,7 +192,7 @@ class HoldsTest {
             holds.move(EVENTS, 5, LaneVector.of(100), LaneBounds.NONE);
         }
 
-        assertThat(holds.trimmable(LaneVector.of(100))).isEqualTo(LaneVector.of(0));
+        assertThat(trimmableWithAPermit(LaneVector.of(100))).isEqualTo(LaneVector.of(0));
         holds.discardKept(EVENTS, 5);
         assertThat(collect(EVENTS, 5, LaneVector.of(100))).isEqualTo(LaneVector.of(100));
         assertThat(roster.notes).hasSize(1);
@@ -288,48 +287,22 @@ class HoldsTest {
 
     private LaneVector collect(TableName table, long version, LaneVector start) {
         holds.move(table, version, start, LaneBounds.NONE);
-        return holds.trimmable(start);
+        return trimmableWithAPermit(start);
     }
 
-    /** A board on which another process acts just before some call. */
-    private static final class Interrupted implements Board {
-        private final Map<String, byte[]> notes = new HashMap<>();
-        private Runnable other = () -> {};
-        private int callsLeft;
-
-        void before(int call, Runnable action) {
-            callsLeft = call;
-            other = action;
+    /** These tests are of the guards that hold even if an operator gives a permit wrongly. */
+    private LaneVector trimmableWithAPermit(LaneVector start) {
+        board.notes.putAll(PERMIT);
+        try {
+            return holds.trimmable(start);
+        } finally {
+            board.notes.keySet().removeAll(PERMIT.keySet());
         }
+    }
 
-        void finish() {
-            Runnable due = other;
-            other = () -> {};
-            due.run();
-        }
-
-        @Override
-        public Map<String, byte[]> read() {
-            step();
-            return Map.copyOf(notes);
-        }
-
-        @Override
-        public void post(String name, byte[] note) {
-            step();
-            notes.put(name, note);
-        }
-
-        @Override
-        public void remove(Collection<String> names) {
-            step();
-            notes.keySet().removeAll(names);
-        }
-
-        private void step() {
-            if (callsLeft-- == 0) {
-                finish();
-            }
-        }
+    private static Map<String, byte[]> permit() {
+        InterruptedBoard board = new InterruptedBoard();
+        TrimPermit.ask(board, notes -> true);
+        return board.notes;
     }
 }

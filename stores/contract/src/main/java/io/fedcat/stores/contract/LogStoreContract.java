@@ -217,6 +217,7 @@ public abstract class LogStoreContract extends StoreContract {
         join(foreign);
         log.board().remove(log.board().read().keySet());
         join(events);
+        log.permitTrimming(holders -> true);
 
         assertThat(log.collect(startingAt(events, 10))).isZero();
         assertThat(log.withheld(startingAt(events, 10))).anyMatch(why -> why.contains("lost its hold"));
@@ -233,10 +234,30 @@ public abstract class LogStoreContract extends StoreContract {
         join(foreign);
         log.board().remove(log.board().read().keySet());
         join(events);
+        log.permitTrimming(holders -> true);
         assertThat(log.board().read().keySet()).anyMatch(name -> name.startsWith("awaited-"));
 
         open(foreign).vacate(foreign.departed(0));
 
+        log.collect(startingAt(events, 10));
+        assertMissing(LaneRange.of(0, 0, 10));
+    }
+
+    @Test
+    void holdsThatWereLostAndPostedAgainLetNothingBeTrimmedWithoutANewPermit() {
+        log.append(0, ids(0, 10));
+        join(events);
+        log.board().remove(log.board().read().keySet());
+        join(events);
+
+        assertThat(log.permitTrimming(holders -> false)).isFalse();
+        assertThat(log.collect(startingAt(events, 10))).isZero();
+        assertThat(log.withheld(startingAt(events, 10)))
+                .singleElement()
+                .asString()
+                .contains("table trim test.events");
+
+        assertThat(log.permitTrimming(holders -> holders.size() == 1)).isTrue();
         log.collect(startingAt(events, 10));
         assertMissing(LaneRange.of(0, 0, 10));
     }

@@ -14,6 +14,7 @@ import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.UnreadableRecordException;
 import io.fedcat.stores.hold.Board;
 import io.fedcat.stores.hold.CopyProofs;
+import io.fedcat.stores.hold.Holder;
 import io.fedcat.stores.hold.Holds;
 import io.fedcat.stores.hold.TrimLimit;
 import io.fedcat.stores.row.Projection;
@@ -29,6 +30,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
@@ -95,6 +97,11 @@ final class KafkaLog implements LogStore {
     private LaneVector takeHold(TopicDescription description, long schemaId, int lanes) {
         TopicPolicy.of(topic);
         return orTopicStarts(description, holds(description).take(tenancy.table(), schemaId, lanes));
+    }
+
+    @Override
+    public boolean permitTrimming(Predicate<List<Holder>> areAll) {
+        return holds(checks.requireSameTopic()).permitTrimming(areAll);
     }
 
     @Override

@@ -186,7 +186,7 @@ final class TopicBoard implements Board {
         return new MissingDataException(
                 ("expected the topic '%s' to keep the holds of the tables that read '%s'; found %s. Stop the workers of all"
                                 + " those tables, create the topic anew with one partition and cleanup.policy=compact, and run"
-                                + " 'fedcat publisher --once' for each table before any collector starts again")
+                                + " 'fedcat publisher --once' for each table. Trimming goes on after 'fedcat table trim'")
                         .formatted(topic.name(), log.name(), found));
     }
 

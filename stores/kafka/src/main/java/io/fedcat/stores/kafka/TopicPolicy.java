@@ -68,7 +68,7 @@ record TopicPolicy(Topic topic, Config config) {
         }
         if (trimmed) {
             warnings.add(("The collector will delete the records of '%s' once they have moved. If other consumers may"
-                            + " still need them, leave out trim=true.")
+                            + " still need them, leave out trim=true. It begins after: fedcat table trim TABLE SOURCE --yes")
                     .formatted(topic.name()));
         }
         return warnings;

@@ -103,6 +103,7 @@ class KafkaLongIT extends LogStoreContract {
     @BeforeEach
     void createTheHoldsTopic() {
         broker.createTopic("fedcat-holds." + topic, 1, Map.of("cleanup.policy", "compact"));
+        log.permitTrimming(holders -> true);
     }
 
     @Override

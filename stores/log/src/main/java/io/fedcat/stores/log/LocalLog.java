@@ -15,6 +15,7 @@ import io.fedcat.stores.disk.Reserve;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.hold.Board;
 import io.fedcat.stores.hold.CopyProofs;
+import io.fedcat.stores.hold.Holder;
 import io.fedcat.stores.hold.Holds;
 import io.fedcat.stores.hold.TrimLimit;
 import io.fedcat.stores.row.JsonRecords;
@@ -30,6 +31,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -73,7 +75,7 @@ final class LocalLog implements LogStore {
         keepAllIfBlank(schemaId);
         holds.lowerOutdatedFloors(this::hasLost);
         LaneVector floor = holds.take(tenancy.table(), schemaId, count);
-        identityFile.noteHold();
+        noteHold();
         return orFirstPositions(floor);
     }
 
@@ -82,6 +84,18 @@ final class LocalLog implements LogStore {
         requireSameLog();
         holds.keepAllIfForgotten(tenancy.table(), schemaId);
         return join(schemaId, count);
+    }
+
+    @Override
+    public boolean permitTrimming(Predicate<List<Holder>> areAll) {
+        requireSameLog();
+        return holds.permitTrimming(areAll);
+    }
+
+    /** A log gets its permit with its first hold. */
+    private void noteHold() {
+        holds.permitTrimmingIfNew(() -> !identityFile.hasHadAHold());
+        identityFile.noteHold();
     }
 
     private void keepAllIfBlank(long version) {
@@ -272,7 +286,7 @@ final class LocalLog implements LogStore {
                 keepAllIfBlank(retention.version());
             }
             holds.move(tenancy.table(), retention.version(), start, published);
-            identityFile.noteHold();
+            noteHold();
             LaneVector limit = trimLimit(retention).below();
             LaneVector unheld = firstPositions(limit.size()).hasReached(limit)
                     ? LaneVector.EMPTY

@@ -266,6 +266,9 @@ final class TestedTable implements AutoCloseable {
                 .map(column -> new ColumnSpec(column, model.type(column), column.equals(KEY)))
                 .toList();
         commit(new CreateTable(TableName.parse(name), columns, sources));
+        if (setup.usesServers()) {
+            fedcat.run("table", "trim", name, "--yes");
+        }
     }
 
     /** The front needs the ids of fedcat's own files. Otherwise the fields are in another order, so that the ids differ. */

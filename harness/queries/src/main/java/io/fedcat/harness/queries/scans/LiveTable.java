@@ -14,6 +14,7 @@ import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.collect.Collector;
+import io.fedcat.workers.collect.Trimming;
 import io.fedcat.workers.fold.Folder;
 import io.fedcat.workers.move.Mover;
 import io.fedcat.workers.move.Route;
@@ -89,6 +90,7 @@ final class LiveTable {
         startMover(ROWS, Backfill.FILES, inRowStore, events.rowStoreRows());
         testbed.run(new Folder(
                 context.withName("folder"), Backfill.FILES, Folder.DEFAULT_EVERY, Folder.DEFAULT_TARGET_BYTES));
+        Trimming.permit(context, LOG, holders -> true);
         testbed.run(new Collector(context.withName("collector"), Collector.DEFAULT_EVERY));
     }
 

@@ -118,6 +118,7 @@ public final class WorkerMain {
                         context,
                         Route.of(Tables.ROWS, Tables.FILES).every(EVERY).leaving(EVERY)),
                 new Folder(context, Tables.FILES, EVERY, FILE_BYTES),
+                new TopicPermits(context, EVERY),
                 new Collector(context, EVERY));
     }
 
