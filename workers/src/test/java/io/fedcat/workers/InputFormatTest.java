@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fedcat.model.error.CatalogException;
-import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.ScalarType;
 import io.fedcat.stores.row.Values;
 import io.fedcat.workers.input.InputFormat;
 import java.io.ByteArrayInputStream;
@@ -78,9 +78,9 @@ class InputFormatTest {
         Object value = requireNonNull(
                 read(InputFormat.JSON_LINES, "{\"a\": " + zero + "}").get(0).get("a"));
 
-        assertThat(Values.fit(value, ColumnType.parse("double"))).hasToString("-0.0");
-        assertThat(Values.fit(value, ColumnType.parse("long"))).isEqualTo(0L);
-        assertThat(Values.fit(value, ColumnType.parse("decimal(2,1)"))).hasToString("0.0");
+        assertThat(Values.fit(value, ScalarType.parse("double"))).hasToString("-0.0");
+        assertThat(Values.fit(value, ScalarType.parse("long"))).isEqualTo(0L);
+        assertThat(Values.fit(value, ScalarType.parse("decimal(2,1)"))).hasToString("0.0");
     }
 
     /** Each is given as Latin-1: an overlong slash, half of a surrogate pair, and a file that really is Latin-1. */

@@ -1,6 +1,7 @@
 package io.fedcat.catalog.simulation;
 
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.ScalarType;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,7 @@ record Row(String origin, Map<Integer, Double> values) {
         if (value == null) {
             return null;
         }
-        return switch (type.kind()) {
+        return switch (ScalarType.require(type).kind()) {
             case DOUBLE -> value;
             case FLOAT -> (double) value.floatValue();
             default -> Math.floor(value);

@@ -5,7 +5,7 @@ import static java.time.ZoneOffset.UTC;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.engines.duckdb.QueryResult.ResultColumn;
-import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.ScalarType;
 import io.fedcat.stores.row.Values;
 import io.fedcat.workers.input.InputFormat;
 import java.io.ByteArrayInputStream;
@@ -35,7 +35,7 @@ class RoundTripTest {
     private static final long FIRST_MICROSECOND = -62_135_596_800_000_000L;
     private static final long LAST_MICROSECOND = 253_402_300_799_999_999L;
 
-    record Cell(ColumnType type, @Nullable Object value) {}
+    record Cell(ScalarType type, @Nullable Object value) {}
 
     @Property(tries = 4000)
     void everyValueSurvives(
@@ -98,6 +98,6 @@ class RoundTripTest {
     }
 
     private static Arbitrary<Cell> of(String type, Arbitrary<?> values) {
-        return values.injectNull(0.05).map(value -> new Cell(ColumnType.parse(type), value));
+        return values.injectNull(0.05).map(value -> new Cell(ScalarType.parse(type), value));
     }
 }

@@ -10,7 +10,7 @@ final class ColumnPacking implements Packing<Column> {
 
     @Override
     public void write(ByteWriter out, Column column) {
-        ColumnType type = column.type();
+        ScalarType type = column.type();
         out.number(column.id()).text(column.name()).number(KINDS.indexOf(type.kind()));
         if (type.kind() == ColumnType.Kind.DECIMAL) {
             out.number(type.precision()).number(type.scale());
@@ -31,7 +31,7 @@ final class ColumnPacking implements Packing<Column> {
         in.flag();
     }
 
-    private static ColumnType readType(ByteReader in) {
+    private static ScalarType readType(ByteReader in) {
         ColumnType.Kind kind = in.oneOf(KINDS);
         return kind == ColumnType.Kind.DECIMAL
                 ? ColumnType.decimal(in.upTo(Integer.MAX_VALUE), in.upTo(Integer.MAX_VALUE))

@@ -2,19 +2,17 @@ package io.fedcat.model.schema;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
-import io.fedcat.model.Limits;
-import io.fedcat.model.error.ErrorCode;
-import java.util.Arrays;
-import java.util.Locale;
-import java.util.Map;
-import java.util.TreeSet;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
+import java.util.function.IntSupplier;
 
-/** A column's type, under Iceberg's name for it. Only decimals have a precision and a scale. */
-public record ColumnType(Kind kind, int precision, int scale) {
-    public enum Kind {
+/**
+ * A type, under Iceberg's name for it: a {@link ScalarType}, or a {@link NestedType} of other types.
+ *
+ * <p>A table's columns are all scalar. {@link Column#type} says so, and whatever stores or reads values asks for a
+ * {@link ScalarType}, so the compiler names each place that a nested column would reach.
+ */
+public sealed interface ColumnType permits ScalarType, NestedType {
+    /** The kinds of scalar. Encodings go by their order. A switch on them has no default, which would hide a new one. */
+    enum Kind {
         BOOLEAN,
         INT,
         LONG,
@@ -30,57 +28,47 @@ public record ColumnType(Kind kind, int precision, int scale) {
         BINARY
     }
 
-    private static final Pattern DECIMAL = Pattern.compile("decimal\\(\\s*(\\d{1,3})\\s*,\\s*(\\d{1,3})\\s*\\)");
+    /** A case for each shape of type. Java 17 has no switch over a sealed interface. */
+    interface Visitor<R> {
+        R scalar(ScalarType type);
 
-    private static final Map<String, ColumnType> PLAIN = Arrays.stream(Kind.values())
-            .filter(kind -> kind != Kind.DECIMAL)
-            .map(ColumnType::of)
-            .collect(Collectors.toUnmodifiableMap(ColumnType::toString, type -> type));
+        R struct(NestedType.Struct type);
 
-    public ColumnType {
-        boolean decimal = kind == Kind.DECIMAL;
-        Limits.between("a precision", precision, decimal ? 1 : 0, decimal ? 38 : 0);
-        Limits.between("a scale", scale, 0, precision);
+        R list(NestedType.ListOf type);
+
+        R map(NestedType.MapOf type);
     }
 
-    public static ColumnType of(Kind kind) {
-        return new ColumnType(kind, 0, 0);
+    /** For any kind but a decimal. */
+    static ScalarType of(Kind kind) {
+        return new ScalarType.Plain(kind);
     }
 
-    public static ColumnType decimal(int precision, int scale) {
-        return new ColumnType(Kind.DECIMAL, precision, scale);
+    static ScalarType decimal(int precision, int scale) {
+        return new ScalarType.Decimal(precision, scale);
     }
 
+    /**
+     * Reads a scalar's name, {@code list<T>}, {@code map<K, V>} or {@code struct<name: T, ...>}. The text has no ids, so
+     * the nested fields are {@linkplain #numbered numbered} from 1.
+     */
+    static ColumnType parse(String text) {
+        return TypeText.parse(text);
+    }
+
+    /** A request can name only a type that a column can have. */
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
-    public static ColumnType parse(String name) {
-        String lowerCase = name.toLowerCase(Locale.ROOT);
-        ColumnType plain = PLAIN.get(lowerCase);
-        if (plain != null) {
-            return plain;
-        }
-        Matcher decimal = DECIMAL.matcher(lowerCase);
-        if (!decimal.matches()) {
-            throw ErrorCode.MALFORMED.exception(
-                    "expected decimal(P,S) or one of %s; found '%.200s'", new TreeSet<>(PLAIN.keySet()), name);
-        }
-        return decimal(Integer.parseInt(decimal.group(1)), Integer.parseInt(decimal.group(2)));
+    private static ColumnType ofRequest(String text) {
+        return ScalarType.parse(text);
     }
 
-    /** Whether {@code wider} is another type that holds every value of this one. These are Iceberg's promotions. */
-    public boolean widensTo(ColumnType wider) {
-        return switch (kind) {
-            case INT -> wider.kind == Kind.LONG;
-            case FLOAT -> wider.kind == Kind.DOUBLE;
-            case DECIMAL -> wider.kind == Kind.DECIMAL && wider.scale == scale && wider.precision > precision;
-            default -> false;
-        };
-    }
+    <R> R accept(Visitor<R> visitor);
 
+    /** This type with a new id for each nested field. As in Iceberg, siblings get theirs before their children do. */
+    ColumnType numbered(IntSupplier ids);
+
+    /** The text from which {@link #parse} makes this type again, but for its ids. */
     @JsonValue
     @Override
-    public String toString() {
-        return kind == Kind.DECIMAL
-                ? "decimal(" + precision + "," + scale + ")"
-                : kind.name().toLowerCase(Locale.ROOT);
-    }
+    String toString();
 }

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.schema.Column;
-import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.ScalarType;
 import io.fedcat.model.schema.Schema;
 import io.fedcat.model.table.Field;
 import io.fedcat.model.table.LaneBounds;
@@ -45,7 +45,7 @@ class LongRecordTest {
         private OnASmallHeap() {}
 
         public static void main(String[] args) {
-            ColumnType string = ColumnType.parse("string");
+            ScalarType string = ScalarType.parse("string");
             List<Column> columns = List.of(new Column(1, "a", string, false), new Column(2, "b", string, false));
             List<Field> fields = List.of(new Field(1, "a", 1, true), new Field(2, "b", 1, true));
             Source log = new Source("log", SourceKind.LOG, "/log", 0, fields, LaneBounds.NONE);

@@ -2,6 +2,7 @@ package io.fedcat.engines.duckdb;
 
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.ScalarType;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.Values;
 import java.math.BigDecimal;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class RowVectors {
     private RowVectors() {}
 
-    static DuckDBLogicalType typeOf(ColumnType type) throws SQLException {
+    static DuckDBLogicalType typeOf(ScalarType type) throws SQLException {
         return switch (type.kind()) {
             case BOOLEAN -> DuckDBLogicalType.of(DuckDBColumnType.BOOLEAN);
             case INT -> DuckDBLogicalType.of(DuckDBColumnType.INTEGER);
@@ -46,7 +47,7 @@ final class RowVectors {
     }
 
     /** Writes one column of some rows. */
-    static void write(DuckDBWritableVector vector, ColumnType type, List<Row> rows, int column) {
+    static void write(DuckDBWritableVector vector, ScalarType type, List<Row> rows, int column) {
         if (vector.getType() == DuckDBColumnType.VARCHAR) {
             // Each call with a string is a call into native code.
             vector.setStrings(
@@ -69,7 +70,8 @@ final class RowVectors {
                 case DATE -> vector.setDate(row, (LocalDate) value);
                 case TIMESTAMP -> vector.setTimestamp(row, (LocalDateTime) value);
                 case TIMESTAMPTZ -> vector.setOffsetDateTime(row, ((Instant) value).atOffset(ZoneOffset.UTC));
-                default -> throw new IllegalArgumentException("expected %s to cross as text".formatted(type));
+                case TIME, STRING, UUID, BINARY ->
+                    throw new IllegalArgumentException("expected %s to cross as text".formatted(type));
             }
         }
     }

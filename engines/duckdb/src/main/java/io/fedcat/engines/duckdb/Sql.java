@@ -1,7 +1,7 @@
 package io.fedcat.engines.duckdb;
 
 import io.fedcat.model.schema.Column;
-import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.ScalarType;
 import java.util.UUID;
 
 /** How DuckDB spells the model's names, strings and types. */
@@ -16,7 +16,7 @@ final class Sql {
         return "'" + text.replace("'", "''") + "'";
     }
 
-    static String type(ColumnType type) {
+    static String type(ScalarType type) {
         return switch (type.kind()) {
             case BOOLEAN, FLOAT, DOUBLE, DECIMAL, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, UUID -> type.toString();
             case INT -> "integer";

@@ -270,7 +270,8 @@ class CacheModelIT {
                             case LONG -> random.nextLong();
                             case FLOAT -> random.nextFloat();
                             case DOUBLE -> random.nextDouble();
-                            default -> "s" + random.nextInt(1000);
+                            case BOOLEAN, DECIMAL, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, STRING, UUID, BINARY ->
+                                "s" + random.nextInt(1000);
                         });
             }
             return values;

@@ -7,7 +7,7 @@ import static org.awaitility.Awaitility.await;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.schema.Column;
-import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.ScalarType;
 import io.fedcat.model.table.Cut;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Location;
@@ -64,7 +64,7 @@ class AgreementLongIT {
         table.ingest(List.of(Map.of("id", 1, "w", "0.1")));
         table.moveAll(LiveTable.LOG, LiveTable.FILES);
         table.ingest(List.of(Map.of("id", 2, "w", "0.1")));
-        table.alter(new SchemaEdit.Widen("w", ColumnType.parse("double")));
+        table.alter(new SchemaEdit.Widen("w", ScalarType.parse("double")));
         table.ingest(List.of(Map.of("id", 4, "w", "0.1")));
         long beforeHandOff = table.cut().version();
         table.moveAll(LiveTable.LOG, LiveTable.FILES);

@@ -1,7 +1,7 @@
 package io.fedcat.stores.attach;
 
 import io.fedcat.model.change.SourceSpec.ExistingSnapshot;
-import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.ScalarType;
 import io.fedcat.model.table.Snapshot;
 import java.util.List;
 import java.util.Optional;
@@ -32,8 +32,8 @@ public record ExistingTable(
      * @param inEveryFile false if some files were written before the field was added
      */
     public record ExistingField(
-            int id, String name, String typeName, @Nullable ColumnType type, boolean inEveryFile) {
-        boolean fits(ColumnType column) {
+            int id, String name, String typeName, @Nullable ScalarType type, boolean inEveryFile) {
+        boolean fits(ScalarType column) {
             return type != null && (type.equals(column) || type.widensTo(column));
         }
     }

@@ -10,7 +10,7 @@ import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import io.fedcat.model.codec.Utf8;
 import io.fedcat.model.error.CatalogException;
-import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.ScalarType;
 import io.fedcat.stores.error.StoreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -220,7 +220,7 @@ public final class JsonRecords {
         return stamp;
     }
 
-    private static Object read(JsonParser json, ColumnType type, Strings strings) throws IOException {
+    private static Object read(JsonParser json, ScalarType type, Strings strings) throws IOException {
         return switch (json.currentToken()) {
             case VALUE_NULL -> Special.NULL;
             case VALUE_TRUE, VALUE_FALSE -> json.getBooleanValue();
@@ -229,7 +229,8 @@ public final class JsonRecords {
                 switch (type.kind()) {
                     // From the digits themselves, so that nothing is rounded twice.
                     case FLOAT, DOUBLE, DECIMAL -> json.getText();
-                    default -> json.getNumberValue();
+                    case BOOLEAN, INT, LONG, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, STRING, UUID, BINARY ->
+                        json.getNumberValue();
                 };
             default -> Special.NESTED;
         };

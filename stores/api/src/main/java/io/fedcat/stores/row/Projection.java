@@ -2,6 +2,7 @@ package io.fedcat.stores.row;
 
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.ScalarType;
 import io.fedcat.model.table.Field;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * the table's through {@link #fit}, for movers and queries alike. That is why a hand-off can change no row.
  */
 public final class Projection {
-    private static final ColumnType FLOAT = ColumnType.of(ColumnType.Kind.FLOAT);
+    private static final ScalarType FLOAT = ColumnType.of(ColumnType.Kind.FLOAT);
 
     private final String stampPrefix;
     private final long schemaId;
@@ -153,7 +154,7 @@ public final class Projection {
     }
 
     /** A number that is too large for a float was never readable as a float, so it keeps all its digits. */
-    private static Object widenedFloat(Object stored, ColumnType wider) {
+    private static Object widenedFloat(Object stored, ScalarType wider) {
         try {
             return ((Float) Values.fit(stored, FLOAT)).doubleValue();
         } catch (IllegalArgumentException notAFloat) {

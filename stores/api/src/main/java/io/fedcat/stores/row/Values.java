@@ -2,7 +2,7 @@ package io.fedcat.stores.row;
 
 import com.ethlo.time.DateTime;
 import com.ethlo.time.ITU;
-import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.ScalarType;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
@@ -64,7 +64,7 @@ public final class Values {
      *
      * @throws IllegalArgumentException if there is none
      */
-    public static Object fit(Object value, ColumnType type) {
+    public static Object fit(Object value, ScalarType type) {
         Object exact = fitExactly(value, type);
         if (exact instanceof Temporal time && nanosBeyondMicros(time) != 0) {
             throw new IllegalArgumentException(
@@ -77,7 +77,7 @@ public final class Values {
      * As {@link #fit}, for a value that a store already holds. A time is cut to microseconds instead of refused: most
      * producers' clocks give nanoseconds, a log's record cannot be changed, and no wider type could make it readable.
      */
-    static Object fitStored(Object value, ColumnType type) {
+    static Object fitStored(Object value, ScalarType type) {
         Object exact = fitExactly(value, type);
         return exact instanceof Temporal time && nanosBeyondMicros(time) != 0
                 ? time.minus(nanosBeyondMicros(time), ChronoUnit.NANOS)
@@ -103,7 +103,7 @@ public final class Values {
         return time instanceof LocalDate ? 0 : time.get(ChronoField.NANO_OF_SECOND) % NANOS_PER_MICRO;
     }
 
-    private static Object fitExactly(Object value, ColumnType type) {
+    private static Object fitExactly(Object value, ScalarType type) {
         if (isHuge(value)) {
             // Even its text would take minutes to make.
             throw new IllegalArgumentException(
@@ -121,7 +121,7 @@ public final class Values {
         return digits instanceof BigInteger whole && whole.bitLength() > MAX_BITS;
     }
 
-    private static Object parse(String text, ColumnType type) {
+    private static Object parse(String text, ScalarType type) {
         return switch (type.kind()) {
             case BOOLEAN -> require(text.equals("true"), text.equals("true") || text.equals("false"));
             case INT, LONG -> Long.valueOf(numeral(text));
@@ -171,7 +171,7 @@ public final class Values {
     }
 
     /** A failed cast is how a value of the wrong class is refused. */
-    private static Object convert(Object value, ColumnType type) {
+    private static Object convert(Object value, ScalarType type) {
         return switch (type.kind()) {
             case BOOLEAN -> (Boolean) value;
             case INT -> value instanceof Integer ? value : Integer.valueOf(Math.toIntExact(toLong(value)));
@@ -211,7 +211,7 @@ public final class Values {
         return require(rounded, wasInfinite || !Double.isInfinite(rounded.doubleValue()));
     }
 
-    private static BigDecimal toDecimal(Number number, ColumnType type) {
+    private static BigDecimal toDecimal(Number number, ScalarType type) {
         BigDecimal exact = isBinary(number)
                 ? shortestDecimal(number)
                 : number instanceof BigDecimal decimal ? decimal : new BigDecimal(number.toString());

@@ -2,7 +2,7 @@ package io.fedcat.stores.row;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.ScalarType;
 import java.math.BigDecimal;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
@@ -31,7 +31,7 @@ class StrictTextTest {
         String text = new StringBuilder(sample.text)
                 .replace(from, from + removed, typo)
                 .toString();
-        ColumnType type = ColumnType.parse(sample.type);
+        ScalarType type = ScalarType.parse(sample.type);
         Object value;
         try {
             value = Values.fit(text, type);
@@ -48,7 +48,7 @@ class StrictTextTest {
                 assertThat(value).isEqualTo(OffsetDateTime.parse(asIso(text)).toInstant());
             case UUID -> assertThat(value).hasToString(text.toLowerCase(Locale.ROOT));
             case BINARY -> assertThat(Values.text(value).replace("=", "")).isEqualTo(text.replace("=", ""));
-            default -> assertThat(value).hasToString(text);
+            case BOOLEAN, INT, DATE, TIME, STRING -> assertThat(value).hasToString(text);
         }
     }
 

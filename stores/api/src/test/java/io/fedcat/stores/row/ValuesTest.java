@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.ScalarType;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.List;
@@ -18,7 +19,7 @@ class ValuesTest {
     @ParameterizedTest
     @ValueSource(strings = {"float", "double"})
     void onlyAnInfinityBecomesOne(String name) {
-        ColumnType type = ColumnType.parse(name);
+        ScalarType type = ScalarType.parse(name);
 
         assertThatIllegalArgumentException().isThrownBy(() -> Values.fit(new BigDecimal("1e400"), type));
         assertThat(Values.fit(Double.NEGATIVE_INFINITY, type)).hasToString("-Infinity");
@@ -32,7 +33,7 @@ class ValuesTest {
     })
     void aTimeThatIsFinerThanAMicrosecondIsRefused(String type, String text) {
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> Values.fit(text, ColumnType.parse(type)))
+                .isThrownBy(() -> Values.fit(text, ScalarType.parse(type)))
                 .withMessageContaining("microsecond");
     }
 
@@ -40,7 +41,7 @@ class ValuesTest {
     @Test
     @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void aDecimalOfMillionsOfDigitsIsRefusedAtOnce() {
-        ColumnType type = ColumnType.decimal(9, 2);
+        ScalarType type = ColumnType.decimal(9, 2);
         BigInteger huge = BigInteger.ONE.shiftLeft(200_000_000);
 
         assertThat(Values.fit("1." + "0".repeat(900), type)).isEqualTo(new BigDecimal("1.00"));

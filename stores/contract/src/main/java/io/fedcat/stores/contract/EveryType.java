@@ -1,6 +1,6 @@
 package io.fedcat.stores.contract;
 
-import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.ScalarType;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.Values;
@@ -56,7 +56,7 @@ public final class EveryType {
         for (int position = 0; position < ROWS; position++) {
             List<@Nullable Object> values = new ArrayList<>(List.of((long) position));
             for (List<String> column : COLUMNS) {
-                ColumnType type = ColumnType.parse(column.get(0));
+                ScalarType type = ScalarType.parse(column.get(0));
                 values.add(position + 1 < column.size() ? Values.fit(column.get(position + 1), type) : null);
             }
             rows.add(new Row(new Origin(Fixture.SOURCE, 0, position), position, values));

@@ -3,7 +3,7 @@ package io.fedcat.stores.iceberg;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.ScalarType;
 import io.fedcat.stores.attach.ExistingTable;
 import io.fedcat.stores.attach.ExistingTable.ExistingField;
 import io.fedcat.stores.attach.ExistingTable.OwnerCommit;
@@ -95,7 +95,7 @@ final class Inspection {
                 throw new StoreException(
                         "expected no initial default, which would read as null; found one on " + field);
             }
-            ColumnType type = IcebergTypes.toColumnType(field.type()).orElse(null);
+            ScalarType type = IcebergTypes.toColumnType(field.type()).orElse(null);
             fields.add(new ExistingField(
                     field.fieldId(),
                     field.name(),

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.fedcat.model.change.LaneRange;
-import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.ScalarType;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.SourceKind;
@@ -144,11 +144,11 @@ abstract class SqlStoreContract extends RowStoreContract {
         LongStream.of(2, 1, events().table().schema().id(), 1, 0, 0, 2, 0).forEach(checksum::add);
         checksum.add("c1")
                 .add(1)
-                .add(dialect.column("\"c1\"", ColumnType.parse("long")))
+                .add(dialect.column("\"c1\"", ScalarType.parse("long")))
                 .add("INDEXED");
         checksum.add("c2")
                 .add(2)
-                .add(dialect.column("\"c2\"", ColumnType.parse("string")))
+                .add(dialect.column("\"c2\"", ScalarType.parse("string")))
                 .add("PLAIN");
         return checksum.finish();
     }

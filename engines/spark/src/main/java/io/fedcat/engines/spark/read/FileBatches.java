@@ -4,6 +4,7 @@ import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.ScalarType;
 import io.fedcat.stores.FileBytes;
 import io.fedcat.stores.Stores;
 import java.io.IOException;
@@ -72,7 +73,7 @@ final class FileBatches implements Batches {
         }
         ColumnVector[] vectors = new ColumnVector[columns.size()];
         for (int i = 0; i < vectors.length; i++) {
-            ColumnType type = columns.get(i).type();
+            ScalarType type = columns.get(i).type();
             vectors[i] = storedAs(type).equals(SparkTypes.of(type))
                     ? decoded.column(i)
                     : asText(decoded.column(i), decoded.numRows(), type);
@@ -127,15 +128,16 @@ final class FileBatches implements Batches {
         return settings;
     }
 
-    private static DataType storedAs(ColumnType type) {
+    private static DataType storedAs(ScalarType type) {
         return switch (type.kind()) {
             case TIME -> DataTypes.LongType;
             case UUID -> DataTypes.BinaryType;
-            default -> SparkTypes.of(type);
+            case BOOLEAN, INT, LONG, FLOAT, DOUBLE, DECIMAL, DATE, TIMESTAMP, TIMESTAMPTZ, STRING, BINARY ->
+                SparkTypes.of(type);
         };
     }
 
-    private static ColumnVector asText(ColumnVector stored, int rows, ColumnType type) {
+    private static ColumnVector asText(ColumnVector stored, int rows, ScalarType type) {
         OnHeapColumnVector text = new OnHeapColumnVector(rows, DataTypes.StringType);
         for (int row = 0; row < rows; row++) {
             SparkTypes.put(text, row, type, stored.isNullAt(row) ? null : timeOrUuid(stored, row, type));
@@ -143,7 +145,7 @@ final class FileBatches implements Batches {
         return text;
     }
 
-    private static Object timeOrUuid(ColumnVector stored, int row, ColumnType type) {
+    private static Object timeOrUuid(ColumnVector stored, int row, ScalarType type) {
         if (type.kind() == ColumnType.Kind.TIME) {
             return LocalTime.ofNanoOfDay(TimeUnit.MICROSECONDS.toNanos(stored.getLong(row)));
         }

@@ -124,7 +124,7 @@ record Footer(ParquetMetadata whole, TableScan scan, Split.OfFile split) {
                         ? new BigDecimal(unscaled(bound), decimal.getScale())
                         : null;
             case STRING -> LogicalTypeAnnotation.stringType().equals(meaning) ? wholeText((Binary) bound) : null;
-            default -> null;
+            case BOOLEAN, FLOAT, DOUBLE, TIME, UUID, BINARY -> null;
         };
     }
 

@@ -3,7 +3,7 @@ package io.fedcat.engines.spark.read;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fedcat.model.schema.Column;
-import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.ScalarType;
 import io.fedcat.stores.row.Values;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
@@ -38,7 +38,7 @@ public final class SparkTypes {
                 .toList());
     }
 
-    public static DataType of(ColumnType type) {
+    public static DataType of(ScalarType type) {
         return switch (type.kind()) {
             case BOOLEAN -> DataTypes.BooleanType;
             case INT -> DataTypes.IntegerType;
@@ -55,7 +55,7 @@ public final class SparkTypes {
     }
 
     /** A query's constant as a value of a column, if Spark compares the two as the column's own values are compared. */
-    public static Optional<Object> valueOf(Literal<?> constant, ColumnType type) {
+    public static Optional<Object> valueOf(Literal<?> constant, ScalarType type) {
         Object value = constant.value();
         if (value == null || !constant.dataType().equals(of(type))) {
             return Optional.empty();
@@ -72,7 +72,7 @@ public final class SparkTypes {
                 });
     }
 
-    static void put(WritableColumnVector vector, int row, ColumnType type, @Nullable Object value) {
+    static void put(WritableColumnVector vector, int row, ScalarType type, @Nullable Object value) {
         if (value == null) {
             vector.putNull(row);
             return;

@@ -2,7 +2,7 @@ package io.fedcat.engines.trino.handles;
 
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
-import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.ScalarType;
 import io.fedcat.stores.row.Values;
 import io.trino.spi.type.BigintType;
 import io.trino.spi.type.BooleanType;
@@ -41,7 +41,7 @@ public final class TrinoTypes {
 
     private TrinoTypes() {}
 
-    public static Type of(ColumnType type) {
+    public static Type of(ScalarType type) {
         return switch (type.kind()) {
             case BOOLEAN -> BooleanType.BOOLEAN;
             case INT -> IntegerType.INTEGER;
@@ -60,7 +60,7 @@ public final class TrinoTypes {
     }
 
     /** A row's value, in the class that Trino holds its type in. */
-    public static Object toTrino(Object value, ColumnType type) {
+    public static Object toTrino(Object value, ScalarType type) {
         return switch (type.kind()) {
             case BOOLEAN, LONG, DOUBLE -> value;
             case INT -> ((Integer) value).longValue();
@@ -84,7 +84,7 @@ public final class TrinoTypes {
     }
 
     /** A query's constant as a value of a column, if files can be ruled out by it. */
-    public static Optional<Object> fromTrino(Object constant, ColumnType type) {
+    public static Optional<Object> fromTrino(Object constant, ScalarType type) {
         return Optional.ofNullable(
                 switch (type.kind()) {
                     case BOOLEAN, INT, LONG -> constant;

@@ -6,7 +6,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import io.fedcat.harness.engines.Engine;
-import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.ScalarType;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -146,7 +146,7 @@ final class AnswerChecker implements AutoCloseable {
     private List<String> check(
             Dialect dialect, Query query, TableModel model, Supplier<List<List<@Nullable String>>> ask) {
         String heading = heading(dialect, query);
-        List<ColumnType> types = query.types(model);
+        List<ScalarType> types = query.types(model);
         List<List<Optional<Object>>> expected = query.answer(dialect, model);
         List<List<Optional<Object>>> found;
         try {
@@ -165,7 +165,7 @@ final class AnswerChecker implements AutoCloseable {
         return "%s: %s%n".formatted(dialect, query.sql(dialect, table));
     }
 
-    private static List<Optional<Object>> parse(List<@Nullable String> row, List<ColumnType> types) {
+    private static List<Optional<Object>> parse(List<@Nullable String> row, List<ScalarType> types) {
         return IntStream.range(0, row.size())
                 .mapToObj(i -> Optional.ofNullable(row.get(i)).map(text -> SqlValues.parse(text, types.get(i))))
                 .toList();

@@ -2,7 +2,7 @@ package io.fedcat.harness.engines.differential;
 
 import io.fedcat.harness.engines.differential.TableModel.Row;
 import io.fedcat.model.schema.Column;
-import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.ScalarType;
 import io.fedcat.model.table.Table;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -66,7 +66,7 @@ record AvroFormat(Path schemas) implements RecordFormat {
         }
     }
 
-    private static Schema schemaOf(ColumnType type) {
+    private static Schema schemaOf(ScalarType type) {
         return switch (type.kind()) {
             case BOOLEAN, INT, LONG, FLOAT, DOUBLE, STRING ->
                 Schema.create(Schema.Type.valueOf(type.kind().name()));

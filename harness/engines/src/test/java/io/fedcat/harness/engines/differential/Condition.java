@@ -3,7 +3,7 @@ package io.fedcat.harness.engines.differential;
 import static java.util.stream.Collectors.joining;
 
 import io.fedcat.harness.engines.differential.TableModel.Row;
-import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.ScalarType;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
@@ -67,7 +67,7 @@ record Condition(Function<Dialect, String> sql, BiFunction<Dialect, Row, Truth> 
     /** A column, and how the query spells it. */
     record Name(String column, String spelling) {}
 
-    record Constant(Object value, ColumnType type) {
+    record Constant(Object value, ScalarType type) {
         String sql(Dialect dialect) {
             return dialect.literal(value, type);
         }

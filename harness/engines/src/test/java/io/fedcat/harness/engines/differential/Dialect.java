@@ -1,6 +1,6 @@
 package io.fedcat.harness.engines.differential;
 
-import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.ScalarType;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
@@ -26,7 +26,7 @@ enum Dialect {
         return this != TRINO;
     }
 
-    String literal(Object value, ColumnType type) {
+    String literal(Object value, ScalarType type) {
         if (this == JDBC) {
             return JdbcClient.placeholder(value, type);
         }
@@ -37,7 +37,7 @@ enum Dialect {
             case TIME -> cast(TIME.format((LocalTime) value), type);
             case TIMESTAMP -> cast(TIMESTAMP.format((LocalDateTime) value), type);
             case TIMESTAMPTZ -> cast(TIMESTAMP.format(((Instant) value).atOffset(ZoneOffset.UTC)) + "+00:00", type);
-            default -> cast(SqlValues.text(value), type);
+            case BOOLEAN, INT, LONG, FLOAT, DOUBLE, DECIMAL, DATE, UUID -> cast(SqlValues.text(value), type);
         };
     }
 
@@ -48,7 +48,7 @@ enum Dialect {
         return "'" + escaped + "'";
     }
 
-    private String cast(String text, ColumnType type) {
+    private String cast(String text, ScalarType type) {
         String name = switch (type.kind()) {
             case LONG -> "BIGINT";
             case FLOAT -> "REAL";
@@ -56,7 +56,7 @@ enum Dialect {
             case TIMESTAMP -> choose("TIMESTAMP", "TIMESTAMP_NTZ", "TIMESTAMP(6)");
             case TIMESTAMPTZ -> choose("TIMESTAMPTZ", "TIMESTAMP_LTZ", "TIMESTAMP(6) WITH TIME ZONE");
             case UUID -> choose("UUID", "STRING", "UUID");
-            default -> type.toString();
+            case BOOLEAN, INT, DOUBLE, DECIMAL, DATE, STRING, BINARY -> type.toString();
         };
         return "CAST('%s' AS %s)".formatted(text, name);
     }

@@ -9,7 +9,7 @@ import io.fedcat.harness.engines.HostSettings;
 import io.fedcat.local.Exits;
 import io.fedcat.local.Jvm;
 import io.fedcat.local.LocalCluster;
-import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.ScalarType;
 import java.io.BufferedReader;
 import java.io.File;
 import java.io.IOException;
@@ -59,7 +59,7 @@ final class JdbcClient implements Engine {
     }
 
     /** Binds a value as {@code docs/sql-server.md} says to. */
-    static String placeholder(Object value, ColumnType type) {
+    static String placeholder(Object value, ScalarType type) {
         String typed = "?{%s %s}".formatted(type.kind().name(), encode(SqlValues.text(value)));
         String text = "?{STRING %s}::varchar::%s".formatted(encode(SqlValues.text(value)), type);
         return switch (type.kind()) {
@@ -73,7 +73,7 @@ final class JdbcClient implements Engine {
                         ? typed
                         : text;
             case TIMESTAMPTZ -> text;
-            default -> typed;
+            case BOOLEAN, INT, FLOAT, DOUBLE, STRING, UUID, BINARY -> typed;
         };
     }
 

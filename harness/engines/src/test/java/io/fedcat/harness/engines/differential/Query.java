@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.fedcat.harness.engines.differential.TableModel.Row;
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.ScalarType;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -22,7 +23,7 @@ interface Query {
     String sql(Dialect dialect, String table);
 
     /** The types of the answer's columns. */
-    List<ColumnType> types(TableModel table);
+    List<ScalarType> types(TableModel table);
 
     /** The rows of the answer, in any order. Each value is empty where SQL has a null. */
     List<List<Optional<Object>>> answer(Dialect dialect, TableModel table);
@@ -44,7 +45,7 @@ interface Query {
         }
 
         @Override
-        public List<ColumnType> types(TableModel table) {
+        public List<ScalarType> types(TableModel table) {
             return all.types(table);
         }
 
@@ -68,7 +69,7 @@ interface Query {
         }
 
         @Override
-        public List<ColumnType> types(TableModel table) {
+        public List<ScalarType> types(TableModel table) {
             return columns.stream().map(table::type).toList();
         }
 
@@ -95,7 +96,7 @@ interface Query {
         }
 
         @Override
-        public List<ColumnType> types(TableModel table) {
+        public List<ScalarType> types(TableModel table) {
             return List.of(ColumnType.of(ColumnType.Kind.INT), table.type(TableModel.KEY));
         }
 
@@ -123,7 +124,7 @@ interface Query {
         }
 
         @Override
-        public List<ColumnType> types(TableModel table) {
+        public List<ScalarType> types(TableModel table) {
             return select.types(table);
         }
 
@@ -158,9 +159,9 @@ interface Query {
         }
 
         @Override
-        public List<ColumnType> types(TableModel table) {
-            ColumnType count = ColumnType.of(ColumnType.Kind.LONG);
-            ColumnType sum = ColumnType.decimal(38, table.type(summed).scale());
+        public List<ScalarType> types(TableModel table) {
+            ScalarType count = ColumnType.of(ColumnType.Kind.LONG);
+            ScalarType sum = ColumnType.decimal(38, table.type(summed).scale());
             return Stream.concat(
                             groupBy.stream().map(table::type),
                             Stream.of(count, count, count, table.type(measured), table.type(measured), sum))
@@ -213,8 +214,8 @@ interface Query {
         }
 
         @Override
-        public List<ColumnType> types(TableModel table) {
-            ColumnType key = table.type(TableModel.KEY);
+        public List<ScalarType> types(TableModel table) {
+            ScalarType key = table.type(TableModel.KEY);
             return List.of(key, key, key);
         }
 

@@ -7,6 +7,7 @@ import io.fedcat.harness.engines.differential.Condition.Name;
 import io.fedcat.harness.engines.differential.Condition.Operator;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.ColumnType.Kind;
+import io.fedcat.model.schema.ScalarType;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
@@ -125,7 +126,7 @@ final class QueryGenerator {
 
     private Constant constant(String column) {
         List<Object> present = Query.valuesOf(table.rows(), column);
-        ColumnType type = table.type(column);
+        ScalarType type = table.type(column);
         Object value = pick(random, present.isEmpty() || random.nextInt(4) == 0 ? samples.of(type) : present);
         boolean writable =
                 !(value instanceof String text) || (text.length() <= MAX_CONSTANT_LENGTH && text.indexOf('\0') < 0);
@@ -146,7 +147,7 @@ final class QueryGenerator {
         return constant;
     }
 
-    private String column(Predicate<ColumnType> wanted) {
+    private String column(Predicate<ScalarType> wanted) {
         return pick(
                 random,
                 table.names().stream()
@@ -159,7 +160,7 @@ final class QueryGenerator {
         return isFloating(constant.type()) && !(Math.abs(((Number) constant.value()).doubleValue()) > 0);
     }
 
-    private static boolean isFloating(ColumnType type) {
+    private static boolean isFloating(ScalarType type) {
         return type.kind() == Kind.FLOAT || type.kind() == Kind.DOUBLE;
     }
 }

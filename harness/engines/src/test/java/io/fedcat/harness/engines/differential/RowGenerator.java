@@ -3,7 +3,7 @@ package io.fedcat.harness.engines.differential;
 import static io.fedcat.harness.engines.differential.Samples.pick;
 
 import io.fedcat.harness.engines.differential.TableModel.Row;
-import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.ScalarType;
 import io.fedcat.model.table.SourceKind;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -46,7 +46,7 @@ final class RowGenerator {
         return rows;
     }
 
-    private Supplier<Optional<Object>> columnOf(ColumnType type) {
+    private Supplier<Optional<Object>> columnOf(ScalarType type) {
         List<Object> all = samples.of(type);
         // The window may hang over either end, so that the extremes are as likely as any other value.
         int width = 1 + random.nextInt(MAX_NEIGHBOURS);

@@ -1,6 +1,6 @@
 package io.fedcat.harness.engines.differential;
 
-import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.ScalarType;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -76,7 +76,7 @@ final class Samples {
             HIGHEST.repeat(80));
 
     private final Random random;
-    private final Map<ColumnType, List<Object>> byType = new HashMap<>();
+    private final Map<ScalarType, List<Object>> byType = new HashMap<>();
 
     Samples(Random random) {
         this.random = random;
@@ -87,7 +87,7 @@ final class Samples {
     }
 
     /** The values of a type, in ascending order. */
-    List<Object> of(ColumnType type) {
+    List<Object> of(ScalarType type) {
         return byType.computeIfAbsent(
                 type,
                 same -> Stream.<Object>concat(
@@ -98,7 +98,7 @@ final class Samples {
                         .toList());
     }
 
-    private static Stream<?> extremes(ColumnType type) {
+    private static Stream<?> extremes(ScalarType type) {
         return switch (type.kind()) {
             case BOOLEAN -> Stream.of(false, true);
             case INT -> Stream.of(Integer.MIN_VALUE, -1, 0, 1, 2, Integer.MAX_VALUE);
@@ -148,7 +148,7 @@ final class Samples {
         };
     }
 
-    private Object randomValue(ColumnType type) {
+    private Object randomValue(ScalarType type) {
         return switch (type.kind()) {
             case BOOLEAN -> random.nextBoolean();
             case INT -> random.nextInt() >> random.nextInt(Integer.SIZE);

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.harness.engines.Engine;
 import io.fedcat.model.change.SchemaEdit;
-import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.ScalarType;
 import io.fedcat.model.table.SourceKind;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,15 +37,15 @@ final class Scenario implements AutoCloseable {
 
     /** Each is widened, and later dropped and added again with its first type. */
     private static final List<SchemaEdit.Widen> WIDENINGS = List.of(
-            new SchemaEdit.Widen("small", ColumnType.parse("long")),
-            new SchemaEdit.Widen("rough", ColumnType.parse("double")),
-            new SchemaEdit.Widen("cost", ColumnType.parse("decimal(18,2)")),
-            new SchemaEdit.Widen("price", ColumnType.parse("decimal(30,2)")));
+            new SchemaEdit.Widen("small", ScalarType.parse("long")),
+            new SchemaEdit.Widen("rough", ScalarType.parse("double")),
+            new SchemaEdit.Widen("cost", ScalarType.parse("decimal(18,2)")),
+            new SchemaEdit.Widen("price", ScalarType.parse("decimal(30,2)")));
 
     /** Each takes the name of a column of another type, which is renamed, and later gives it back. */
     private static final List<SchemaEdit.Add> REUSED_NAMES = List.of(
-            new SchemaEdit.Add("d9", ColumnType.parse("decimal(14,4)")),
-            new SchemaEdit.Add("Items", ColumnType.parse("double")));
+            new SchemaEdit.Add("d9", ScalarType.parse("decimal(14,4)")),
+            new SchemaEdit.Add("Items", ScalarType.parse("double")));
 
     /** @param queries how many new queries follow each step */
     record Options(long seed, int rounds, int queries) {}
@@ -163,7 +163,7 @@ final class Scenario implements AutoCloseable {
     private void step(String name, Runnable action) {
         steps++;
         onStep.run();
-        Map<String, ColumnType> columnsBefore = table.model().columns();
+        Map<String, ScalarType> columnsBefore = table.model().columns();
         CompletableFuture<Void> maintenance =
                 CompletableFuture.runAsync(table::maintainHistory, task -> new Thread(task).start());
         action.run();
@@ -248,7 +248,7 @@ final class Scenario implements AutoCloseable {
         TableModel table = new TableModel(Map.of(), List.of());
         for (String column : COLUMNS.split(", ", -1)) {
             String[] words = column.split(" ", 2);
-            table = table.add(words[0], ColumnType.parse(words[1]));
+            table = table.add(words[0], ScalarType.parse(words[1]));
         }
         return table;
     }

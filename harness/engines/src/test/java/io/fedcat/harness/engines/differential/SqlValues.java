@@ -1,6 +1,6 @@
 package io.fedcat.harness.engines.differential;
 
-import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.ScalarType;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.time.LocalDate;
@@ -51,7 +51,7 @@ final class SqlValues {
     }
 
     /** Reads a value of an engine's answer. */
-    static Object parse(String text, ColumnType type) {
+    static Object parse(String text, ScalarType type) {
         return switch (type.kind()) {
             case BOOLEAN -> Boolean.valueOf(text);
             case INT -> Integer.valueOf(text);

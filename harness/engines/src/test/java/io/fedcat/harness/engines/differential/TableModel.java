@@ -3,7 +3,7 @@ package io.fedcat.harness.engines.differential;
 import static java.util.Objects.requireNonNull;
 
 import io.fedcat.model.change.SchemaEdit;
-import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.ScalarType;
 import io.fedcat.model.table.SourceKind;
 import java.math.BigDecimal;
 import java.util.Collections;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * What a table must hold, going only by what was done to it. The model never reads a store. It is immutable, so an old
  * model describes an old version.
  */
-record TableModel(Map<String, ColumnType> columns, List<Row> rows) {
+record TableModel(Map<String, ScalarType> columns, List<Row> rows) {
     static final String KEY = "id";
 
     /**
@@ -50,7 +50,7 @@ record TableModel(Map<String, ColumnType> columns, List<Row> rows) {
         return List.copyOf(columns.keySet());
     }
 
-    ColumnType type(String column) {
+    ScalarType type(String column) {
         return requireNonNull(columns.get(column), column);
     }
 
@@ -76,7 +76,7 @@ record TableModel(Map<String, ColumnType> columns, List<Row> rows) {
         return withRows(row -> row.store() == from ? new Row(to, row.values()) : row);
     }
 
-    TableModel add(String column, ColumnType type) {
+    TableModel add(String column, ScalarType type) {
         return withColumns(all -> all.put(column, type));
     }
 
@@ -88,9 +88,10 @@ record TableModel(Map<String, ColumnType> columns, List<Row> rows) {
     TableModel alter(SchemaEdit edit) {
         String column = edit.column();
         if (edit instanceof SchemaEdit.Add add) {
-            return add(column, add.type());
+            return add(column, ScalarType.require(add.type()));
         } else if (edit instanceof SchemaEdit.Widen widen) {
-            return add(column, widen.type()).withRows(row -> row.with(column, widened(row.get(column))));
+            return add(column, ScalarType.require(widen.type()))
+                    .withRows(row -> row.with(column, widened(row.get(column))));
         } else if (edit instanceof SchemaEdit.Rename rename) {
             return add(rename.to(), type(column))
                     .withRows(row -> row.with(rename.to(), row.get(column)))
@@ -115,8 +116,8 @@ record TableModel(Map<String, ColumnType> columns, List<Row> rows) {
         return new TableModel(columns, rows.stream().map(change).toList());
     }
 
-    private TableModel withColumns(Consumer<Map<String, ColumnType>> change) {
-        Map<String, ColumnType> changed = new LinkedHashMap<>(columns);
+    private TableModel withColumns(Consumer<Map<String, ScalarType>> change) {
+        Map<String, ScalarType> changed = new LinkedHashMap<>(columns);
         change.accept(changed);
         return new TableModel(Collections.unmodifiableMap(changed), rows);
     }

@@ -281,7 +281,7 @@ final class ColumnVector {
         return switch (field.type().kind()) {
             case DECIMAL -> BigDecimal.valueOf(bits, field.type().scale());
             case INT, DATE -> Integer.valueOf((int) bits);
-            default -> Long.valueOf(bits);
+            case BOOLEAN, LONG, FLOAT, DOUBLE, TIME, TIMESTAMP, TIMESTAMPTZ, STRING, UUID, BINARY -> Long.valueOf(bits);
         };
     }
 

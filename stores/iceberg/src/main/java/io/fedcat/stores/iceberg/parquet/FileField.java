@@ -2,6 +2,7 @@ package io.fedcat.stores.iceberg.parquet;
 
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.ScalarType;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Projection;
@@ -11,7 +12,7 @@ import java.util.List;
 import java.util.Set;
 
 /** A field of the Parquet files and of the Iceberg schema. Readers go by its id alone. */
-public record FileField(int id, String name, ColumnType type) {
+public record FileField(int id, String name, ScalarType type) {
     /** No column can have one of these names. */
     private static final List<FileField> ORIGIN = List.of(
             new FileField(DataFile.ORIGIN_SOURCE, "origin-source", ColumnType.of(ColumnType.Kind.STRING)),

@@ -1,6 +1,7 @@
 package io.fedcat.stores.iceberg.parquet;
 
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.ScalarType;
 import io.fedcat.stores.DataFile;
 import java.util.Optional;
 import org.apache.iceberg.types.Type;
@@ -11,26 +12,26 @@ import org.apache.iceberg.util.DateTimeUtil;
 public final class IcebergTypes {
     private IcebergTypes() {}
 
-    public static Type of(ColumnType type) {
+    public static Type of(ScalarType type) {
         return Types.fromPrimitiveString(type.toString());
     }
 
     /** Empty for a type that no column can have. */
-    public static Optional<ColumnType> toColumnType(Type type) {
+    public static Optional<ScalarType> toColumnType(Type type) {
         return switch (type.typeId()) {
             case BOOLEAN, INTEGER, LONG, FLOAT, DOUBLE, DECIMAL, DATE, TIME, TIMESTAMP, STRING, UUID, BINARY ->
-                Optional.of(ColumnType.parse(type.toString()));
+                Optional.of(ScalarType.parse(type.toString()));
             default -> Optional.empty();
         };
     }
 
     /** Whether our files keep a range of this type. */
-    public static boolean hasRange(ColumnType type) {
+    public static boolean hasRange(ScalarType type) {
         return DataFile.Range.canRuleOut(type) && type.kind() != ColumnType.Kind.BOOLEAN;
     }
 
     /** A column's value, from Iceberg's days, microseconds or characters. */
-    public static Object toValue(Object stored, ColumnType type) {
+    public static Object toValue(Object stored, ScalarType type) {
         return switch (type.kind()) {
             case DATE -> DateTimeUtil.dateFromDays((Integer) stored);
             case TIME -> DateTimeUtil.timeFromMicros((Long) stored);
@@ -38,7 +39,7 @@ public final class IcebergTypes {
             case TIMESTAMPTZ ->
                 DateTimeUtil.timestamptzFromMicros((Long) stored).toInstant();
             case STRING -> stored.toString();
-            default -> stored;
+            case BOOLEAN, INT, LONG, FLOAT, DOUBLE, DECIMAL, UUID, BINARY -> stored;
         };
     }
 }

@@ -28,7 +28,7 @@ public final class Misreadings {
         return switch (kind) {
             case UUID, DECIMAL, FLOAT, DOUBLE -> true;
             case LONG -> mayBeNarrower;
-            default -> false;
+            case BOOLEAN, INT, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, STRING, BINARY -> false;
         };
     }
 

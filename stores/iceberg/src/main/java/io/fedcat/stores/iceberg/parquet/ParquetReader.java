@@ -1,6 +1,6 @@
 package io.fedcat.stores.iceberg.parquet;
 
-import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.ScalarType;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
@@ -124,11 +124,12 @@ public final class ParquetReader implements RowReader {
         return switch (field.type().kind()) {
             case BINARY -> "base64(%s)".formatted(Sql.name(field));
             case UUID -> "CAST(%s AS VARCHAR)".formatted(Sql.name(field));
-            default -> Sql.asStored(field, Sql.name(field));
+            case BOOLEAN, INT, LONG, FLOAT, DOUBLE, DECIMAL, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, STRING ->
+                Sql.asStored(field, Sql.name(field));
         };
     }
 
-    private static @Nullable Object value(DuckDBReadableVector vector, int row, ColumnType type) {
+    private static @Nullable Object value(DuckDBReadableVector vector, int row, ScalarType type) {
         if (vector.isNull(row)) {
             return null;
         }

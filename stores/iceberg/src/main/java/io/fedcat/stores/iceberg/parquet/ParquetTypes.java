@@ -3,6 +3,7 @@ package io.fedcat.stores.iceberg.parquet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.ScalarType;
 import io.fedcat.stores.row.Values;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
@@ -38,7 +39,7 @@ final class ParquetTypes {
     private ParquetTypes() {}
 
     static SchemaElement elementOf(FileField field) {
-        ColumnType type = field.type();
+        ScalarType type = field.type();
         TimeUnit micros = TimeUnit.MICROS(new MicroSeconds());
         SchemaElement element = new SchemaElement(field.name())
                 .setField_id(field.id())
@@ -76,7 +77,7 @@ final class ParquetTypes {
     }
 
     /** The bits of a value that Parquet stores as a boolean or a number. */
-    static long toBits(Object value, ColumnType type) {
+    static long toBits(Object value, ScalarType type) {
         return switch (type.kind()) {
             case BOOLEAN -> (Boolean) value ? 1 : 0;
             case INT -> (Integer) value;
@@ -94,7 +95,7 @@ final class ParquetTypes {
     }
 
     /** The bytes of a value that Parquet stores as a byte array. */
-    static byte[] toBytes(Object value, ColumnType type) {
+    static byte[] toBytes(Object value, ScalarType type) {
         return switch (type.kind()) {
             case STRING -> ((String) value).getBytes(UTF_8);
             case UUID -> UUIDUtil.convert((UUID) value);
@@ -104,7 +105,9 @@ final class ParquetTypes {
                         type.scale(),
                         (BigDecimal) value,
                         new byte[TypeUtil.decimalRequiredBytes(type.precision())]);
-            default -> Values.bytes((ByteBuffer) value);
+            case BINARY -> Values.bytes((ByteBuffer) value);
+            case BOOLEAN, INT, LONG, FLOAT, DOUBLE, DATE, TIME, TIMESTAMP, TIMESTAMPTZ ->
+                throw new IllegalArgumentException("expected a byte array; found " + type);
         };
     }
 
@@ -112,7 +115,7 @@ final class ParquetTypes {
         return time.getEpochSecond() * 1_000_000 + time.getNano() / 1000;
     }
 
-    private static SchemaElement asDecimal(SchemaElement element, ColumnType type) {
+    private static SchemaElement asDecimal(SchemaElement element, ScalarType type) {
         element.setConverted_type(ConvertedType.DECIMAL)
                 .setPrecision(type.precision())
                 .setScale(type.scale())

@@ -91,7 +91,7 @@ final class Sql {
         return switch (field.type().kind()) {
             case DATE -> "CAST(%s - DATE '1970-01-01' AS INTEGER)".formatted(value);
             case TIME, TIMESTAMP, TIMESTAMPTZ -> "epoch_us(%s)".formatted(value);
-            default -> value;
+            case BOOLEAN, INT, LONG, FLOAT, DOUBLE, DECIMAL, STRING, UUID, BINARY -> value;
         };
     }
 
@@ -100,7 +100,8 @@ final class Sql {
             case LONG -> "BIGINT";
             case STRING -> "VARCHAR";
             case BINARY -> "BLOB";
-            default -> field.type().toString();
+            case BOOLEAN, INT, FLOAT, DOUBLE, DECIMAL, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, UUID ->
+                field.type().toString();
         };
     }
 

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.ScalarType;
 import io.fedcat.stores.error.MissingDataException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -20,8 +20,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Spark wrote the file, with Iceberg's defaults. It has two rows, whose ports are Santos and Durban. */
 class ForeignPagesTest {
-    private static final FileField ID = new FileField(1, "id", ColumnType.parse("long"));
-    private static final FileField PORT = new FileField(2, "port", ColumnType.parse("string"));
+    private static final FileField ID = new FileField(1, "id", ScalarType.parse("long"));
+    private static final FileField PORT = new FileField(2, "port", ScalarType.parse("string"));
 
     @TempDir
     Path dir;

@@ -2,7 +2,7 @@ package io.fedcat.stores.iceberg.parquet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.ScalarType;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -19,9 +19,9 @@ class MisreadBoundsTest {
     void onlyTheBoundsOfUuidsAndFloatsAreRemoved(@TempDir Path dir) throws SQLException, IOException {
         Path file = dir.resolve("keys.parquet");
         List<FileField> fields = List.of(
-                new FileField(1, "n", ColumnType.parse("long")),
-                new FileField(2, "u", ColumnType.parse("uuid")),
-                new FileField(3, "f", ColumnType.parse("float")));
+                new FileField(1, "n", ScalarType.parse("long")),
+                new FileField(2, "u", ScalarType.parse("uuid")),
+                new FileField(3, "f", ScalarType.parse("float")));
         String path = Sql.paths(List.of(file.toString()));
         try (Connection database = Sql.connect();
                 Statement sql = database.createStatement()) {

@@ -2,7 +2,7 @@ package io.fedcat.stores.iceberg.parquet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.ScalarType;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -57,7 +57,7 @@ class MisreadingsTest {
     }
 
     private static List<FileField> fields(String type) {
-        return List.of(new FileField(1, "v", ColumnType.parse(type)));
+        return List.of(new FileField(1, "v", ScalarType.parse(type)));
     }
 
     private static void run(String statement) throws SQLException {

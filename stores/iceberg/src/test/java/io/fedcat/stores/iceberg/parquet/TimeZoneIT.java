@@ -3,7 +3,7 @@ package io.fedcat.stores.iceberg.parquet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.ScalarType;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -37,7 +37,7 @@ class TimeZoneIT {
         private Reader() {}
 
         public static void main(String[] arguments) throws SQLException {
-            List<FileField> fields = List.of(new FileField(1, "t", ColumnType.parse("timestamptz")));
+            List<FileField> fields = List.of(new FileField(1, "t", ScalarType.parse("timestamptz")));
             try (Connection database = Sql.connectStreaming();
                     Statement sql = database.createStatement()) {
                 sql.execute(Sql.copy("SELECT TIMESTAMP '1970-01-01' AS t", fields, arguments[0]));

@@ -1,6 +1,6 @@
 package io.fedcat.stores.jdbc.postgres;
 
-import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.ScalarType;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.jdbc.sql.Dialect;
 import java.nio.charset.StandardCharsets;
@@ -20,7 +20,7 @@ public final class PostgresDialect implements Dialect {
     }
 
     @Override
-    public String column(String quotedName, ColumnType type) {
+    public String column(String quotedName, ScalarType type) {
         if (quotedName.getBytes(StandardCharsets.UTF_8).length > MAX_NAME_BYTES + 2) {
             throw new StoreException(
                     "expected a field of at most %d bytes; found %s. Remap it".formatted(MAX_NAME_BYTES, quotedName));
@@ -31,7 +31,7 @@ public final class PostgresDialect implements Dialect {
                     case FLOAT, DOUBLE -> " DOUBLE PRECISION";
                     case BINARY -> " BYTEA";
                     // Other collations change with the operating system, and an index on them then misses rows.
-                    default -> " TEXT COLLATE \"C\"";
+                    case BOOLEAN, DECIMAL, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, STRING, UUID -> " TEXT COLLATE \"C\"";
                 };
     }
 
@@ -46,13 +46,14 @@ public final class PostgresDialect implements Dialect {
     }
 
     @Override
-    public Optional<String> bytesOf(String expression, ColumnType type) {
+    public Optional<String> bytesOf(String expression, ScalarType type) {
         // The server knows the length of a large value without reading it.
         return switch (type.kind()) {
             case STRING -> Optional.of("coalesce(octet_length(%s::text), 0)::bigint".formatted(expression));
             // Each byte is sent as two digits.
             case BINARY -> Optional.of("2 * coalesce(octet_length(%s), 0)::bigint".formatted(expression));
-            default -> Optional.empty();
+            case BOOLEAN, INT, LONG, FLOAT, DOUBLE, DECIMAL, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, UUID ->
+                Optional.empty();
         };
     }
 

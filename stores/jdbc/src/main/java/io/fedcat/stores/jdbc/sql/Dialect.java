@@ -1,6 +1,6 @@
 package io.fedcat.stores.jdbc.sql;
 
-import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.ScalarType;
 import java.sql.SQLException;
 import java.util.Optional;
 
@@ -10,7 +10,7 @@ public interface Dialect {
     String orderedTableOptions();
 
     /** The definition of a column that also holds every type that {@code type} widens to, and changes none of their values. */
-    String column(String quotedName, ColumnType type);
+    String column(String quotedName, ScalarType type);
 
     /** The SQL for the server's time in milliseconds. It is 0 if there is no server, since a writer's clock proves nothing. */
     String clockMs();
@@ -19,7 +19,7 @@ public interface Dialect {
      * The SQL for the bytes of a text or binary value, by which the rows of one fetch are bounded. It is empty if the driver holds
      * only one row at a time.
      */
-    Optional<String> bytesOf(String expression, ColumnType type);
+    Optional<String> bytesOf(String expression, ScalarType type);
 
     /** Whether a statement failed because of the size of one of its rows, or of that row's key. */
     default boolean isTooLarge(SQLException failure) {

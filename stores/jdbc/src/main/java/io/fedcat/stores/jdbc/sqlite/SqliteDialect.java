@@ -1,6 +1,6 @@
 package io.fedcat.stores.jdbc.sqlite;
 
-import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.ScalarType;
 import io.fedcat.stores.jdbc.sql.Dialect;
 import java.util.Optional;
 
@@ -13,7 +13,7 @@ public final class SqliteDialect implements Dialect {
 
     /** With no type, SQLite keeps each value as it is given. */
     @Override
-    public String column(String quotedName, ColumnType type) {
+    public String column(String quotedName, ScalarType type) {
         return quotedName;
     }
 
@@ -29,7 +29,7 @@ public final class SqliteDialect implements Dialect {
 
     /** SQLite would make NaN null. Its text fits a column just as well, so there is nothing to decode. */
     @Override
-    public Optional<String> bytesOf(String expression, ColumnType type) {
+    public Optional<String> bytesOf(String expression, ScalarType type) {
         return Optional.empty();
     }
 
