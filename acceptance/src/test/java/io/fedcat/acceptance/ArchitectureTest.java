@@ -44,7 +44,7 @@ class ArchitectureTest {
             Map.entry("catalog", List.of("model")),
             Map.entry("server", List.of("model", "catalog")),
             Map.entry("client", List.of("model")),
-            Map.entry("local", List.of("model", "client", "server")),
+            Map.entry("local", List.of("model", "catalog", "client", "server")),
             Map.entry("stores", List.of("model")),
             Map.entry("workers", List.of("model", "client", "stores")),
             Map.entry("engines", List.of("model", "client", "stores")),

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.fedcat.cli.support.ExitCode;
+import io.fedcat.local.LocalCluster;
 import io.fedcat.model.change.AttachSource;
 import io.fedcat.model.change.SourceSpec;
 import io.fedcat.model.request.Commit;
@@ -39,6 +40,7 @@ import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,6 +48,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** An attached Iceberg table, while its owner maintains it with Iceberg's own API. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 @SuppressWarnings("NullAway.Init") // Each test begins by filling the fields.
+@Tag(LocalCluster.REAL_NODES)
 class AttachedTableIT extends OnOneNode {
     private static final String CALLS = "port.calls";
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.fedcat.engines.splits.TableScan;
+import io.fedcat.local.LocalCluster;
 import io.fedcat.local.stores.KafkaBroker;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
@@ -26,9 +27,11 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** {@code fedcat ingest} gets SIGKILL as soon as its second batch begins to show in the store, and is run again. */
+@Tag(LocalCluster.REAL_NODES)
 class KilledIngestLongIT extends OnOneNode {
     private static final int BATCH = 50_000;
     private static final int ROWS = 3 * BATCH;

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Gives each test a table of ids with a log and a file store, on one real node whose horizon follows closely. */
+/** Gives each test a table of ids with a log and a file store, on a catalog in memory whose horizon follows closely. */
 @SuppressWarnings("NullAway.Init") // JUnit fills the fields.
 abstract class OnALog {
     static final Duration PATIENCE = Duration.ofMinutes(2);
@@ -36,6 +36,7 @@ abstract class OnALog {
     static void startCatalog() {
         cluster = LocalCluster.in(dir.resolve("cluster"))
                 .nodes(1)
+                .inMemory()
                 .retention(Duration.ofSeconds(2))
                 .start();
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fedcat.cli.support.ExitCode;
 import io.fedcat.local.Exits;
 import io.fedcat.local.Jvm;
+import io.fedcat.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,11 +15,13 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** An attached table that Spark wrote, and that its owner maintains with Iceberg's own procedures. */
 @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@Tag(LocalCluster.REAL_NODES)
 class OwnerMaintenanceLongIT extends OnOneNode {
     private static final String ALL_ROWS = "id,port\n1,Santos\n2,Durban\n3,Busan\n";
 

@@ -28,7 +28,7 @@ class RestoredIngestIT {
     void aRepeatNeitherSkipsNorDoublesRows() throws IOException {
         Path backup = dir.resolve("backup");
         try (LocalCluster cluster =
-                LocalCluster.in(dir.resolve("cluster")).nodes(1).start()) {
+                LocalCluster.in(dir.resolve("cluster")).nodes(1).inMemory().start()) {
             catalogUrl = cluster.catalogUrl();
             Path definition = Files.writeString(dir.resolve("table.yaml"), """
                     table: t.events
@@ -79,7 +79,7 @@ class RestoredIngestIT {
         Path backup = dir.resolve("backup");
         String command = "ingest t.events --id job --forget job";
         try (LocalCluster cluster =
-                LocalCluster.in(dir.resolve("cluster")).nodes(1).start()) {
+                LocalCluster.in(dir.resolve("cluster")).nodes(1).inMemory().start()) {
             catalogUrl = cluster.catalogUrl();
             createOverALog();
             run("backup create --pin 1h", backup).text();
@@ -107,7 +107,7 @@ class RestoredIngestIT {
     @Test
     void aRepeatIntoATableThatWasCreatedAgainStops() throws IOException {
         try (LocalCluster cluster =
-                LocalCluster.in(dir.resolve("cluster")).nodes(1).start()) {
+                LocalCluster.in(dir.resolve("cluster")).nodes(1).inMemory().start()) {
             catalogUrl = cluster.catalogUrl();
             createOverALog();
             run("ingest t.events --id job", csv(0, "bad")).assertFailed(ExitCode.PARTLY_DONE, "in row 50001");

@@ -34,7 +34,7 @@ class RestoredLogsIT {
     static void restoreABackup() throws IOException {
         Path backup = dir.resolve("backup");
         try (LocalCluster original =
-                LocalCluster.in(dir.resolve("original")).nodes(1).start()) {
+                LocalCluster.in(dir.resolve("original")).nodes(1).inMemory().start()) {
             cluster = original;
             for (String table : TABLES) {
                 create(table);
@@ -59,6 +59,7 @@ class RestoredLogsIT {
         }
         cluster = LocalCluster.in(dir.resolve("restored"))
                 .nodes(1)
+                .inMemory()
                 .restoring(backup)
                 .start();
     }

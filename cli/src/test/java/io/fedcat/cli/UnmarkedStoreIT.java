@@ -17,7 +17,7 @@ class UnmarkedStoreIT {
         Path backup = dir.resolve("backup");
         Path files = Files.createDirectory(dir.resolve("files"));
         try (LocalCluster cluster =
-                LocalCluster.in(dir.resolve("cluster")).nodes(1).start()) {
+                LocalCluster.in(dir.resolve("cluster")).nodes(1).inMemory().start()) {
             String fedcat = "--catalog " + cluster.catalogUrl() + " ";
             Path definition = Files.writeString(dir.resolve("table.yaml"), """
                     table: t.events

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.fedcat.cli.support.ExitCode;
 import io.fedcat.engines.splits.TableScan;
+import io.fedcat.local.LocalCluster;
 import io.fedcat.model.claim.Claim;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
@@ -19,8 +20,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag(LocalCluster.REAL_NODES)
 class WorkerCommandsIT extends OnOneNode {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 

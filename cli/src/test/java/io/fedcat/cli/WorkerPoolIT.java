@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.fedcat.cli.support.ExitCode;
+import io.fedcat.local.LocalCluster;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.Stores;
@@ -20,9 +21,11 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** {@code fedcat workers} as its guide describes it, and what operators see of it. */
+@Tag(LocalCluster.REAL_NODES)
 class WorkerPoolIT extends OnOneNode {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 

@@ -1,6 +1,6 @@
 package io.fedcat.client;
 
-import io.fedcat.client.transport.Loop;
+import io.fedcat.client.transport.Tasks;
 import io.fedcat.model.claim.Claim;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
@@ -19,12 +19,12 @@ final class ClaimKeeper {
     private static final int RENEWALS_PER_LIFETIME = 3;
     private static final int GATHER_MS = 20;
 
-    private final Loop loop;
+    private final Tasks loop;
     private final Writer writer;
     private final List<HeldClaim> due = new ArrayList<>();
     private boolean closed;
 
-    ClaimKeeper(Loop loop, Writer writer) {
+    ClaimKeeper(Tasks loop, Writer writer) {
         this.loop = loop;
         this.writer = writer;
     }

@@ -1,5 +1,6 @@
 package io.fedcat.client;
 
+import io.fedcat.client.transport.InProcessTransport;
 import io.fedcat.model.cluster.Member;
 import java.net.URI;
 import java.time.Duration;
@@ -22,13 +23,23 @@ public record ClientOptions(
         List<URI> nodes, Duration timeout, boolean discover, int heldTables, String zone, Credentials credentials) {
     public ClientOptions {
         nodes = List.copyOf(nodes);
-        if (nodes.isEmpty()
-                || !nodes.stream()
-                        .allMatch(node -> ("http".equals(node.getScheme()) || "https".equals(node.getScheme()))
-                                && node.getHost() != null)) {
+        if (nodes.isEmpty() || !(isInProcess(nodes) || nodes.stream().allMatch(ClientOptions::isOnNetwork))) {
             throw new IllegalArgumentException(
                     "Expected one or more URLs such as http://127.0.0.1:7400; found " + nodes);
         }
+    }
+
+    private static boolean isOnNetwork(URI node) {
+        return ("http".equals(node.getScheme()) || "https".equals(node.getScheme())) && node.getHost() != null;
+    }
+
+    private static boolean isInProcess(List<URI> nodes) {
+        return nodes.size() == 1
+                && InProcessTransport.SCHEME.equals(nodes.get(0).getScheme());
+    }
+
+    boolean isInProcess() {
+        return isInProcess(nodes);
     }
 
     /** Whether the catalog knows who calls it, and so may have tenants who do not trust each other. */

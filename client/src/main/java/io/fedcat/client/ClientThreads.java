@@ -1,7 +1,9 @@
 package io.fedcat.client;
 
+import io.fedcat.client.transport.Caller;
 import io.fedcat.client.transport.Dialler;
 import io.fedcat.client.transport.Loop;
+import io.fedcat.client.transport.NodeSelector;
 import io.fedcat.client.transport.OwnCatalog;
 import io.fedcat.client.transport.TrafficCounters;
 import io.vertx.core.ThreadingModel;
@@ -40,7 +42,7 @@ public final class ClientThreads implements AutoCloseable {
 
     /** A new client on the next event loop in turn. Closing it leaves these threads running. */
     public FedcatClient connect(ClientOptions options) {
-        return connect(options, () -> {});
+        return options.isInProcess() ? FedcatClient.inProcess(options) : connect(options, () -> {});
     }
 
     FedcatClient connect(ClientOptions options, Runnable onClose) {
@@ -53,7 +55,12 @@ public final class ClientThreads implements AutoCloseable {
                 traffic,
                 new OwnCatalog(options.nodes()));
         Loop loop = new Loop(vertx.createContext(ThreadingModel.EVENT_LOOP));
-        FedcatClient client = new FedcatClient(loop, dialler, options, () -> {
+        Caller caller = new Caller(
+                loop,
+                dialler.catalog(),
+                new NodeSelector(loop, dialler, options.nodes(), options.discover(), options.zone()),
+                options.timeout());
+        FedcatClient client = new FedcatClient(loop, caller, options, () -> {
             forget(loop);
             onClose.run();
         });

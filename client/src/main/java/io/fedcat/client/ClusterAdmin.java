@@ -3,9 +3,9 @@ package io.fedcat.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fedcat.client.transport.Call;
-import io.fedcat.client.transport.Caller;
 import io.fedcat.client.transport.Query;
 import io.fedcat.client.transport.Reply;
+import io.fedcat.client.transport.Transport;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.cluster.NodeList;
@@ -26,9 +26,9 @@ public final class ClusterAdmin {
     /** A new voter catches up before it is added, which may mean copying a snapshot. */
     private static final Duration SLOW = Duration.ofMinutes(2);
 
-    private final Caller caller;
+    private final Transport caller;
 
-    ClusterAdmin(Caller caller) {
+    ClusterAdmin(Transport caller) {
         this.caller = caller;
     }
 

@@ -4,9 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.fedcat.client.transport.Call;
-import io.fedcat.client.transport.Caller;
-import io.fedcat.client.transport.Loop;
 import io.fedcat.client.transport.Reply;
+import io.fedcat.client.transport.Tasks;
+import io.fedcat.client.transport.Transport;
 import io.fedcat.model.Limits;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.error.CatalogException;
@@ -59,8 +59,8 @@ final class CutReader {
             List<TableName> forgotten,
             CompletableFuture<Reply> reply) {}
 
-    private final Loop loop;
-    private final Caller caller;
+    private final Tasks loop;
+    private final Transport caller;
 
     private final HeldTables held;
     private final RequestPacer pacer = new RequestPacer();
@@ -79,7 +79,7 @@ final class CutReader {
     private long restEndsAtNanos = System.nanoTime();
     private boolean servedSinceRest;
 
-    CutReader(Loop loop, Caller caller, int mostHeld) {
+    CutReader(Tasks loop, Transport caller, int mostHeld) {
         this.loop = loop;
         this.caller = caller;
         this.held = new HeldTables(mostHeld, Runtime.getRuntime().maxMemory() / 8);

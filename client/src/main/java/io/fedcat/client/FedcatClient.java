@@ -3,12 +3,11 @@ package io.fedcat.client;
 import static java.util.Objects.requireNonNull;
 
 import io.fedcat.client.transport.Call;
-import io.fedcat.client.transport.Caller;
-import io.fedcat.client.transport.Dialler;
-import io.fedcat.client.transport.Loop;
-import io.fedcat.client.transport.NodeSelector;
+import io.fedcat.client.transport.InProcessTransport;
 import io.fedcat.client.transport.Query;
 import io.fedcat.client.transport.Reply;
+import io.fedcat.client.transport.Tasks;
+import io.fedcat.client.transport.Transport;
 import io.fedcat.model.Limits;
 import io.fedcat.model.claim.Claim;
 import io.fedcat.model.codec.Json;
@@ -52,20 +51,16 @@ import org.jspecify.annotations.Nullable;
  * malformed, or was never sent for want of a credential. Futures complete on the client's event loop, so callbacks must not block.
  */
 public final class FedcatClient implements AutoCloseable {
-    private final Loop loop;
-    private final Caller caller;
+    private final Tasks loop;
+    private final Transport caller;
     private final CutReader cuts;
     private final Writer writer;
     private final ClaimKeeper keeper;
     private final Runnable onClose;
 
-    FedcatClient(Loop loop, Dialler dialler, ClientOptions options, Runnable onClose) {
+    FedcatClient(Tasks loop, Transport caller, ClientOptions options, Runnable onClose) {
         this.loop = loop;
-        this.caller = new Caller(
-                loop,
-                dialler.catalog(),
-                new NodeSelector(loop, dialler, options.nodes(), options.discover(), options.zone()),
-                options.timeout());
+        this.caller = caller;
         this.cuts = new CutReader(loop, caller, options.heldTables());
         this.writer = new Writer(caller);
         this.keeper = new ClaimKeeper(loop, writer);
@@ -74,8 +69,16 @@ public final class FedcatClient implements AutoCloseable {
 
     /** A client with an event loop of its own. It opens connections as it needs them. */
     public static FedcatClient connect(ClientOptions options) {
+        if (options.isInProcess()) {
+            return inProcess(options);
+        }
         ClientThreads threads = new ClientThreads(1);
         return threads.connect(options, threads::close);
+    }
+
+    static FedcatClient inProcess(ClientOptions options) {
+        InProcessTransport transport = new InProcessTransport(options.nodes().get(0), options.timeout());
+        return new FedcatClient(transport.tasks(), transport, options, () -> {});
     }
 
     /** From URLs between commas, with the default options. */

@@ -1,9 +1,9 @@
 package io.fedcat.client;
 
 import io.fedcat.client.transport.Call;
-import io.fedcat.client.transport.Caller;
 import io.fedcat.client.transport.Query;
 import io.fedcat.client.transport.Reply;
+import io.fedcat.client.transport.Transport;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
@@ -41,13 +41,13 @@ final class Writer {
 
     private record Reading(long clockMs, long takenAtNanos) {}
 
-    private final Caller caller;
+    private final Transport caller;
     private final InFlightLimiter window = new InFlightLimiter(MAX_UNDER_WAY);
     private final InFlightLimiter moversWindow = new InFlightLimiter(MAX_MOVES_UNDER_WAY);
     private volatile Reading reading = new Reading(0, System.nanoTime() - READING_LIFE_NANOS);
     private @Nullable CompletableFuture<Long> refresh;
 
-    Writer(Caller caller) {
+    Writer(Transport caller) {
         this.caller = caller;
     }
 

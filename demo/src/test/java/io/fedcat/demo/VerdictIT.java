@@ -32,8 +32,10 @@ import org.junit.jupiter.api.io.TempDir;
 class VerdictIT {
     @Test
     void aHandOffThatDropsARowFailsTheDemo(@TempDir Path dir) {
-        try (LocalCluster cluster =
-                        LocalCluster.in(dir.resolve("catalog")).nodes(1).start();
+        try (LocalCluster cluster = LocalCluster.in(dir.resolve("catalog"))
+                        .nodes(1)
+                        .inMemory()
+                        .start();
                 FedcatClient client = cluster.connect();
                 Stores stores = new Stores()) {
             client.submit(Commit.of("test", Shipments.create(dir))).join().orThrow();

@@ -1,6 +1,8 @@
 package io.fedcat.local;
 
 import io.fedcat.local.disk.SlowDiskAgent;
+import io.fedcat.local.memory.MemoryCatalog;
+import io.fedcat.local.memory.MemoryNode;
 import io.fedcat.local.security.Keyring;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.cluster.Member;
@@ -41,6 +43,7 @@ public final class ClusterBuilder {
     private @Nullable UnaryOperator<SecurityConfig> security;
     private int spareNodes = 2;
     private FormatLevel level = FormatLevel.NEWEST;
+    private boolean inMemory;
 
     ClusterBuilder(Path dir) {
         this.dir = dir;
@@ -185,8 +188,23 @@ public final class ClusterBuilder {
         return this;
     }
 
+    /**
+     * Has {@link #start} give a cluster without nodes, whose catalog is in this JVM. That suits a test which leaves the nodes
+     * alone and gives the URL to no other process. With {@code FEDCAT_TEST_NODES} set, such a test gets real nodes all the same.
+     */
+    public ClusterBuilder inMemory() {
+        inMemory = System.getenv("FEDCAT_TEST_NODES") == null;
+        return this;
+    }
+
     /** Founds the cluster and starts it. Returns once every node serves. */
     public LocalCluster start() {
+        if (inMemory && level.equals(FormatLevel.NEWEST)) {
+            Duration kept = retention.isZero() ? NodeConfig.DEFAULT_RETENTION : retention;
+            MemoryCatalog catalog =
+                    backup == null ? MemoryCatalog.empty(kept) : MemoryCatalog.restore(backup, restoreChoices, kept);
+            return new LocalCluster(Directories.create(dir), new MemoryNode(catalog));
+        }
         LocalCluster cluster = found();
         try {
             cluster.start();

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import io.fedcat.client.ClientOptions;
 import io.fedcat.client.Credentials;
 import io.fedcat.client.FedcatClient;
+import io.fedcat.local.memory.MemoryNode;
 import io.fedcat.local.security.Keyring;
 import io.fedcat.model.access.Grant;
 import io.fedcat.model.access.Secret;
@@ -35,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  * }</pre>
  */
 public final class LocalCluster implements AutoCloseable {
+    /** The JUnit tag by which a test asks its shared fixture for real nodes, and not for a catalog in memory. */
+    public static final String REAL_NODES = "real-nodes";
+
     static final String NODE_NAME = "n[1-9]\\d{0,5}";
 
     private record Sighting(LocalNode node, NodeStatus status) {}
@@ -45,6 +49,7 @@ public final class LocalCluster implements AutoCloseable {
     private final @Nullable Network network;
     private final @Nullable Reaper reaper;
     private final Credentials credentials;
+    private final @Nullable MemoryNode memory;
     private final List<LocalNode> nodes = new CopyOnWriteArrayList<>();
 
     LocalCluster(Path dir, boolean owned, Addresses addresses, List<Member> planned, @Nullable Network network) {
@@ -52,12 +57,23 @@ public final class LocalCluster implements AutoCloseable {
         this.addresses = addresses;
         this.planned = List.copyOf(planned);
         this.network = network;
+        this.memory = null;
         List<Integer> indexes = indexesIn(dir);
         this.reaper = owned ? new Reaper(witnessPrefix(home(dir, indexes.get(0)).readConfig())) : null;
         this.credentials = keyring().map(Keyring::credentials).orElse(Credentials.NONE);
         for (int index : indexes) {
             nodes.add(new LocalNode(home(dir, index), reaper, credentials));
         }
+    }
+
+    LocalCluster(Path dir, MemoryNode memory) {
+        this.dir = dir;
+        this.addresses = new Addresses();
+        this.planned = List.of();
+        this.network = null;
+        this.reaper = null;
+        this.credentials = Credentials.NONE;
+        this.memory = memory;
     }
 
     /** Begins to describe a new cluster, whose files will be under that directory. */
@@ -96,6 +112,9 @@ public final class LocalCluster implements AutoCloseable {
 
     /** All its nodes, running or not, voters or not, in the order in which they were made. */
     public List<LocalNode> nodes() {
+        if (memory != null) {
+            throw new LocalClusterException("A cluster in memory has no nodes");
+        }
         return List.copyOf(nodes);
     }
 
@@ -106,7 +125,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** The node at that place in {@link #nodes}: n1 is at 0. */
     public LocalNode node(int index) {
-        return nodes.get(index);
+        return nodes().get(index);
     }
 
     public LocalNode node(String name) {
@@ -117,7 +136,9 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public List<URI> urls() {
-        return nodes.stream().map(LocalNode::url).toList();
+        return memory != null
+                ? List.of(memory.url())
+                : nodes.stream().map(LocalNode::url).toList();
     }
 
     /** The URLs as {@code FEDCAT_URL} and {@code --catalog} take them. */
@@ -276,6 +297,9 @@ public final class LocalCluster implements AutoCloseable {
         }
         if (reaper != null) {
             reaper.close();
+        }
+        if (memory != null) {
+            memory.close();
         }
         addresses.close();
     }

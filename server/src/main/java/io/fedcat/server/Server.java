@@ -123,7 +123,8 @@ final class Server {
                         confirmedCatalog(peers, barrier),
                         callers));
         NodeMonitor watch = NodeMonitor.start(config, peers, node::status, raft.machine());
-        QueryRunner queries = new LocalQueries(config.cluster(), barrier, watch);
+        QueryRunner queries =
+                new LocalQueries(config.cluster(), () -> barrier.fresh().catalog(), watch.tables());
         RecentChanges changes = new RecentChanges(nodeDirectory::mayHaveReplicas);
         raft.machine().onChange(changes);
         Feed feed =

@@ -88,6 +88,7 @@ class BrokenStoresIT {
     static void start() {
         cluster = LocalCluster.in(clusterDir)
                 .nodes(1)
+                .inMemory()
                 .retention(Duration.ofSeconds(1))
                 .start();
     }

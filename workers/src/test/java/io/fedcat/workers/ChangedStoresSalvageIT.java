@@ -553,7 +553,7 @@ class ChangedStoresSalvageIT {
     }
 
     private static ClusterBuilder oneNode(String name) {
-        return LocalCluster.in(dir.resolve(name)).nodes(1).retention(Duration.ofSeconds(1));
+        return LocalCluster.in(dir.resolve(name)).nodes(1).inMemory().retention(Duration.ofSeconds(1));
     }
 
     private static void collect(Shipments shipments) {

@@ -8,6 +8,7 @@ import static io.fedcat.workers.fixture.Shipments.setStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fedcat.local.LocalCluster;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.request.ReleaseClaim;
 import io.fedcat.model.table.Table;
@@ -23,12 +24,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Workers in processes of their own are sent SIGSTOP, outstay their claims, and wake up after their successors. */
+@Tag(LocalCluster.REAL_NODES)
 class FrozenWorkerIT extends OnOneTable {
     @ParameterizedTest(name = "{0} to {1}")
     @CsvSource({"log, files", "log, rows", "rows, files"})

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fedcat.client.ClientOptions;
 import io.fedcat.client.FedcatClient;
+import io.fedcat.local.LocalCluster;
 import io.fedcat.local.net.Proxy;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.claim.ClaimKind;
@@ -21,6 +22,7 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -63,6 +65,7 @@ class IngesterIT extends OnOneTable {
 
     /** New rows are the one write that would be doubled by staging it again. */
     @Test
+    @Tag(LocalCluster.REAL_NODES)
     void aCommitWhoseReplyIsLostIsSentAgainUnderItsId() {
         try (Proxy proxy = Proxy.to(shipments.cluster().leader().url());
                 FedcatClient client = FedcatClient.connect(

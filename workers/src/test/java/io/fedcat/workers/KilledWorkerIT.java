@@ -6,6 +6,7 @@ import static io.fedcat.workers.fixture.Shipments.ROWS;
 import static io.fedcat.workers.fixture.Shipments.setStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fedcat.local.LocalCluster;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.table.Table;
 import io.fedcat.workers.correct.Correction;
@@ -19,12 +20,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Workers in processes of their own are sent SIGKILL at a step. Every row shows once, before and after the takeover. */
+@Tag(LocalCluster.REAL_NODES)
 class KilledWorkerIT extends OnOneTable {
     @ParameterizedTest(name = "{0} to {1}, at {2}")
     @CsvSource({

@@ -642,7 +642,7 @@ class OldBackupIT {
     }
 
     private static ClusterBuilder oneNode(String name) {
-        return LocalCluster.in(dir.resolve(name)).nodes(1).retention(Duration.ofSeconds(1));
+        return LocalCluster.in(dir.resolve(name)).nodes(1).inMemory().retention(Duration.ofSeconds(1));
     }
 
     private static void accept(Shipments shipments) {

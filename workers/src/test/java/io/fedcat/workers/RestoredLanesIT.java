@@ -149,7 +149,10 @@ class RestoredLanesIT {
     }
 
     private ClusterBuilder nextCluster() {
-        return LocalCluster.in(dir.resolve("cluster-" + clusters++)).nodes(1).retention(Duration.ofSeconds(1));
+        return LocalCluster.in(dir.resolve("cluster-" + clusters++))
+                .nodes(1)
+                .inMemory()
+                .retention(Duration.ofSeconds(1));
     }
 
     private void collect() {

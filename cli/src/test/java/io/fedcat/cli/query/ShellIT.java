@@ -42,8 +42,10 @@ class ShellIT {
                 """;
         ByteArrayOutputStream shown = new ByteArrayOutputStream();
         StringWriter results = new StringWriter();
-        try (LocalCluster cluster =
-                        LocalCluster.in(dir.resolve("cluster")).nodes(1).start();
+        try (LocalCluster cluster = LocalCluster.in(dir.resolve("cluster"))
+                        .nodes(1)
+                        .inMemory()
+                        .start();
                 FedcatClient client = cluster.connect();
                 Stores stores = new Stores();
                 Terminal terminal = new DumbTerminal(new ByteArrayInputStream(typed.getBytes(UTF_8)), shown)) {

@@ -35,8 +35,10 @@ class RelocationIT {
     @Test
     void aWriteThatIsSavedDuringTheCheckIsNotLeftBehind(@TempDir Path dir) throws IOException {
         Path old = dir.resolve("old");
-        try (LocalCluster cluster =
-                        LocalCluster.in(dir.resolve("cluster")).nodes(1).start();
+        try (LocalCluster cluster = LocalCluster.in(dir.resolve("cluster"))
+                        .nodes(1)
+                        .inMemory()
+                        .start();
                 FedcatClient client = FedcatClient.connect(cluster.clientOptions())) {
             client.submit(Commit.of(
                             "test",
@@ -65,8 +67,10 @@ class RelocationIT {
     @Test
     void aSalvagedStoreIsNotRelocatedWithoutItsKeepMark(@TempDir Path dir) throws IOException {
         Path old = dir.resolve("old");
-        try (LocalCluster cluster =
-                        LocalCluster.in(dir.resolve("cluster")).nodes(1).start();
+        try (LocalCluster cluster = LocalCluster.in(dir.resolve("cluster"))
+                        .nodes(1)
+                        .inMemory()
+                        .start();
                 FedcatClient client = FedcatClient.connect(cluster.clientOptions());
                 Stores stores = new Stores()) {
             client.submit(Commit.of(

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.report.Clock;
@@ -19,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a client's calls. Any thread may start one; all else happens on the loop. */
-public final class Caller {
+public final class Caller implements Transport {
     /** A call that waits for the client to choose its catalog. */
     private record Held(Call call, long deadlineNanos, CompletableFuture<Reply> reply) {}
 
@@ -42,19 +41,7 @@ public final class Caller {
         this.timeoutNanos = timeout.toNanos();
     }
 
-    public <T> CompletableFuture<T> get(Query query, Class<T> type) {
-        return json(Call.read(query), type);
-    }
-
-    public <T> CompletableFuture<T> json(Call call, Class<T> type) {
-        return call(call).thenApply(reply -> Json.readReply(reply.bodyIfOk(), type));
-    }
-
-    public CompletableFuture<Reply> call(Call call) {
-        return call(call, System.nanoTime());
-    }
-
-    /** The first reply that does not ask for a retry. It fails as {@code unavailable} if none comes in time. */
+    @Override
     public CompletableFuture<Reply> call(Call call, long startedAtNanos) {
         CompletableFuture<Reply> reply = new CompletableFuture<>();
         loop.execute(reply, () -> {
@@ -77,6 +64,7 @@ public final class Caller {
      * enough to hear its answer. In a long line each call would else be sent with no time left, be carried out, and be
      * given up all the same. A claim would then lapse before its holder knew of it.
      */
+    @Override
     public CompletableFuture<Reply> callAfterWaiting(Call call, long startedAtNanos) {
         long waitedNanos = System.nanoTime() - startedAtNanos;
         long uncountedNanos = waitedNanos < timeoutNanos
@@ -166,7 +154,7 @@ public final class Caller {
         });
     }
 
-    /** The tag of the client's catalog, which a client that has made no call yet must ask for. */
+    @Override
     public CompletableFuture<CatalogTag> catalogTag() {
         CatalogTag known = catalog.tag();
         return known != null
@@ -174,24 +162,25 @@ public final class Caller {
                 : get(new Query("/v1/clock"), Clock.class).thenApply(clock -> requireNonNull(catalog.tag()));
     }
 
-    /** The first version of the last restore of the client's catalog, or 0. Must be called on the loop, after a reply. */
+    @Override
     public long restoredAt() {
         CatalogTag known = catalog.tag();
         return known == null ? 0 : known.restoredAt();
     }
 
-    /** The nodes that the client was given or has discovered. */
+    @Override
     public CompletableFuture<List<URI>> knownNodes() {
         CompletableFuture<List<URI>> known = new CompletableFuture<>();
         loop.execute(known, () -> known.complete(nodes.known()));
         return known;
     }
 
+    @Override
     public boolean hasTimeLeft(long startedAtNanos) {
         return !closed && System.nanoTime() - startedAtNanos < timeoutNanos;
     }
 
-    /** Must be called on the loop. */
+    @Override
     public void close() {
         closed = true;
         endPoll().forEach(each -> each.reply.completeExceptionally(Loop.closed()));

@@ -11,19 +11,14 @@ import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 
 /** The one thread that touches a client's state. */
-public final class Loop {
+public final class Loop implements Tasks {
     private final ContextInternal context;
 
     public Loop(ContextInternal context) {
         this.context = context;
     }
 
-    /** Runs a task on the loop, at once if this is it. Once the loop has stopped, the task is dropped. */
-    public void execute(Runnable task) {
-        execute(new CompletableFuture<>(), task);
-    }
-
-    /** Likewise, for a task that leads to {@code result}. Once the loop has stopped, that fails. */
+    @Override
     public void execute(CompletableFuture<?> result, Runnable task) {
         try {
             context.emit(unused -> task.run());
@@ -37,10 +32,12 @@ public final class Loop {
         context.runOnContext(unused -> task.run());
     }
 
+    @Override
     public ScheduledFuture<?> after(long delayMs, Runnable task) {
         return after(delayMs, MILLISECONDS, task);
     }
 
+    @Override
     public ScheduledFuture<?> after(long delay, TimeUnit unit, Runnable task) {
         return context.nettyEventLoop().schedule(() -> execute(task), delay, unit);
     }

@@ -64,6 +64,8 @@ public record NodeConfig(
     private static final Pattern CLUSTER = Pattern.compile("[\\w-]{1,64}");
     private static final Pattern ZONE = Pattern.compile("[\\w.-]{0,64}");
 
+    public static final Duration DEFAULT_RETENTION = Duration.ofMinutes(10);
+
     public NodeConfig {
         if (!CLUSTER.matcher(cluster).matches()) {
             throw ErrorCode.MALFORMED.exception(
@@ -73,8 +75,7 @@ public record NodeConfig(
                 .filter(peer -> !peer.name().equals(member.name()))
                 .toList();
         routes = Map.copyOf(routes);
-        retentionMs =
-                orDefault("retention_ms", retentionMs, Duration.ofMinutes(10).toMillis());
+        retentionMs = orDefault("retention_ms", retentionMs, DEFAULT_RETENTION.toMillis());
         Limits.between("max_pinned_history_mib", maxPinnedHistoryMib, 0, Integer.MAX_VALUE);
         maxTenantPinMs = orDefault(
                 "max_tenant_pin_ms", maxTenantPinMs, Duration.ofHours(6).toMillis());

@@ -9,7 +9,6 @@ import io.fedcat.model.cluster.NodeConfig;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.request.RequestKind;
 import io.fedcat.model.table.CatalogTag;
-import io.fedcat.server.query.Query;
 import io.fedcat.server.query.QueryPool;
 import io.fedcat.server.read.ReadQueue;
 import io.fedcat.server.security.RouteAccess;
@@ -163,26 +162,26 @@ final class ApiLoop extends VerticleBase {
             case CUT -> cuts::ofTables;
             case TABLE_CUT -> cuts::ofTable;
             case STREAM -> exchange -> CallStream.upgrade(exchange, endpoints);
-            case TABLES -> exchange -> reads.tables(exchange, Query.Kind.TABLES);
-            case TABLE_HEALTH -> exchange -> reads.tables(exchange, Query.Kind.HEALTH);
-            case TROUBLED_TABLES -> reads::troubledTables;
+            case TABLES,
+                    TABLE_HEALTH,
+                    TROUBLED_TABLES,
+                    CLAIMS,
+                    HISTORY,
+                    RETENTION,
+                    RETENTION_UPDATE,
+                    PROGRESS,
+                    ROW_COUNTS,
+                    SCHEMAS,
+                    ACTIVITY,
+                    PINS,
+                    RESTORES -> exchange -> reads.query(route, exchange);
             case REPORTS ->
                 new ReportEndpoint(context, services, new GrantCheck(services.machine(), reads), shared.requestMemory)
                         ::accept;
-            case CLAIMS -> reads::claims;
-            case HISTORY -> reads::history;
-            case RETENTION -> reads::retention;
-            case RETENTION_UPDATE -> reads::retentionUpdate;
-            case PROGRESS -> reads::progress;
-            case ROW_COUNTS -> reads::rowCounts;
-            case SCHEMAS -> reads::schemas;
-            case ACTIVITY -> reads::activity;
-            case PINS -> reads::pins;
             case ACCESS -> reads::access;
             case CLOCK -> reads::clock;
             case READY -> reads::ready;
             case BACKUP -> exchange -> reads.whenFresh(exchange, confirmed -> shared.backups.send(exchange));
-            case RESTORES -> reads::restores;
             case VOTERS -> writes::listVoters;
             case ADD_VOTER -> writes::addVoter;
             case REMOVE_VOTER -> writes::removeVoter;

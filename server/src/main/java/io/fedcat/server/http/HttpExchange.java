@@ -6,7 +6,6 @@ import io.fedcat.catalog.CatalogView;
 import io.fedcat.catalog.access.Rights;
 import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Headers;
-import io.fedcat.model.Limits;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.error.Problem;
@@ -32,7 +31,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One request and its reply. Whatever goes wrong becomes a {@link Problem}. */
-final class HttpExchange {
+final class HttpExchange implements RouteParameters {
     static final CharSequence JSON = HttpHeaders.createOptimized("application/json");
 
     private static final CharSequence NO_STORE = HttpHeaders.createOptimized("no-store");
@@ -113,22 +112,18 @@ final class HttpExchange {
         return requireNonNull(pathParts.get(name));
     }
 
-    TableName table() {
+    @Override
+    public TableName table() {
         return TableName.parse(pathPart("table"));
     }
 
-    MultiMap parameters() {
+    @Override
+    public MultiMap parameters() {
         try {
             return request.params();
         } catch (IllegalArgumentException e) {
             throw ErrorCode.MALFORMED.exception("expected a well-formed query; %.200s", e.getMessage());
         }
-    }
-
-    @Nullable
-    Long number(String parameter, long least, long most) {
-        String text = parameters().get(parameter);
-        return text == null ? null : Limits.between(parameter, parseNumber(parameter, text), least, most);
     }
 
     static long parseNumber(String what, String text) {

@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.fedcat.catalog.CatalogView;
 import io.fedcat.catalog.access.Access;
 import io.fedcat.catalog.access.Rights;
-import io.fedcat.model.Limits;
 import io.fedcat.model.access.Privilege;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.error.CatalogException;
@@ -37,9 +36,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The linearizable reads. Each checks its parameters, waits for the barrier, and only then looks at the catalog. */
 final class ReadEndpoints {
-    private static final int DEFAULT_PAGE = 100;
-    private static final long LONGEST_WAIT_MS = 60_000;
-
     /** A node that is cut off hears of no change, so a waiting request passes the barrier again this often. */
     private static final long RECHECK_MS = 500;
 
@@ -217,31 +213,6 @@ final class ReadEndpoints {
                 .onFailure(exchange::fail);
     }
 
-    void troubledTables(HttpExchange exchange) {
-        answer(exchange, Query.page(Query.Kind.TROUBLED_TABLES, null, null, limit(exchange)));
-    }
-
-    /** A page of the tables, or of their health. */
-    void tables(HttpExchange exchange, Query.Kind kind) {
-        String namespace = exchange.parameters().get("namespace");
-        if (namespace != null) {
-            Limits.identifier("a namespace", namespace);
-        }
-        TableName after = tableAfter(exchange);
-        int limit = limit(exchange);
-        answer(exchange, Query.page(kind, namespace, after, limit));
-    }
-
-    void pins(HttpExchange exchange) {
-        answer(exchange, Query.of(Query.Kind.PINS));
-    }
-
-    void restores(HttpExchange exchange) {
-        TableName after = tableAfter(exchange);
-        int limit = limit(exchange);
-        answer(exchange, Query.restores(after, limit));
-    }
-
     void clock(HttpExchange exchange) {
         whenFresh(exchange, catalog -> exchange.json(ClockReading.of(catalog.clock(), exchange.principal())));
     }
@@ -258,55 +229,13 @@ final class ReadEndpoints {
         });
     }
 
-    void claims(HttpExchange exchange) {
-        answer(exchange, Query.of(Query.Kind.CLAIMS, exchange.table()));
-    }
-
-    void progress(HttpExchange exchange) {
-        answer(exchange, Query.of(Query.Kind.PROGRESS, exchange.table()));
-    }
-
-    void rowCounts(HttpExchange exchange) {
-        answer(exchange, Query.of(Query.Kind.ROW_COUNTS, exchange.table()));
-    }
-
-    void retention(HttpExchange exchange) {
-        answer(exchange, Query.of(Query.Kind.RETENTION, exchange.table()));
-    }
-
-    void retentionUpdate(HttpExchange exchange) {
-        TableName table = exchange.table();
-        Long since = exchange.number("since", 0, Long.MAX_VALUE);
-        answer(exchange, Query.retentionSince(table, since == null ? 0 : since));
-    }
-
-    void schemas(HttpExchange exchange) {
-        answer(exchange, Query.of(Query.Kind.SCHEMAS, exchange.table()));
-    }
-
-    void activity(HttpExchange exchange) {
-        answer(exchange, Query.of(Query.Kind.ACTIVITY, exchange.table()));
-    }
-
-    void history(HttpExchange exchange) {
-        TableName table = exchange.table();
-        int limit = limit(exchange);
-        Long before = exchange.number("before", 0, Long.MAX_VALUE);
-        Long after = exchange.number("after", 0, Long.MAX_VALUE);
-        Long waitMs = exchange.number("wait_ms", 0, LONGEST_WAIT_MS);
-        if (after == null ? waitMs != null : before != null) {
-            throw ErrorCode.MALFORMED.exception(
-                    "expected either before, or after with an optional wait_ms; found a mix");
-        }
-        if (after == null) {
-            answer(exchange, Query.history(table, before, limit));
+    void query(Route route, HttpExchange exchange) {
+        Query query = QueryRoutes.queryOf(route, exchange);
+        if (query.kind() == Query.Kind.CHANGES) {
+            long deadlineNanos = System.nanoTime() + MILLISECONDS.toNanos(QueryRoutes.waitMs(exchange));
+            awaitChanges(exchange, exchange.table(), query.version(), query.limit(), deadlineNanos);
         } else {
-            awaitChanges(
-                    exchange,
-                    table,
-                    after,
-                    limit,
-                    System.nanoTime() + MILLISECONDS.toNanos(waitMs == null ? 0 : waitMs));
+            answer(exchange, query);
         }
     }
 
@@ -365,15 +294,5 @@ final class ReadEndpoints {
         }
         return Future.fromCompletionStage(change.completeOnTimeout(null, withinMs, MILLISECONDS), loop)
                 .andThen(unused -> machine.watchers().remove(table, wake));
-    }
-
-    private static @Nullable TableName tableAfter(HttpExchange exchange) {
-        String after = exchange.parameters().get("after");
-        return after == null ? null : TableName.parse(after);
-    }
-
-    private static int limit(HttpExchange exchange) {
-        Long limit = exchange.number("limit", 1, Limits.PAGE_SIZE);
-        return limit == null ? DEFAULT_PAGE : limit.intValue();
     }
 }

@@ -10,23 +10,23 @@ import io.fedcat.model.access.Privilege;
 import io.fedcat.model.access.Scope;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.report.PinList;
-import io.fedcat.server.monitor.NodeMonitor;
-import io.fedcat.server.read.ReadBarrier;
+import io.fedcat.server.monitor.TableMonitor;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * Runs queries on a voter's own catalog. Each query takes the newest confirmed catalog once its turn has come. If every
  * waiting query kept the catalog with which it passed the barrier, a queue of them would keep every value that the tables
  * had meanwhile in the heap.
  */
-public record LocalQueries(String cluster, ReadBarrier barrier, NodeMonitor monitor) implements QueryRunner {
+public record LocalQueries(String cluster, Supplier<Catalog> confirmed, TableMonitor monitor) implements QueryRunner {
     private static final WalkMemory WALKS = new WalkMemory(Runtime.getRuntime().maxMemory() / 10);
 
     private static final Set<Query.Kind> RETENTIONS = Set.of(Query.Kind.RETENTION, Query.Kind.RETENTION_SINCE);
 
     @Override
     public Payload run(Query query, Rights asker, String authorization) {
-        Catalog catalog = barrier.fresh().catalog();
+        Catalog catalog = confirmed.get();
         if (catalog.isCollectionPaused() && RETENTIONS.contains(query.kind())) {
             // An earlier collector would pass over the flag, and free what the newest backup names.
             query.client().requireOfClient(FormatLevel.LEVEL_12, "a retention while collection waits for a backup");

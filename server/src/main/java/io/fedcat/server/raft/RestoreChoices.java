@@ -47,7 +47,7 @@ public record RestoreChoices(
         return grants == Fate.DROP ? chosen.withoutGrants() : chosen;
     }
 
-    long nowMs() {
+    public long nowMs() {
         return Math.max(System.currentTimeMillis(), clock == null ? 0 : clock.toEpochMilli());
     }
 }

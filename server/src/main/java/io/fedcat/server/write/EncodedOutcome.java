@@ -23,7 +23,7 @@ import io.fedcat.server.state.Result;
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 public record EncodedOutcome(int httpStatus, long clockMs, byte[] json) {
     /** @throws CatalogException if the request was turned away for its id */
-    static EncodedOutcome of(Result result) {
+    public static EncodedOutcome of(Result result) {
         if (result.answer() instanceof Answer.Rejected rejected) {
             throw new CatalogException(rejected.problem());
         }

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fedcat.engines.splits.CutSource;
 import io.fedcat.engines.splits.HeldCut;
 import io.fedcat.local.Directories;
+import io.fedcat.local.LocalCluster;
 import io.fedcat.model.change.SchemaEdit;
 import io.fedcat.model.table.Cut;
 import io.fedcat.model.table.TableName;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -32,6 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A query reads exactly one cut: all of it, nothing else, or it fails. */
 @Timeout(120)
+@Tag(LocalCluster.REAL_NODES)
 class OneCutIT {
     @RegisterExtension
     static final TestCatalog CATALOG = new TestCatalog();

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.fedcat.client.FedcatClient;
 import io.fedcat.engines.splits.CutSource;
+import io.fedcat.local.ClusterBuilder;
 import io.fedcat.local.Directories;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.local.LocalNode;
@@ -31,8 +32,9 @@ final class TestCatalog implements BeforeAllCallback, AfterAllCallback {
     public void beforeAll(ExtensionContext context) throws IOException {
         // DuckDB would take this name for a pattern and a partition, and the quote would end a string.
         dir = Files.createTempDirectory("fedcat-").resolve("it's [a]").resolve("id=7");
-        cluster =
-                LocalCluster.in(root().resolve("cluster")).nodes(1).heap("256m").start();
+        ClusterBuilder builder =
+                LocalCluster.in(root().resolve("cluster")).nodes(1).heap("256m");
+        cluster = (context.getTags().contains(LocalCluster.REAL_NODES) ? builder : builder.inMemory()).start();
         client = cluster.connect();
     }
 

@@ -39,7 +39,7 @@ class GrowingCutIT {
 
     @BeforeAll
     static void start() {
-        cluster = LocalCluster.in(dir).nodes(1).start();
+        cluster = LocalCluster.in(dir).nodes(1).inMemory().start();
         client = cluster.connect();
     }
 

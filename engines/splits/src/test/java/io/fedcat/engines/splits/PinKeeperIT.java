@@ -46,7 +46,7 @@ class PinKeeperIT {
 
     @BeforeAll
     static void start() {
-        cluster = LocalCluster.in(dir).nodes(1).retention(RETENTION).start();
+        cluster = LocalCluster.in(dir).nodes(1).inMemory().retention(RETENTION).start();
         client = cluster.connect();
         commit(CREATE);
     }
