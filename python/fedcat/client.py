@@ -1,6 +1,5 @@
 import json
 import os
-import secrets
 import socket
 import time
 from pathlib import Path
@@ -11,6 +10,7 @@ from . import catalog
 from .cut import Cut, cut_of
 from .errors import Restored, Unavailable
 from .held import HeldClaim, HeldPin, PinName
+from .ids import RequestIds
 from .nodes import Nodes
 from .outcome import Outcome, Unknown, outcome_of
 from .turns import Turns
@@ -66,7 +66,7 @@ class Client:
         self._tag_of_cuts: str | None = None
         # By path, the last cut, with the least recently used first. `_cutting` guards it.
         self._held: dict[str, _HeldCut] = {}
-        self._clock_ms = 0
+        self._ids = RequestIds(lambda: self._get("/v1/clock", time.monotonic())["clock_ms"])
 
     def cut(self, *tables: str, pin: str | None = None) -> Cut:
         """The tables at one version: that of a named pin, or else one that has every commit saved before this call."""
@@ -106,11 +106,7 @@ class Client:
 
     def new_request_id(self) -> str:
         """For a job that writes the id down before it commits, so that it can learn the outcome after a crash."""
-        self._clock_ms = self._get("/v1/clock", time.monotonic())["clock_ms"]
-        return self._id_from_last_reading()
-
-    def _id_from_last_reading(self) -> str:
-        return f"{self._clock_ms}-{secrets.token_hex(16)}"
+        return self._ids.new()
 
     def _fresh_cut(self, path: str, asked_at: float) -> dict:
         """Asks conditionally, so that a node sends only a newer version and pin if the tables have not changed."""
@@ -156,11 +152,17 @@ class Client:
         body = json.dumps({key: value for key, value in request.items() if value is not None}).encode()
         is_new = request_id is None
         try:
-            request_id = request_id or self.new_request_id()
+            sent_id = self._ids.to_send(request_id) if request_id else self.new_request_id()
+            if sent_id is None:
+                return Unknown(request_id, True, "only the client that made this id could send it; read a cut to see what took effect")
+            request_id = sent_id
             headers = {"Idempotency-Key": request_id, "Content-Type": "application/json"}
             reply = self._nodes.call(path, time.monotonic() + self._timeout, body, headers)
-        except (Unavailable, Restored) as silence:
-            return Unknown(request_id or self._id_from_last_reading(), False, silence.message)
+        except Restored as restored:
+            # It was meant for the old catalog, so the restored one must not take it.
+            return Unknown(request_id or self._ids.from_last_reading(), False, restored.message)
+        except Unavailable as silence:
+            return Unknown(request_id or self._ids.for_unsent(), False, silence.message)
         if "outcome" in reply.body:
             return outcome_of(reply.body)
         # An error speaks only of its own attempt. Unless every attempt must have met it, an earlier one may have applied.

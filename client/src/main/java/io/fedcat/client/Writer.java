@@ -27,6 +27,9 @@ final class Writer {
     /** An id made from an older reading would be forgotten that much sooner. */
     private static final long READING_LIFE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+    /** One of this age still leaves an id most of its fifteen minutes, and unlike a stand-in, any client can retry that. */
+    private static final long USABLE_READING_NANOS = TimeUnit.MINUTES.toNanos(1);
+
     /** Saved, refused and forgotten. Any other status means that the state machine did not decide the request. */
     private static final Set<Integer> OUTCOME_STATUSES = Set.of(200, 409, 410);
 
@@ -44,7 +47,8 @@ final class Writer {
     private final Transport caller;
     private final InFlightLimiter window = new InFlightLimiter(MAX_UNDER_WAY);
     private final InFlightLimiter moversWindow = new InFlightLimiter(MAX_MOVES_UNDER_WAY);
-    private volatile Reading reading = new Reading(0, System.nanoTime() - READING_LIFE_NANOS);
+    private final StandInIds standIns = new StandInIds();
+    private volatile Reading reading = new Reading(0, System.nanoTime() - USABLE_READING_NANOS);
     private @Nullable CompletableFuture<Long> refresh;
 
     Writer(Transport caller) {
@@ -63,13 +67,40 @@ final class Writer {
                         ? submit(id, request, true)
                         : Reply.isDenial(failure)
                                 ? CompletableFuture.<Outcome<R>>failedFuture(failure)
-                                : CompletableFuture.completedFuture(
-                                        Writer.<R>unknown(RequestId.random(reading.clockMs), failure)))
+                                : CompletableFuture.completedFuture(Writer.<R>unknown(idForUnsent(failure), failure)))
                 .thenCompose(outcome -> outcome);
+    }
+
+    /** After a restore, the old reading keeps the restored catalog from taking what was meant for the old one. */
+    private RequestId idForUnsent(Throwable failure) {
+        Reading last = reading;
+        return System.nanoTime() - last.takenAtNanos < USABLE_READING_NANOS
+                        || Problem.of(failure).code() == ErrorCode.RESTORED
+                ? RequestId.random(last.clockMs)
+                : standIns.next();
+    }
+
+    private <R extends Receipt> CompletableFuture<Outcome<R>> submitStandIn(RequestId standIn, Request<R> request) {
+        if (standIns.needsReading(standIn)) {
+            return newId().thenAccept(fresh -> standIns.giveReading(standIn, fresh.bornMs()))
+                    .handle((unused, failure) -> failure == null
+                            ? submitStandIn(standIn, request)
+                            : CompletableFuture.completedFuture(Writer.<R>unknown(standIn, failure)))
+                    .thenCompose(outcome -> outcome);
+        }
+        return standIns.realId(standIn)
+                .map(id -> submit(id, request, false))
+                .orElseGet(() -> CompletableFuture.completedFuture(new Outcome.Unknown<>(
+                        standIn,
+                        true,
+                        "only the client that made this id could send it; read a cut to see what took effect")));
     }
 
     /** @param isNew whether nothing has been sent under the id before. If so, a 403 proves that the request did not apply */
     <R extends Receipt> CompletableFuture<Outcome<R>> submit(RequestId id, Request<R> request, boolean isNew) {
+        if (StandInIds.isStandIn(id)) {
+            return submitStandIn(id, request);
+        }
         byte[] submission;
         try {
             submission = Submission.encode(id, request);

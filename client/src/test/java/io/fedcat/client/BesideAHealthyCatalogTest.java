@@ -23,11 +23,14 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client gets to a node that serves, whatever the nodes before it do. */
 class BesideAHealthyCatalogTest {
@@ -66,6 +69,35 @@ class BesideAHealthyCatalogTest {
 
         assertThat(IntStream.range(0, 40).anyMatch(call -> catchThrowable(client.clock()::join) == null))
                 .isTrue();
+    }
+
+    /** The first five nodes that it asks are lost, whichever they are. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCallThatMayTakeLongGetsPastNodesThatAreSilentOrRefuseSlowly(boolean waitsForAChange) throws IOException {
+        AtomicInteger asked = new AtomicInteger();
+        ToIntFunction<HttpExchange> lostUnlessLate = exchange -> {
+            if (exchange.getRequestURI().getPath().equals("/v1/clock")) {
+                return asked.get() == 0 ? 200 : 503;
+            }
+            int place = asked.incrementAndGet();
+            if (place <= 3) {
+                return new CompletableFuture<Integer>()
+                        .completeOnTimeout(503, 1200, MILLISECONDS)
+                        .join();
+            }
+            return place <= 5 ? testEnded.thenApply(unused -> 503).join() : 404;
+        };
+        List<String> urls = new ArrayList<>();
+        while (urls.size() < 7) {
+            urls.add(node("", lostUnlessLate));
+        }
+        FedcatClient client = connect(String.join(",", urls), Duration.ofSeconds(5));
+
+        CompletableFuture<?> call =
+                waitsForAChange ? client.changesAfter(TABLE, 1, 10, Duration.ofMillis(1500)) : client.retention(TABLE);
+
+        assertThat(catchThrowable(call::join)).hasMessageContaining("answered 404");
     }
 
     @Test

@@ -21,13 +21,17 @@ final class HedgeDelay {
     private long usualReadNanos;
     private long usualWriteNanos;
 
-    /** @param silent how many other nodes owe an answer to the same call */
+    /**
+     * It leaves out the extra time that the call may take, which the call has once, and not for each node.
+     *
+     * @param silent how many other nodes owe an answer to the same call
+     */
     long forCall(Call call, boolean hasStandby, int silent) {
         long least = hasStandby && call.isCut() ? MIN_WITH_STANDBY_MS : MIN_MS;
         long usualMs = NANOSECONDS.toMillis(TIMES_USUAL * (call.isWrite() ? usualWriteNanos : usualReadNanos));
         // When several are silent it is likelier that all are slow, and connecting to each in turn would keep them so.
         double times = call.isWrite() ? 1 : Math.pow(TIMES_FOR_EACH_SILENT, silent);
-        return call.extraMs() + (long) Math.min(MAX_MS, times * Math.max(least, usualMs));
+        return (long) Math.min(MAX_MS, times * Math.max(least, usualMs));
     }
 
     /** Notes how long a call took in all, whichever node answered it. */

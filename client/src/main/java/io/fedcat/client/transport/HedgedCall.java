@@ -120,7 +120,7 @@ final class HedgedCall {
         if (call.walksHistory() && !asked.isEmpty()) {
             waitLongerIfAtWork(asked.get(0));
         }
-        long patienceMs = patience.forCall(call, nodes.hasStandby(), asked.size());
+        long patienceMs = extraMsLeftAt(System.nanoTime()) + patience.forCall(call, nodes.hasStandby(), asked.size());
         WriteCopyGate gate = call.isWrite() && last != null && asked.contains(last) ? last.copies() : null;
         long heldMs = gate == null ? 0 : gate.msUntilCopy(patienceMs, System.nanoTime());
         if (gate != null && heldMs > 0) {
@@ -144,6 +144,11 @@ final class HedgedCall {
             copiesNotForbidden++;
             node.send(call, nodes.wantsNews()).onComplete((reply, failure) -> answered(node, reply, failure));
         }
+    }
+
+    /** If each node were given all of it, a few that are silent or refuse slowly would use up the timeout too. */
+    private long extraMsLeftAt(long nanos) {
+        return Math.max(0, call.extraMs() - NANOSECONDS.toMillis(nanos - startedAtNanos));
     }
 
     /** Unless the nodes were only busy: they refused it as overloaded, or it is a write that waited behind others. */
@@ -175,7 +180,7 @@ final class HedgedCall {
             return 0;
         }
         long pauseMs = ThreadLocalRandom.current().nextLong(UNBUDGETED_PAUSE_MS, 2 * UNBUDGETED_PAUSE_MS);
-        long gapMs = asked.contains(last) ? call.extraMs() + Call.ANSWER_MS : pauseMs;
+        long gapMs = asked.contains(last) ? extraMsLeftAt(lastSentAtNanos) + Call.ANSWER_MS : pauseMs;
         // It looks again after a pause at the latest, since the bucket may have a token by then.
         return Math.min(pauseMs, gapMs - NANOSECONDS.toMillis(now - lastSentAtNanos));
     }

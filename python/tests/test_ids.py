@@ -1,0 +1,55 @@
+"""A commit that begins while the catalog clock cannot be read is retried like any other, and applies once."""
+
+import unittest
+
+from fedcat import Client, Saved, Unknown
+
+from .test_catalog import OWN, Handler, Node
+
+CLOCK_MS = 3_600_000
+MEMORY_MS = 900_000
+
+
+class HourOldHandler(Handler):
+    def do_GET(self) -> None:
+        self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        request_id = self.headers.get("Idempotency-Key")
+        if not self.server.has_majority:
+            self.answer(503, OWN, code="unavailable", message="no majority")
+        elif request_id is None:
+            self.server.readings += 1
+            self.answer(200, OWN, clock_ms=CLOCK_MS + self.server.readings)
+        elif int(request_id.partition("-")[0]) < CLOCK_MS - MEMORY_MS:
+            self.answer(410, OWN, outcome="unknown", id=request_id, forgotten=True, message="too old")
+        else:
+            self.server.saved_ids.add(request_id)
+            self.answer(200, OWN, outcome="saved", receipt={})
+
+    do_POST = do_GET
+
+
+class OutageIdsTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.node = Node(OWN)
+        self.addCleanup(self.node.server_close)
+        self.addCleanup(self.node.shutdown)
+        self.node.RequestHandlerClass = HourOldHandler
+        self.node.readings, self.node.saved_ids, self.node.has_majority = 0, set(), False
+        self.client = Client(self.node.url, timeout=1)
+
+    def test_the_retry_of_a_new_clients_commit_is_saved_and_always_under_one_id(self) -> None:
+        first, second = self.client.commit(), self.client.commit()
+        self.assertFalse(self.client.commit(request_id=first.request_id).forgotten)
+        self.node.has_majority = True
+        for outcome in (first, second, first, second):
+            self.assertIsInstance(self.client.commit(request_id=outcome.request_id), Saved)
+            self.client.new_request_id()
+        self.assertEqual(len(self.node.saved_ids), 2)
+
+    def test_another_client_cannot_send_it_under_a_second_id(self) -> None:
+        request_id = self.client.commit().request_id
+        self.node.has_majority = True
+        outcome = Client(self.node.url).commit(request_id=request_id)
+        self.assertIsInstance(outcome, Unknown)
+        self.assertTrue(outcome.forgotten)
+        self.assertEqual(self.node.saved_ids, set())
