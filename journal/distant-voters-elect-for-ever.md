@@ -1,6 +1,6 @@
 # Distant voters elect for ever
 
-Bug N183, which is open, and a sibling of D11. Found by an independent check of the promises. It breaks 9.2.
+Bug N183, which is [fixed](decisions/election-timeouts.md), and a sibling of D11. Found by an independent check of the promises. It breaks 9.2.
 
 **How it shows.** Three idle voters with round trips of 150 ms went through 23 terms in 20 s, and none of 17 commits was answered as saved. At 120 ms, or with `election_timeout_ms` at 1000, all were.
 
@@ -11,4 +11,4 @@ It has one heartbeat in flight to each follower, so that takes about two round t
 Removing the limit needs timeouts that follow the measured round trips.
 [The setting](../docs/operating.md) now has a figure.
 
-**Test.** `harness/known-issues/run N183`, which is expected to fail.
+**Test.** `NeedlessElectionsLongIT`.

@@ -13,6 +13,17 @@ public interface Candidacy {
     /** Whether that voter has sent it entries or a heartbeat, as the leader of that term. */
     boolean isLedBy(Member voter, long term);
 
+    /** How many appends and heartbeats have arrived that were not from a bygone term. */
+    long messagesFromLeaders();
+
+    /**
+     * Tells the library's timers what the detector has seen.
+     *
+     * @param trustsLeader if so, this node neither stands nor helps another to, unless the leader is silent for seconds
+     * @param allowForPausesMs how much longer an election may take, because voters have been pausing
+     */
+    void advise(boolean trustsLeader, long allowForPausesMs);
+
     /** Whether it would have to apply more than {@link #LONG_REPLAY} entries before it could serve as the leader. */
     boolean isReplaying(long lastIndex);
 

@@ -13,6 +13,7 @@ import io.fedcat.server.storage.DiskState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * compare logs, and the one that is sure to win stands at once.
  *
  * <p>An election is safe at any time, since nothing rests on a lease. If this misjudges, it costs an election; if it
- * fails to act, the library's timer does. All of it runs on the peer loop.
+ * fails to act, the library's timer does. That timer is held back while the leader is trusted here. All of it runs on the peer loop.
  */
 public final class LeaderFailureDetector {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderFailureDetector.class);
@@ -50,6 +51,11 @@ public final class LeaderFailureDetector {
 
     /** Counted in looks and not in time, so that a node's own pause is not held against the leader. */
     private int silentLooks;
+
+    /** Looks that the leader has answered since its last Raft message. It may be able to answer, and yet not to send. */
+    private int unfedLooks;
+
+    private long messagesFromLeaders;
 
     /** For how many looks this node could have served in place of a leader that replays. */
     private int readyLooks;
@@ -90,6 +96,7 @@ public final class LeaderFailureDetector {
                 || disk.health().isStalled()
                 || !disk.voters().contains(self)) {
             trust(null);
+            advise(false);
             return;
         }
         if (leader == null) {
@@ -99,10 +106,26 @@ public final class LeaderFailureDetector {
                     .findAny()
                     .orElse(null);
         }
+        countIfUnfed();
         standIfHeir();
         heard.clear();
         silentLooks++;
+        advise(leader != null && !doubts());
         ask(leader == null || doubts() ? disk.voters() : List.of(leader));
+    }
+
+    private void countIfUnfed() {
+        long messages = candidacy.messagesFromLeaders();
+        if (messages != messagesFromLeaders || leader == null) {
+            messagesFromLeaders = messages;
+            unfedLooks = 0;
+        } else if (silentLooks == 0) {
+            unfedLooks++;
+        }
+    }
+
+    private void advise(boolean trustsLeader) {
+        candidacy.advise(trustsLeader, NANOSECONDS.toMillis((long) (tolerance.looksForPauses() * lookNanos)));
     }
 
     private void ask(List<Member> voters) {
@@ -176,19 +199,26 @@ public final class LeaderFailureDetector {
     }
 
     private void trust(@Nullable Member newLeader) {
+        unfedLooks = Objects.equals(leader, newLeader) ? unfedLooks : 0;
         leader = newLeader;
         leaderHungUp = false;
         silentLooks = 0;
-        heard.clear();
+        // A leader that only answers must not wipe out what the others say of it.
+        if (unfedLooks == 0) {
+            heard.clear();
+        }
     }
 
     /**
-     * On slow disks a follower waits longer. Until its appends are synced, its log's end moves, and several followers in turn
+     * On slow disks or links a follower waits longer. Until its appends are synced, its log's end moves, and several followers in turn
      * would each find that they are the fittest. It still waits only half as long as the library's timer, so as to go first.
      */
     private boolean doubts() {
-        long looksForDisks = MILLISECONDS.toNanos(disk.health().electionDelayMs()) / 2 / lookNanos;
-        return term == disk.term() && silentLooks >= looksForDisks + (leaderHungUp ? 0 : tolerance.looks());
+        long looksForDelay = MILLISECONDS.toNanos(disk.health().electionDelayMs()) / 2 / lookNanos;
+        boolean silent = silentLooks >= looksForDelay + (leaderHungUp ? 0 : tolerance.looks());
+        boolean unfed =
+                unfedLooks >= looksForDelay + SuspicionTimeout.LOOKS_PER_ELECTION_TIMEOUT + tolerance.looksForPauses();
+        return term == disk.term() && (silent || unfed);
     }
 
     private LeaderProbeReply probeReply() {

@@ -8,6 +8,7 @@ final class SuspicionTimeout {
     static final int LOOKS_PER_ELECTION_TIMEOUT = 30;
 
     private static final int LEAST = 5;
+    private static final int FAULT = 3 * LOOKS_PER_ELECTION_TIMEOUT;
 
     /** At the default election timeout, a pause counts half after three and a half seconds. */
     private static final double FADING = 0.998;
@@ -18,10 +19,15 @@ final class SuspicionTimeout {
         return Math.max(LEAST, 2 * longestPause);
     }
 
-    /** Notes a pause that ended by itself. One beyond the election timeout was a fault, and says nothing of the usual. */
+    /** The part of {@link #looks} that is due to recent pauses. */
+    double looksForPauses() {
+        return looks() - LEAST;
+    }
+
+    /** Notes a pause that ended by itself. One of several election timeouts was a fault, and says nothing of the usual. */
     void paused(double looks) {
-        if (looks <= LOOKS_PER_ELECTION_TIMEOUT) {
-            longestPause = Math.max(longestPause, looks);
+        if (looks <= FAULT) {
+            longestPause = Math.max(longestPause, Math.min(looks, LOOKS_PER_ELECTION_TIMEOUT));
         }
     }
 

@@ -1,6 +1,7 @@
 package io.fedcat.server.health;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.fedcat.model.cluster.Member;
 import io.fedcat.model.codec.ByteReader;
@@ -37,7 +38,10 @@ public final class HealthMonitor {
     /** An election waits for up to this many syncs in a row: two of appends, the candidate's vote, and a voter's term and vote. */
     private static final int SYNCS_PER_ELECTION = 5;
 
-    /** That many syncs of this length fit in the default election timeout. */
+    /** An election makes three round trips until its winner is heard from, and one more if it must connect first. */
+    private static final int ROUND_TRIPS_PER_ELECTION = 4;
+
+    /** An election's syncs of this length fit in the default election timeout. */
     private static final long USUAL_SYNC_MS = 50;
 
     /** @param reached the voters that had answered its sender lately */
@@ -98,11 +102,14 @@ public final class HealthMonitor {
         reachable.stream()
                 .filter(voter -> others.stream().anyMatch(other -> other.name().equals(voter.name())))
                 .forEach(capacities::heard);
+        peers.roundTrips().update(others, answers.size());
         others.forEach(this::ask);
     }
 
     private void ask(Member voter) {
+        long askedNanos = System.nanoTime();
         peers.call(voter, MessageType.HEALTH, QUESTION, TIMEOUT_MS).thenAccept(bytes -> {
+            peers.roundTrips().measured(voter, NANOSECONDS.toMillis(System.nanoTime() - askedNanos));
             ByteReader in = new ByteReader(bytes);
             answers.put(
                     voter, new Answer(VoterHealth.read(in), in.list(VoterHealth::read), LogSummary.read(in), checks));
@@ -159,9 +166,10 @@ public final class HealthMonitor {
         }
     }
 
-    /** An election that this voter stands in waits for its own disk, and for the disks of the fastest quorum. */
-    private static long electionDelayMs(long syncMs) {
-        return syncMs <= USUAL_SYNC_MS ? 0 : SYNCS_PER_ELECTION * syncMs;
+    /** An election that this voter stands in waits for its own disk, for the disks of the fastest quorum, and for the network. */
+    private long electionDelayMs(long syncMs) {
+        return (syncMs <= USUAL_SYNC_MS ? 0 : SYNCS_PER_ELECTION * syncMs)
+                + peers.roundTrips().allowanceMs(ROUND_TRIPS_PER_ELECTION);
     }
 
     private LogSummary ownLog() {

@@ -8,17 +8,23 @@ import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.LongSupplier;
 
 /** Fails the answers that take too long. All get the same time, so one timer serves them. Only its loop may call it. */
 final class Deadlines {
     private record Awaited(Promise<?> answer, long dueNanos) {}
 
+    private static final long LOOK_AGAIN_MS = 50;
+
     private final Vertx vertx;
     private final long timeoutMs;
+    private final LongSupplier extraMs;
     private final Queue<Awaited> oldestFirst = new ArrayDeque<>();
     private boolean watching;
 
-    Deadlines(Vertx vertx, long timeoutMs) {
+    /** @param extraMs how much longer an overdue answer may take. It may shrink while the answer is awaited */
+    Deadlines(Vertx vertx, long timeoutMs, LongSupplier extraMs) {
+        this.extraMs = extraMs;
         this.vertx = vertx;
         this.timeoutMs = timeoutMs;
     }
@@ -39,10 +45,15 @@ final class Deadlines {
                 vertx.setTimer(NANOSECONDS.toMillis(leftNanos) + 1, unused -> failOverdue());
                 return;
             }
+            long graceMs = extraMs.getAsLong();
+            if (NANOSECONDS.toMillis(-leftNanos) < graceMs) {
+                vertx.setTimer(LOOK_AGAIN_MS, unused -> failOverdue());
+                return;
+            }
             oldestFirst
                     .remove()
                     .answer
-                    .tryFail(ErrorCode.UNAVAILABLE.exception("no majority answered within %d ms", timeoutMs));
+                    .tryFail(ErrorCode.UNAVAILABLE.exception("no majority answered within %d ms", timeoutMs + graceMs));
         }
         watching = false;
     }

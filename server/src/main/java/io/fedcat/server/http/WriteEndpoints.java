@@ -73,7 +73,7 @@ final class WriteEndpoints {
         this.services = services;
         this.reads = reads;
         this.metrics = metrics;
-        this.deadlines = new Deadlines(loop.owner(), TIMEOUT_MS);
+        this.deadlines = new Deadlines(loop.owner(), TIMEOUT_MS, services.forwarder()::extraMs);
     }
 
     /** What a request needs before its body is read. A small body is read first, and then checked in full. */

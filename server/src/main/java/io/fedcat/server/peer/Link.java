@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -79,7 +80,11 @@ final class Link {
         if (loop.inEventLoop()) {
             send(request, timeoutMs, reply);
         } else {
-            loop.execute(() -> send(request, timeoutMs, reply));
+            try {
+                loop.execute(() -> send(request, timeoutMs, reply));
+            } catch (RejectedExecutionException closed) {
+                reply.completeExceptionally(unavailable("this node's network is closed"));
+            }
         }
         return reply;
     }

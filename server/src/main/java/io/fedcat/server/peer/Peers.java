@@ -57,6 +57,7 @@ public final class Peers implements Network {
     private final Map<String, InetSocketAddress> routes = new HashMap<>();
     private final LongAdder sentBytes = new LongAdder();
     private final Map<Key, Link> links = new ConcurrentHashMap<>();
+    private final RoundTrips roundTrips = new RoundTrips();
     private volatile Map<String, Member> relays = Map.of();
     private volatile Supplier<FormatLevel> level = () -> FormatLevel.OLDEST;
 
@@ -74,6 +75,10 @@ public final class Peers implements Network {
     @Override
     public EventLoop loop() {
         return loop;
+    }
+
+    public RoundTrips roundTrips() {
+        return roundTrips;
     }
 
     public long sentBytes() {

@@ -5,15 +5,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.alipay.sofa.jraft.util.timer.Timeout;
 import com.alipay.sofa.jraft.util.timer.Timer;
 import com.alipay.sofa.jraft.util.timer.TimerTask;
-import io.fedcat.server.storage.DiskHealth;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
- * A timer for the library's elections, which runs slower while the disks are slow. With a fixed timeout, every candidate
- * would give up before the votes for it had been synced, and a cluster of slow disks could never elect a leader.
+ * A timer for the library's elections, which runs slower while disks are slow, or voters distant or starved. With a fixed
+ * timeout, every candidate would give up before the votes for it had come, and such a cluster could never elect a leader.
  */
-record ElectionTimer(Timer timer, long electionTimeoutMs, DiskHealth disk) implements Timer {
+record ElectionTimer(Timer timer, ElectionTimeouts timeouts) implements Timer {
     @Override
     public Timeout newTimeout(TimerTask task, long delay, TimeUnit unit) {
         Stretched timeout = new Stretched(this, task, unit.toMillis(delay));
@@ -24,11 +23,6 @@ record ElectionTimer(Timer timer, long electionTimeoutMs, DiskHealth disk) imple
     @Override
     public Set<Timeout> stop() {
         return timer.stop();
-    }
-
-    /** The delay is scaled and not just lengthened, so that its random part still keeps candidates apart. */
-    private long stretch(long delayMs) {
-        return delayMs + delayMs * disk.electionDelayMs() / electionTimeoutMs;
     }
 
     /** The due time is worked out again at each check, so a stall that has ended delays no election. */
@@ -54,7 +48,8 @@ record ElectionTimer(Timer timer, long electionTimeoutMs, DiskHealth disk) imple
             if (cancelled) {
                 return;
             }
-            long leftMs = owner.stretch(delayMs) - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - beganNanos);
+            long leftMs =
+                    owner.timeouts.stretch(delayMs) - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - beganNanos);
             if (leftMs > 0) {
                 checkIn(Math.min(leftMs, delayMs));
             } else {

@@ -20,6 +20,16 @@ public record RaftCandidacy(RaftNode raft, RejoinGate gate, Member self) impleme
     }
 
     @Override
+    public long messagesFromLeaders() {
+        return raft.inbox().messagesFromLeaders();
+    }
+
+    @Override
+    public void advise(boolean trustsLeader, long allowForPausesMs) {
+        raft.timeouts().advise(trustsLeader, allowForPausesMs);
+    }
+
+    @Override
     public boolean isFit() {
         return gate.isCleared() && !raft.inbox().isInstallingSnapshot();
     }

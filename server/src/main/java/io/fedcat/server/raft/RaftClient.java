@@ -11,20 +11,19 @@ import com.alipay.sofa.jraft.rpc.InvokeContext;
 import com.alipay.sofa.jraft.rpc.RpcClient;
 import com.alipay.sofa.jraft.util.Endpoint;
 import com.google.protobuf.Message;
-import io.fedcat.server.storage.DiskHealth;
 import org.jspecify.annotations.Nullable;
 
 /** The library's view of the network. It creates this itself, so the outbox comes in with its options. */
 final class RaftClient implements RpcClient {
-    /** Its timeouts grow while disks are slow, as those of the {@link ElectionTimer} do. */
+    /** The library reads its timeouts anew at each use, so they can follow the {@link ElectionTimeouts}. */
     static final class Options extends NodeOptions {
         private final RaftOutbox outbox;
-        private final DiskHealth disk;
+        private final ElectionTimeouts timeouts;
         private final NewcomerHold newcomer;
 
-        Options(RaftOutbox outbox, DiskHealth disk, NewcomerHold newcomer) {
+        Options(RaftOutbox outbox, ElectionTimeouts timeouts, NewcomerHold newcomer) {
             this.outbox = outbox;
-            this.disk = disk;
+            this.timeouts = timeouts;
             this.newcomer = newcomer;
         }
 
@@ -33,22 +32,19 @@ final class RaftClient implements RpcClient {
             return newcomer.catchUpMargin(super.getCatchupMargin());
         }
 
-        /** For how long a candidate waits for a vote, and a follower refuses to help depose its leader. */
         @Override
         public int getElectionTimeoutMs() {
-            return withElectionDelay(super.getElectionTimeoutMs());
+            return (int) Math.min(Integer.MAX_VALUE, timeouts.followerMs());
         }
 
-        /** For how long a leader bears with silent followers. No read rests on this lease, so any length is safe. */
         @Override
         public int getLeaderLeaseTimeoutMs() {
-            return withElectionDelay(super.getLeaderLeaseTimeoutMs());
-        }
-
-        private int withElectionDelay(int timeoutMs) {
-            return (int) Math.min(Integer.MAX_VALUE, timeoutMs + disk.electionDelayMs());
+            return (int) Math.min(Integer.MAX_VALUE, timeouts.leaderMs());
         }
     }
+
+    /** The library gives a heartbeat half an election timeout, which a distant or starved follower can never meet. */
+    private static final long LEAST_TIMEOUT_MS = 1000;
 
     private @Nullable RaftOutbox outbox;
 
@@ -63,7 +59,7 @@ final class RaftClient implements RpcClient {
             Endpoint to, Object request, InvokeContext context, InvokeCallback callback, long timeoutMs) {
         // The callbacks take the library's locks, which the caller may hold, so they never run on its thread.
         requireNonNull(outbox)
-                .send(to, (Message) request, timeoutMs)
+                .send(to, (Message) request, Math.max(LEAST_TIMEOUT_MS, timeoutMs))
                 .whenCompleteAsync(callback::complete, callback.executor());
     }
 

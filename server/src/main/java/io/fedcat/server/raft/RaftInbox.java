@@ -3,6 +3,7 @@ package io.fedcat.server.raft;
 import static java.util.Objects.requireNonNull;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.rpc.Connection;
 import com.alipay.sofa.jraft.rpc.RpcContext;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
@@ -28,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -52,6 +54,8 @@ public final class RaftInbox {
     private final Member self;
     private final String ownId;
     private final AtomicInteger installsUnderWay = new AtomicInteger();
+
+    private final AtomicLong messagesFromLeaders = new AtomicLong();
 
     /** An append from the latest leader, less its entries. */
     private volatile AppendEntriesRequest lastHeard = AppendEntriesRequest.getDefaultInstance();
@@ -85,6 +89,9 @@ public final class RaftInbox {
             // A removed voter may still run after another has taken its name, and a route goes by the name alone.
             return CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.exception(
                     "expected a message for %s; found one for %.200s", ownId, addressee));
+        }
+        if (request instanceof AppendEntriesRequest append && append.getTerm() >= disk.term()) {
+            messagesFromLeaders.incrementAndGet();
         }
         CompletableFuture<byte[]> reply = new CompletableFuture<>();
         if (request instanceof InstallSnapshotRequest) {
@@ -126,6 +133,11 @@ public final class RaftInbox {
         AppendEntriesRequest heard = lastHeard;
         return heard.getTerm() == term
                 && heard.getServerId().equals(PeerIds.of(voter).toString());
+    }
+
+    /** Counted as they arrive, so that a queue in this node is not held against the leader. */
+    long messagesFromLeaders() {
+        return messagesFromLeaders.get();
     }
 
     boolean isInstallingSnapshot() {
@@ -232,13 +244,19 @@ public final class RaftInbox {
     /**
      * The library refuses a candidate that its own log does not name. But a voter that slept through a change may be
      * needed to elect the newcomer, and only a leader could tell it of the change. A pre-vote promises nothing.
+     *
+     * <p>A leader grants none. The library's would, whenever its followers' last answers are an election timeout old.
      */
     private Message preVote(RequestVoteRequest request) {
         Message response = library.handlePreVoteRequest(request);
+        if (!(response instanceof RequestVoteResponse answer)) {
+            return response;
+        }
+        if (library.getNodeState() == State.STATE_LEADER) {
+            return answer.toBuilder().setGranted(false).build();
+        }
         Position candidate = new Position(request.getLastLogTerm(), request.getLastLogIndex());
-        return response instanceof RequestVoteResponse answer
-                        && machine.leader() == null
-                        && disk.position().isBehind(candidate)
+        return machine.leader() == null && disk.position().isBehind(candidate)
                 ? answer.toBuilder().setGranted(true).build()
                 : response;
     }

@@ -62,13 +62,16 @@ public final class RaftNode {
     private final ReplicatedCatalog machine;
     private final RaftInbox inbox;
     private final NewcomerHold newcomer;
+    private final ElectionTimeouts timeouts;
     private final List<Member> beingAdded = new CopyOnWriteArrayList<>();
 
-    private RaftNode(Node node, ReplicatedCatalog machine, RaftInbox inbox, NewcomerHold newcomer) {
+    private RaftNode(
+            Node node, ReplicatedCatalog machine, RaftInbox inbox, NewcomerHold newcomer, ElectionTimeouts timeouts) {
         this.node = node;
         this.machine = machine;
         this.inbox = inbox;
         this.newcomer = newcomer;
+        this.timeouts = timeouts;
     }
 
     /** Loads the disk. No message passes until the gate opens. */
@@ -96,7 +99,8 @@ public final class RaftNode {
         RaftOutbox outbox =
                 new RaftOutbox(config.member(), peers, gate, disk, new SnapshotRepair(node, snapshots, machine));
         NewcomerHold newcomer = new NewcomerHold();
-        NodeOptions options = new RaftClient.Options(outbox, disk.health(), newcomer);
+        ElectionTimeouts timeouts = new ElectionTimeouts(config.electionTimeoutMs(), disk.health());
+        NodeOptions options = new RaftClient.Options(outbox, timeouts, newcomer);
         SkipList skipList = new SkipList(Path.of(config.dataDir()));
         options.setFsm(
                 new StateMachineDriver(machine, skipList, history, loader, node, disk, outbox, config.snapshotEvery()));
@@ -107,14 +111,17 @@ public final class RaftNode {
         options.setSnapshotUri(directory.subdirectory(SNAPSHOTS).toString());
         tune(options, config.electionTimeoutMs());
         NodeManager.getInstance().addAddress(self.getEndpoint());
-        if (!SleepingTimers.init(
-                node, options, timer -> new ElectionTimer(timer, config.electionTimeoutMs(), disk.health()))) {
+        if (!SleepingTimers.init(node, options, timer -> new ElectionTimer(timer, timeouts))) {
             throw new DamagedDataException("the log or the snapshot in " + config.dataDir(), null);
         }
         HaltingExceptionHandler.install(node);
         raiseTermToThatOfLog((NodeImpl) node, disk);
         return new RaftNode(
-                node, machine, new RaftInbox((NodeImpl) node, gate, disk, machine, config.member()), newcomer);
+                node,
+                machine,
+                new RaftInbox((NodeImpl) node, gate, disk, machine, config.member()),
+                newcomer,
+                timeouts);
     }
 
     /**
@@ -167,6 +174,10 @@ public final class RaftNode {
         return inbox;
     }
 
+    ElectionTimeouts timeouts() {
+        return timeouts;
+    }
+
     public NodeStatus.Role role() {
         return switch (node.getNodeState()) {
             case STATE_LEADER, STATE_TRANSFERRING -> NodeStatus.Role.LEADER;
@@ -192,13 +203,13 @@ public final class RaftNode {
         return proposal.results();
     }
 
-    /** Runs tasks once {@link #liveVoters} can be believed. For an election timeout, a new leader takes all for live. */
+    /** Runs tasks once every live voter has had an election timeout in which to hear from this leader. */
     public Executor onceTheDeadAreKnownTo(Leadership leadership) {
         long leftMs = node.getOptions().getElectionTimeoutMs() - leadership.ageMs();
         return CompletableFuture.delayedExecutor(Math.max(0, leftMs), TimeUnit.MILLISECONDS);
     }
 
-    /** The voters that have answered this leader lately, itself included. */
+    /** The voters that this leader has not given up on, itself included. One may have died in the last seconds. */
     public List<Member> liveVoters() {
         try {
             return PeerIds.members(node.listAlivePeers().stream());

@@ -47,7 +47,7 @@ public final class DiskHealth {
         return underWayNanos.isEmpty() ? NANOSECONDS.toMillis(System.nanoTime() - lastEndedNanos) : 0;
     }
 
-    /** How much longer than the election timeout an election needs, because disks are slow. Usually it is 0. */
+    /** How much longer than the election timeout an election needs, because disks or links are slow. Usually it is 0. */
     public long electionDelayMs() {
         return electionDelayMs;
     }

@@ -17,6 +17,7 @@ import io.fedcat.model.request.Submission;
 import io.fedcat.model.table.CatalogTag;
 import io.fedcat.server.peer.MessageType;
 import io.fedcat.server.peer.Peers;
+import io.fedcat.server.peer.RoundTrips;
 import io.fedcat.server.security.ForwardedCallers;
 import io.fedcat.server.state.ReplicatedCatalog;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -32,6 +33,13 @@ import org.jspecify.annotations.Nullable;
 public final class Forwarder {
     private static final long SUBMIT_TIMEOUT_MS = 1500;
     private static final long RAISE_TIMEOUT_MS = 5000;
+
+    /** A write makes one each for the read barrier, for being passed on, for the log and for the hashes. */
+    private static final int ROUND_TRIPS_PER_WRITE = 4;
+
+    /** A client takes a node that is silent for three seconds for dead. */
+    private static final long MAX_EXTRA_MS = 1200;
+
     private static final long VOTER_CHANGE_TIMEOUT_MS = Duration.ofMinutes(2).toMillis();
 
     /** Parsing a large request must not hold up the peer loop, which read barriers run on. */
@@ -73,6 +81,12 @@ public final class Forwarder {
         return Resend.acrossLeaders(() -> submitOnce(sender, authorization, submission, replyOn));
     }
 
+    /** How much longer than usual a write may take, because the voters are far apart. Without a majority, no longer. */
+    public long extraMs() {
+        RoundTrips trips = peers.roundTrips();
+        return trips.majorityAnswers() ? Math.min(MAX_EXTRA_MS, trips.allowanceMs(ROUND_TRIPS_PER_WRITE)) : 0;
+    }
+
     private CompletableFuture<EncodedOutcome> submitOnce(
             Identity sender, String authorization, Submission submission, Executor replyOn) {
         Member leader = machine.leader();
@@ -85,7 +99,7 @@ public final class Forwarder {
                                 leader,
                                 MessageType.SUBMIT,
                                 withSender(sender, authorization, submission),
-                                SUBMIT_TIMEOUT_MS)
+                                SUBMIT_TIMEOUT_MS + extraMs())
                         .thenApplyAsync(EncodedOutcome::decode, replyOn);
     }
 

@@ -85,6 +85,14 @@ class LeaderFailureDetectorTest implements Network, Candidacy {
     }
 
     @Override
+    public long messagesFromLeaders() {
+        return 0;
+    }
+
+    @Override
+    public void advise(boolean trustsLeader, long allowForPausesMs) {}
+
+    @Override
     public boolean isFit() {
         return true;
     }
