@@ -16,7 +16,7 @@ public record Workload(
         Correctors correctors,
         SchemaChanges schemaChanges,
         List<Fault> faults) {
-    private static final int MAX_TABLES = 200_000;
+    private static final int MAX_TABLES = 1_000_000;
 
     public Workload {
         Range.notNegative("seed", (double) seed);

@@ -35,7 +35,7 @@ class WorkloadFileTest {
                 "{'readers': {'slow': {'client': 1}}}",
                 "{'tables': [{'movers': {'every': 1}}]}",
                 "{'tables': []}",
-                "{'tables': [{'count': 150000}, {'count': 50001}]}",
+                "{'tables': [{'count': 950000}, {'count': 50001}]}",
                 "{'tables': [{'count': 2, 'namespaces': 3}]}",
                 "{'tables': [{'partitions': 16385}]}",
                 "{'tables': [{'columns': 2.5}]}",
