@@ -34,15 +34,18 @@ def reported(directory: Path) -> list[Test]:
     tests = []
     for report in sorted(directory.glob("TEST-*.xml*")):
         try:
-            cases = ElementTree.parse(report).findall("testcase")
+            suite = ElementTree.parse(report).getroot()
         except ElementTree.ParseError as cause:
             tests.append(Test(report.name, "has a report that can be read", FAILED, detail=str(cause)))
             continue
-        for case in cases:
+        # Maven names a report after its class, but gives some tests a shortened or numbered class name.
+        named = suite.get("name", "")
+        for case in suite.findall("testcase"):
+            owner = named if named.startswith("io.fedcat.") else case.get("classname", "")
             faults = case.findall("failure") + case.findall("error")
             verdict = FAILED if faults else PASSED if case.find("skipped") is None else SKIPPED
             detail = "\n".join(fault.text or fault.get("message") or "" for fault in faults)
-            tests.append(Test(case.get("classname", ""), case.get("name", ""), verdict, float(case.get("time", 0)), detail))
+            tests.append(Test(owner, case.get("name", ""), verdict, float(case.get("time", 0)), detail))
     return tests
 
 

@@ -1,7 +1,8 @@
 """Decides which jobs start, and on which cores."""
 from weights import Weight
 
-# A job needs at least this while it starts its JVMs, however long it waits afterwards.
+# A job needs more than its mean while it starts its JVMs, and at least a core however long it waits afterwards.
+SLACK = 1.25
 LEAST_CORES = 1.0
 
 
@@ -54,7 +55,8 @@ class Schedule:
         return {core for name, cores in self.running.items() if self.weights[name].timed for core in cores}
 
     def width(self, name: str) -> float:
-        return min(max(self.weights[name].cores, LEAST_CORES), len(self.cores))
+        weight = self.weights[name]
+        return min(weight.cores if weight.timed else SLACK * max(weight.cores, LEAST_CORES), len(self.cores))
 
     def work(self, names: list[str]) -> float:
         return sum(self.width(name) * self.weights[name].seconds for name in names)
