@@ -49,9 +49,9 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <long.tests>${maven.multiModuleProjectDirectory}/.mvn/long-tests.txt</long.tests>
-    <!-- How many test classes run at once, each in a JVM of its own. Many start a cluster, so each gets three cores. -->
-    <test.forks>0.34C</test.forks>
+    <it.list>${maven.multiModuleProjectDirectory}/.mvn/in-memory-tests.txt</it.list>
+    <!-- How many test classes run at once, each in a JVM of its own. -->
+    <test.forks>0.75C</test.forks>
 
     <!-- Versions that several modules name. -->
     <assertj.version>3.27.7</assertj.version>
@@ -219,7 +219,7 @@
         <version>3.5.6</version>
         <configuration>
           <forkCount>${test.forks}</forkCount>
-          <excludesFile>${long.tests}</excludesFile>
+          <includesFile>${it.list}</includesFile>
         </configuration>
         <executions>
           <execution>
@@ -234,10 +234,11 @@
   </build>
 
   <profiles>
-    <!-- In place of the usual tests, those that are slow or need more than a JDK: see .mvn/long-tests.txt. -->
+    <!-- In place of the usual tests, every *IT on real nodes. Those named *LongIT need more than a JDK, or much time. -->
     <profile>
       <id>long</id>
       <properties>
+        <it.list/>
         <!-- Each starts a cluster and real stores, and many have limits of time. -->
         <test.forks>0.1C</test.forks>
       </properties>
@@ -261,8 +262,9 @@
           <plugin>
             <artifactId>maven-failsafe-plugin</artifactId>
             <configuration>
-              <includesFile>${long.tests}</includesFile>
-              <excludesFile combine.self="override"/>
+              <environmentVariables>
+                <FEDCAT_TEST_NODES>1</FEDCAT_TEST_NODES>
+              </environmentVariables>
             </configuration>
           </plugin>
         </plugins>

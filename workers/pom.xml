@@ -12,11 +12,6 @@
   <artifactId>fedcat-workers</artifactId>
   <description>What publishes, moves, corrects, folds and collects a table's rows.</description>
 
-  <properties>
-    <!-- A third of the usual, since each fork runs three tests at once. -->
-    <test.forks>0.1C</test.forks>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>io.fedcat</groupId>

@@ -52,16 +52,20 @@ class TestClass(Job):
     def directory(self) -> Path:
         return ROOT / self.module
 
+    @property
+    def is_it(self) -> bool:
+        return self.name.endswith("IT")
+
     def command(self) -> list[str]:
         """A JVM like the one that Maven would start, without the seconds that Maven takes to get there."""
         target = self.directory / "target"
         # Failsafe runs on the module's jar, and Surefire on its classes.
-        plugin = "failsafe" if self.name.endswith("IT") else "surefire"
-        jars = list(target.glob("fedcat-*-SNAPSHOT.jar")) if plugin == "failsafe" else []
+        plugin = "failsafe" if self.is_it else "surefire"
+        jars = list(target.glob("fedcat-*-SNAPSHOT.jar")) if self.is_it else []
         class_path = [target / "test-classes", *(jars or [target / "classes"]), (target / "test-class-path.txt").read_text()]
         java = Path(os.environ["JAVA_HOME"], "bin/java") if "JAVA_HOME" in os.environ else "java"
         return [
-            str(java), "-ea", *self.options(plugin), f"-Dbasedir={self.directory}",
+            *(["env", "FEDCAT_TEST_NODES=1"] if self.is_it else []), str(java), "-ea", *self.options(plugin), f"-Dbasedir={self.directory}",
             "-Djqwik.reporting.onlyfailures=true", f"-Djqwik.database={self.output}/jqwik-database",
             "-cp", os.pathsep.join(map(str, class_path)), "org.junit.platform.console.ConsoleLauncher", "execute",
             "--select-class", self.qualified, "--reports-dir", str(self.output),
@@ -89,20 +93,15 @@ def test_classes() -> list[TestClass]:
     ]
 
 
-def is_long(test: TestClass, patterns: list[str]) -> bool:
-    """Maven reads the same patterns. To it, a leading `**/` stands for any packages."""
-    return any(fnmatchcase(test.qualified.replace(".", "/") + ".java", it.replace("/**/", "/*")) for it in patterns)
-
-
 def select(scripts: str, patterns: list[str]) -> list[Job]:
-    """Every test exactly once, or else the jobs that the patterns name."""
-    long_tests = lines_of((ROOT / ".mvn/long-tests.txt").read_text())
+    """The jobs that the patterns name. Without any, the scripts and every *IT: the README's command runs each *Test."""
+    in_memory = {Path(line).stem for line in lines_of((ROOT / ".mvn/in-memory-tests.txt").read_text())}
     classes = test_classes()
-    short = frozenset(test.qualified for test in classes if not is_long(test, long_tests))
+    short = frozenset(test.qualified for test in classes if not test.is_it or Path(test.name).name in in_memory)
     named = (line.split(maxsplit=1) for line in lines_of(scripts))
     jobs: list[Job] = [Script(name, line, short if name == README else frozenset()) for name, line in named]
     if not patterns:
-        return jobs + [test for test in classes if test.qualified not in short]
+        return jobs + [test for test in classes if test.is_it]
     jobs += classes
     if unknown := [pattern for pattern in patterns if not any(job.matches(pattern) for job in jobs)]:
         raise SystemExit(f"expected the name of a job; found {', '.join(unknown)}. '--list \"*\"' prints them all.")
