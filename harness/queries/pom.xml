@@ -13,6 +13,10 @@
   <artifactId>fedcat-bench-queries</artifactId>
   <description>Times queries of a table whose writers keep running, and checks every answer.</description>
 
+  <properties>
+    <argLine>--add-opens=java.base/java.nio=ALL-UNNAMED</argLine>
+  </properties>
+
   <dependencies>
     <!-- It comes first, or the stores would leave out the parts of Iceberg that only the front needs. -->
     <dependency>
@@ -62,6 +66,20 @@
       <groupId>io.fedcat</groupId>
       <artifactId>fedcat-stores-iceberg</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.fedcat</groupId>
+      <artifactId>fedcat-stores-s3</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.fedcat</groupId>
+      <artifactId>fedcat-engines-flight-sql</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.vertx</groupId>
+      <artifactId>vertx-http-proxy</artifactId>
     </dependency>
     <dependency>
       <groupId>org.apache.kafka</groupId>

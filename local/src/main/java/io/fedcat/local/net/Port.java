@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.time.temporal.ValueRange;
 import java.util.NoSuchElementException;
@@ -81,6 +82,15 @@ public final class Port implements AutoCloseable {
 
     public int number() {
         return number;
+    }
+
+    /** Whether a process takes connections on it now. */
+    public boolean isListenedOn() {
+        try (Socket socket = new Socket(NetUtil.LOCALHOST4, number)) {
+            return socket.isConnected();
+        } catch (IOException refused) {
+            return false;
+        }
     }
 
     @Override

@@ -97,6 +97,8 @@ public final class PostgresServer extends StoreServer {
                 "-p" + port.number(),
                 "--unix_socket_directories=",
                 "--max_connections=200",
+                "--shared_buffers=" + (isSizedForLoad() ? "4GB" : "128MB"),
+                "--max_wal_size=" + (isSizedForLoad() ? "3GB" : "1GB"),
                 // The usual kind would stay in /dev/shm after SIGKILL.
                 "--dynamic_shared_memory_type=mmap");
     }

@@ -8,14 +8,18 @@ import java.util.Map;
 import java.util.UUID;
 
 /** S3Proxy, which serves a directory over S3's protocol and checks signatures. It has one bucket. */
-public final class S3Server extends StoreServer {
+public sealed class S3Server extends StoreServer permits MinioServer {
     private static final String BUCKET = "lake";
-    private static final String KEY_ID = "fedcat";
+    static final String KEY_ID = "fedcat";
 
-    private final String secret = UUID.randomUUID().toString();
+    final String secret = UUID.randomUUID().toString();
 
     public S3Server(Path dir) {
-        super("S3Proxy", dir);
+        this("S3Proxy", dir);
+    }
+
+    S3Server(String name, Path dir) {
+        super(name, dir);
     }
 
     @Override
@@ -38,7 +42,7 @@ public final class S3Server extends StoreServer {
                 "us-east-1");
     }
 
-    /** Where the bucket's objects are, as files. */
+    /** Where the bucket's objects are. S3Proxy keeps each as a plain file. */
     public Path bucket() {
         return dir.resolve("data").resolve(BUCKET);
     }

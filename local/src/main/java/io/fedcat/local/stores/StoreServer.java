@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A store's server on the loopback address. It keeps its port and data when it is killed, and ends with this JVM. */
@@ -31,6 +32,7 @@ public abstract class StoreServer implements AutoCloseable {
     private @Nullable List<String> command;
     private @Nullable Process process;
     private boolean closed;
+    private volatile boolean sizedForLoad;
 
     StoreServer(String name, Path dir) {
         this.name = name;
@@ -43,6 +45,11 @@ public abstract class StoreServer implements AutoCloseable {
 
     /** What its log says once it serves. */
     abstract String readyLine();
+
+    /** Variables that its process needs. */
+    Map<String, String> environment() {
+        return Map.of();
+    }
 
     /** Comes before each start that follows a kill. */
     void tidyAfterKill() throws IOException {}
@@ -58,6 +65,19 @@ public abstract class StoreServer implements AutoCloseable {
         return Map.of();
     }
 
+    /** Gives it the memory and the compiler that a benchmark needs, at the cost of a slower start. Call it before the first start. */
+    public final void sizeForLoad() {
+        sizedForLoad = true;
+    }
+
+    final boolean isSizedForLoad() {
+        return sizedForLoad;
+    }
+
+    public final synchronized Optional<ProcessHandle> process() {
+        return Optional.ofNullable(process).map(Process::toHandle);
+    }
+
     /** Returns once it serves. */
     public final synchronized void start() {
         if (closed) {
@@ -71,8 +91,9 @@ public abstract class StoreServer implements AutoCloseable {
                 tidyAfterKill();
             }
             Path log = Files.createTempFile(dir, "server-", ".log");
-            Process started = new ProcessBuilder(command)
-                    .directory(dir.toFile())
+            ProcessBuilder builder = new ProcessBuilder(command);
+            builder.environment().putAll(environment());
+            Process started = builder.directory(dir.toFile())
                     .redirectErrorStream(true)
                     .redirectOutput(Redirect.appendTo(log.toFile()))
                     .start();
@@ -121,15 +142,10 @@ public abstract class StoreServer implements AutoCloseable {
     }
 
     final List<String> java(String classPath, String... mainAndArguments) {
-        List<String> java = new ArrayList<>(List.of(
-                Jvm.JAVA.toString(),
-                "-Xmx768m",
-                "-XX:+UseSerialGC",
-                "-XX:TieredStopAtLevel=1",
-                "-XX:-UsePerfData",
-                "-Djava.io.tmpdir=" + dir.resolve("tmp"),
-                "-cp",
-                classPath));
+        List<String> java = new ArrayList<>(List.of(Jvm.JAVA.toString()));
+        java.addAll(
+                sizedForLoad ? List.of("-Xmx2g") : List.of("-Xmx768m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
+        java.addAll(List.of("-XX:-UsePerfData", "-Djava.io.tmpdir=" + dir.resolve("tmp"), "-cp", classPath));
         java.addAll(List.of(mainAndArguments));
         return java;
     }

@@ -5,6 +5,7 @@ import io.fedcat.harness.queries.live.LoadTableBenchmark;
 import io.fedcat.harness.queries.live.PlanningBenchmark;
 import io.fedcat.harness.queries.scans.S3Benchmark;
 import io.fedcat.harness.queries.scans.ScansBenchmark;
+import io.fedcat.harness.queries.tidewater.TidewaterBenchmark;
 import picocli.CommandLine.Command;
 
 /** {@code fedcat bench-queries}. Each subcommand is a {@link Benchmark}. */
@@ -13,6 +14,7 @@ import picocli.CommandLine.Command;
         description = "Time queries of a table whose writers keep running, and check every answer.",
         synopsisSubcommandLabel = "BENCHMARK",
         subcommands = {
+            TidewaterBenchmark.class,
             ScansBenchmark.class,
             S3Benchmark.class,
             PlanningBenchmark.class,

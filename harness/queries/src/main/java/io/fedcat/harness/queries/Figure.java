@@ -11,6 +11,7 @@ public record Figure(
         String name,
         int samples,
         double medianMs,
+        double p95Ms,
         double p99Ms,
         double maxMs,
         @Omittable @Nullable Target target) {
@@ -22,11 +23,12 @@ public record Figure(
                 .mapToDouble(time -> time.toNanos() / 1e6)
                 .sorted()
                 .toArray();
-        return new Figure(name, ms.length, quantile(ms, 0.5), quantile(ms, 0.99), quantile(ms, 1), null);
+        return new Figure(
+                name, ms.length, quantile(ms, 0.5), quantile(ms, 0.95), quantile(ms, 0.99), quantile(ms, 1), null);
     }
 
     public Figure withTarget(String description, boolean met) {
-        return new Figure(name, samples, medianMs, p99Ms, maxMs, new Target(description, met));
+        return new Figure(name, samples, medianMs, p95Ms, p99Ms, maxMs, new Target(description, met));
     }
 
     public static String format(double ms) {

@@ -1,0 +1,198 @@
+package io.fedcat.harness.queries.tidewater;
+
+import io.fedcat.harness.queries.Testbed;
+import io.fedcat.local.Patience;
+import io.fedcat.local.net.Port;
+import io.fedcat.local.stores.KafkaBroker;
+import io.fedcat.local.stores.MinioServer;
+import io.fedcat.local.stores.PostgresServer;
+import io.fedcat.local.stores.S3Server;
+import io.fedcat.local.stores.StoreServer;
+import io.fedcat.model.codec.Json;
+import io.fedcat.model.table.TableName;
+import io.vertx.core.Vertx;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.apache.iceberg.aws.s3.S3FileIO;
+import org.apache.iceberg.io.FileIO;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** Tidewater's table on Kafka, PostgreSQL and S3, with a catalog of three nodes, its pools, a front and a SQL server. */
+final class Deployment {
+    static final TableName TABLE = TableName.parse("tidewater.shipment_events");
+    static final String TOPIC = "events";
+    static final String LOG = "log";
+    static final String ROWS = "rows";
+    static final String POOL = "pool";
+    static final String FRONT = "front";
+    static final String SQL = "sql";
+
+    /** The options that say what runs. */
+    static final class Options {
+        @Option(names = "--fedcat", paramLabel = "FILE", description = "The bin/fedcat of the build to measure.")
+        Path launcher = Path.of(System.getProperty("fedcat.home", ""), "bin", "fedcat");
+
+        @Option(
+                names = "--minio",
+                paramLabel = "FILE",
+                description = "Serve S3 with this MinIO program. Otherwise Maven fetches S3Proxy, which is slower.")
+        @Nullable
+        Path minio;
+
+        @Option(
+                names = "--s3-delays",
+                description = "Add 30 ms to each read from S3 and 70 ms to each write, and count them.")
+        boolean s3Delays;
+
+        @Option(names = "--pools", paramLabel = "N", description = "How many processes of 'fedcat workers'.")
+        int pools = 1;
+
+        @Option(
+                names = "--jvm-options",
+                paramLabel = "TEXT",
+                description = "For the pools, the front and the SQL server. NAME stands for each one's name.")
+        String jvmOptions = "-Xmx2g";
+
+        @Option(
+                names = "--leave",
+                paramLabel = "SECONDS",
+                description = "How long events stay in the log. Rows stay four times as long in the row store.")
+        int leaveSeconds = 10;
+
+        @Option(names = "--retention", paramLabel = "SECONDS", description = "How long a cut stays pinned.")
+        int retentionSeconds = 30;
+
+        @Option(names = "--logs", paramLabel = "DIR", description = "Keep the services' logs there.")
+        @Nullable
+        Path logs;
+    }
+
+    final KafkaBroker kafka;
+    final Product product;
+    final Optional<SlowS3> slowS3;
+    final Path storeSettings;
+    final String catalogUrls;
+    final Port frontPort = Port.reserveAny();
+
+    /** Reads the bucket without delays. */
+    final FileIO bucket;
+
+    private final PostgresServer postgres;
+    private final StoreServer s3;
+    private final Port sqlPort = Port.reserveAny();
+
+    Deployment(Testbed testbed, Vertx vertx, Options options, Traffic traffic) throws IOException {
+        Path dir = testbed.dir();
+        testbed.onClose(frontPort::close);
+        testbed.onClose(sqlPort::close);
+        kafka = new KafkaBroker(
+                dir.resolve("kafka"),
+                Map.of("log.retention.check.interval.ms", "5000", "socket.receive.buffer.bytes", "-1"));
+        postgres = new PostgresServer(dir.resolve("postgres"));
+        s3 = options.minio == null
+                ? new S3Server(dir.resolve("s3"))
+                : new MinioServer(dir.resolve("s3"), options.minio);
+        servers().forEach(StoreServer::sizeForLoad);
+        testbed.say("starting Kafka, PostgreSQL and " + s3);
+        testbed.start(kafka, postgres, s3);
+        S3FileIO files = new S3FileIO();
+        files.initialize(s3.settings());
+        testbed.onClose(files::close);
+        bucket = files;
+        slowS3 = Optional.of(s3)
+                .filter(any -> options.s3Delays)
+                .map(any -> new SlowS3(vertx, URI.create("http://" + s3.address())));
+        storeSettings = writeStoreSettings(dir, traffic);
+
+        testbed.say("starting fedcat");
+        product = new Product(
+                options.launcher, dir, options.logs == null ? dir.resolve("logs") : options.logs, storeSettings);
+        testbed.onClose(product::close);
+        catalogUrls = product.startCatalog(Duration.ofSeconds(options.retentionSeconds));
+        createTable(dir, options, traffic);
+        startServices(options);
+    }
+
+    URI sqlUrl() {
+        return URI.create("grpc://" + Port.HOST + ":" + sqlPort.number());
+    }
+
+    String s3Name() {
+        return s3.toString();
+    }
+
+    /** Every process but the load's, by name. */
+    Map<String, ProcessHandle> processes() {
+        Map<String, ProcessHandle> all = new TreeMap<>(product.processes());
+        servers().forEach(server -> server.process().ifPresent(process -> all.put(server.toString(), process)));
+        return all;
+    }
+
+    private List<StoreServer> servers() {
+        return List.of(kafka, postgres, s3);
+    }
+
+    private Path writeStoreSettings(Path dir, Traffic traffic) throws IOException {
+        Path schemas = Files.createDirectories(dir.resolve("schemas"));
+        Files.writeString(
+                schemas.resolve("event.avsc"),
+                RecordEncoder.avroSchema(Event.columns(traffic.extraColumns)).toString());
+        Map<String, String> ofBucket = new HashMap<>(s3.settings());
+        slowS3.ifPresent(proxy -> ofBucket.put("s3.endpoint", proxy.endpoint()));
+        return Files.write(
+                Files.createTempFile(dir, "stores-", ".json"),
+                Json.write(Map.of(
+                        kafka.location(), Map.of("avro.schema.directory", schemas.toString()),
+                        postgres.location(), postgres.settings(),
+                        s3.location(), ofBucket)));
+    }
+
+    private void createTable(Path dir, Options options, Traffic traffic) throws IOException {
+        String topic = kafka.createTopic(
+                TOPIC, Timetable.PARTITIONS, Map.of("segment.bytes", "8388608", "file.delete.delay.ms", "1000"));
+        StringBuilder definition = new StringBuilder("table: " + TABLE + "\ncolumns:\n");
+        for (Event.Column column : Event.columns(traffic.extraColumns)) {
+            definition.append("  - {name: %s, type: %s, key: %s}\n"
+                    .formatted(column.name(), column.type(), column.name().equals("event_id")));
+        }
+        definition.append("""
+                sources:
+                  - {name: log, kind: log, lanes: %s, location: "%s?trim=true", move: {to: %s, leave: %ss, every: 30s}}
+                  - {name: rows, kind: rows, lanes: 16, location: "%s/postgres", move: {to: files, leave: %ss, every: 30s}}
+                  - {name: files, kind: files, location: "%s/events"}
+                """.formatted(
+                        Timetable.PARTITIONS,
+                        topic,
+                        traffic.route,
+                        options.leaveSeconds,
+                        postgres.location(),
+                        4 * options.leaveSeconds,
+                        s3.location()));
+        product.run(
+                "table",
+                "create",
+                "-f",
+                Files.writeString(dir.resolve("table.yaml"), definition).toString());
+    }
+
+    private void startServices(Options options) throws IOException {
+        for (int pool = 1; pool <= options.pools; pool++) {
+            product.startService(POOL + pool, options.jvmOptions, "workers", "--name", POOL + pool);
+        }
+        product.startService(FRONT, options.jvmOptions, "iceberg-rest", "--port", Integer.toString(frontPort.number()));
+        product.startService(SQL, options.jvmOptions, "sql-server", "--listen", sqlUrl().getAuthority());
+        if (!Patience.until(Patience.LONG, () -> Stream.of(frontPort, sqlPort).allMatch(Port::isListenedOn))) {
+            throw new IOException("expected the front and the SQL server to start. Keep their logs with --logs");
+        }
+    }
+}

@@ -1,0 +1,169 @@
+package io.fedcat.harness.queries.tidewater;
+
+import io.fedcat.local.net.Port;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpClient;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.PoolOptions;
+import io.vertx.core.http.RequestOptions;
+import io.vertx.core.json.JsonObject;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Phaser;
+import java.util.concurrent.TimeUnit;
+import org.apache.avro.file.DataFileStream;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.generic.GenericRecord;
+import org.apache.iceberg.io.FileIO;
+
+/**
+ * Calls the front's {@code loadTable}. No snapshot may be older than a cut that came before its request, and each one's manifests
+ * must count exactly the rows of its version.
+ */
+final class FrontLoad implements AutoCloseable {
+    static final String LOAD_TABLE = "loadTable";
+
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+    private static final int MAX_CONNECTIONS = 2000;
+    private static final int DELETED = 2;
+
+    record Snapshot(long version, String manifestList) {
+        static Snapshot in(Buffer reply) {
+            JsonObject first = reply.toJsonObject()
+                    .getJsonObject("metadata")
+                    .getJsonArray("snapshots")
+                    .getJsonObject(0);
+            return new Snapshot(first.getLong("snapshot-id"), first.getString("manifest-list"));
+        }
+    }
+
+    private final HttpClient http;
+    private final RequestOptions request;
+    private final FileIO bucket;
+    private final Timetable timetable;
+    private final Logbook logbook;
+    private final Cuts cuts;
+    private final ExecutorService checking = Executors.newFixedThreadPool(4);
+    private final Map<Snapshot, Boolean> seen = new ConcurrentHashMap<>();
+
+    /** Counts the requests that have not ended, and this load itself. */
+    private final Phaser open = new Phaser(1);
+
+    FrontLoad(Vertx vertx, int port, FileIO bucket, Timetable timetable, Logbook logbook, Cuts cuts) {
+        this.http = vertx.createHttpClient(new PoolOptions().setHttp1MaxSize(MAX_CONNECTIONS));
+        this.request = new RequestOptions()
+                .setMethod(HttpMethod.GET)
+                .setHost(Port.HOST)
+                .setPort(port)
+                .setURI("/v1/namespaces/%s/tables/%s".formatted(Deployment.TABLE.namespace(), Deployment.TABLE.name()));
+        this.bucket = bucket;
+        this.timetable = timetable;
+        this.logbook = logbook;
+        this.cuts = cuts;
+    }
+
+    /** Sends one request, and returns at once. One that fails counts with the time that it took to fail. */
+    void call(long dueNanos) {
+        long atMs = timetable.nowMs();
+        long least = cuts.newest().changedAt();
+        open.register();
+        load().onComplete((snapshot, failure) -> {
+            logbook.note(LOAD_TABLE, atMs, Crew.since(dueNanos));
+            if (failure == null) {
+                check(snapshot, least);
+            } else {
+                logbook.failed(LOAD_TABLE, failure);
+            }
+            open.arriveAndDeregister();
+        });
+    }
+
+    /** Waits until every request has ended and is checked. */
+    void finish() throws InterruptedException {
+        open.arriveAndAwaitAdvance();
+        checking.shutdown();
+        if (!checking.awaitTermination(TIMEOUT.toSeconds(), TimeUnit.SECONDS)) {
+            logbook.failed(LOAD_TABLE, new IllegalStateException("some snapshots were not checked in time"));
+        }
+    }
+
+    /** Copies the data files of the present snapshot into a directory. */
+    void download(Path directory) throws IOException {
+        Snapshot snapshot = load().await();
+        int files = 0;
+        for (GenericRecord manifest : records(snapshot.manifestList())) {
+            for (GenericRecord entry : records(manifest.get("manifest_path").toString())) {
+                if (!entry.get("status").equals(DELETED)) {
+                    String path = ((GenericRecord) entry.get("data_file"))
+                            .get("file_path")
+                            .toString();
+                    try (InputStream in = bucket.newInputFile(path).newStream()) {
+                        Files.copy(in, directory.resolve(files++ + ".parquet"));
+                    }
+                }
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        checking.shutdownNow();
+    }
+
+    private Future<Snapshot> load() {
+        return http.request(request)
+                .compose(sent -> sent.send()
+                        .compose(response -> response.body().map(body -> {
+                            if (response.statusCode() != 200) {
+                                throw new IllegalStateException(body.toString());
+                            }
+                            return Snapshot.in(body);
+                        })))
+                .timeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    }
+
+    private void check(Snapshot snapshot, long least) {
+        String what = "the snapshot " + snapshot.version();
+        logbook.checked(
+                what,
+                Optional.of("it is older than a cut that came before it").filter(stale -> snapshot.version() < least));
+        if (seen.putIfAbsent(snapshot, true) == null) {
+            checking.execute(() -> {
+                try {
+                    long expected = Cuts.total(cuts.endsAt(snapshot.version()).join());
+                    long found = records(snapshot.manifestList()).stream()
+                            .mapToLong(manifest -> (Long) manifest.get("added_rows_count")
+                                    + (Long) manifest.get("existing_rows_count"))
+                            .sum();
+                    logbook.checked(
+                            what,
+                            Optional.of("expected %s rows; found %s".formatted(expected, found))
+                                    .filter(any -> found != expected));
+                } catch (IOException | RuntimeException e) {
+                    logbook.failed("checking a snapshot", e);
+                }
+            });
+        }
+    }
+
+    private List<GenericRecord> records(String path) throws IOException {
+        List<GenericRecord> records = new ArrayList<>();
+        try (InputStream in = bucket.newInputFile(path).newStream();
+                DataFileStream<GenericRecord> avro = new DataFileStream<>(in, new GenericDatumReader<>())) {
+            avro.forEach(records::add);
+        }
+        return records;
+    }
+}

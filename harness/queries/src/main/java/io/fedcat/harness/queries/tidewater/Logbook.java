@@ -1,0 +1,72 @@
+package io.fedcat.harness.queries.tidewater;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** What happened in a run: how long each piece of work took, what failed, and what was wrong. It is safe for any threads. */
+final class Logbook {
+    private static final int MAX_REASON = 200;
+
+    /** @param atMs when the work was due */
+    record Sample(long atMs, Duration took) {}
+
+    /** A span of the run, in its timetable's milliseconds. */
+    record Window(long fromMs, long toMs) {
+        double seconds() {
+            return (toMs - fromMs) / 1000.0;
+        }
+
+        boolean has(long ms) {
+            return ms >= fromMs && ms < toMs;
+        }
+    }
+
+    private final Map<String, Queue<Sample>> samples = new ConcurrentHashMap<>();
+    private final Map<String, Long> failures = new ConcurrentHashMap<>();
+    private final Queue<String> wrong = new ConcurrentLinkedQueue<>();
+    private final AtomicLong checked = new AtomicLong();
+
+    void note(String work, long atMs, Duration took) {
+        samples.computeIfAbsent(work, unused -> new ConcurrentLinkedQueue<>()).add(new Sample(atMs, took));
+    }
+
+    /** Failures that differ only in their numbers count as one kind. */
+    void failed(String work, Throwable why) {
+        String reason = (work + ": " + why).replaceAll("[0-9]+", "N");
+        failures.merge(reason.substring(0, Math.min(MAX_REASON, reason.length())), 1L, Long::sum);
+    }
+
+    void checked(String what, Optional<String> fault) {
+        checked.incrementAndGet();
+        fault.ifPresent(found -> wrong.add(what + ": " + found));
+    }
+
+    List<Sample> samples(String work, Window window) {
+        return samples.getOrDefault(work, new ConcurrentLinkedQueue<>()).stream()
+                .filter(sample -> window.has(sample.atMs()))
+                .toList();
+    }
+
+    List<Duration> times(String work, Window window) {
+        return samples(work, window).stream().map(Sample::took).toList();
+    }
+
+    Map<String, Long> failures() {
+        return new TreeMap<>(failures);
+    }
+
+    List<String> wrong() {
+        return List.copyOf(wrong);
+    }
+
+    long checked() {
+        return checked.get();
+    }
+}

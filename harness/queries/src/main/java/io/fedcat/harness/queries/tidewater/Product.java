@@ -1,0 +1,170 @@
+package io.fedcat.harness.queries.tidewater;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.fedcat.local.Exits;
+import io.fedcat.local.Patience;
+import io.fedcat.local.Reaper;
+import io.fedcat.local.net.Port;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+
+/** The build that is measured. It is run only through its command, so it may be another release. Its processes end with this JVM. */
+final class Product implements AutoCloseable {
+    private static final int NODES = 3;
+
+    record Node(String name, String url, long pid, boolean isLeader) {}
+
+    private final Path launcher;
+    private final Path dir;
+    private final Path logs;
+    private final Reaper reaper;
+    private final Map<String, String> environment = new HashMap<>();
+    private final Map<String, ProcessBuilder> services = new ConcurrentHashMap<>();
+    private final Map<String, ProcessHandle> processes = new ConcurrentHashMap<>();
+
+    Product(Path launcher, Path dir, Path logs, Path storeSettings) throws IOException {
+        this.launcher = launcher.toAbsolutePath();
+        this.dir = dir;
+        this.logs = Files.createDirectories(logs);
+        this.reaper = new Reaper(dir.resolve("tmp").resolve("lib"));
+        environment.put("FEDCAT_STORES_FILE", storeSettings.toString());
+        environment.put("JAVA_TOOL_OPTIONS", "-Djava.io.tmpdir=" + Files.createDirectories(dir.resolve("tmp")));
+    }
+
+    /** Returns the catalog's URLs. */
+    String startCatalog(Duration retention) throws IOException {
+        run(
+                "cluster",
+                "up",
+                "--dir",
+                clusterDir(),
+                "--base-port",
+                Integer.toString(freePorts(2 * NODES)),
+                "--retention",
+                retention.toSeconds() + "s");
+        String urls = String.join(",", nodes().stream().map(Node::url).toList());
+        environment.put("FEDCAT_URL", urls);
+        return urls;
+    }
+
+    /** The catalog's nodes that run now. */
+    List<Node> nodes() throws IOException {
+        JsonNode status = new ObjectMapper().readTree(run("cluster", "status", "--dir", clusterDir(), "--json"));
+        List<Node> nodes = StreamSupport.stream(status.get("nodes").spliterator(), false)
+                .filter(node -> node.path("pid").asLong() > 0)
+                .map(node -> new Node(
+                        node.get("name").asText(),
+                        node.get("url").asText(),
+                        node.get("pid").asLong(),
+                        node.get("role").asText().equals("leader")))
+                .toList();
+        nodes.forEach(node -> ProcessHandle.of(node.pid()).ifPresent(process -> watch(node.name(), process)));
+        return nodes;
+    }
+
+    /** @param jvmOptions in which {@code NAME} stands for the service's name */
+    void startService(String name, String jvmOptions, String... arguments) throws IOException {
+        ProcessBuilder command = command(arguments).redirectErrorStream(true).redirectOutput(log(name));
+        command.environment().put("FEDCAT_JAVA_OPTS", jvmOptions.replace("NAME", name));
+        services.put(name, command);
+        restart(name);
+    }
+
+    /** Starts a service or a node that has ended. */
+    void restart(String name) throws IOException {
+        ProcessBuilder service = services.get(name);
+        if (service == null) {
+            run("cluster", "start-node", name, "--dir", clusterDir());
+            nodes();
+        } else {
+            watch(name, service.start().toHandle());
+        }
+    }
+
+    ProcessHandle process(String name) {
+        return Objects.requireNonNull(processes.get(name));
+    }
+
+    /** The nodes and the services, by name. */
+    Map<String, ProcessHandle> processes() {
+        return Map.copyOf(processes);
+    }
+
+    /** Runs a command to its end, and returns its output. */
+    String run(String... arguments) throws IOException {
+        Path out = Files.createTempFile(dir, "out", "");
+        Path err = Files.createTempFile(dir, "err", "");
+        Process process = command(arguments)
+                .redirectOutput(out.toFile())
+                .redirectError(err.toFile())
+                .start();
+        if (Exits.await(process) != 0) {
+            throw new IOException("fedcat %s failed: %s".formatted(String.join(" ", arguments), Files.readString(err)));
+        }
+        return Files.readString(out);
+    }
+
+    @Override
+    public void close() {
+        List<ProcessHandle> all = processes.values().stream()
+                .flatMap(process -> Stream.concat(Stream.of(process), process.descendants()))
+                .toList();
+        all.forEach(ProcessHandle::destroyForcibly);
+        Patience.until(Duration.ofSeconds(3), () -> all.stream().noneMatch(ProcessHandle::isAlive));
+        reaper.close();
+    }
+
+    private void watch(String name, ProcessHandle process) {
+        processes.put(name, process);
+        reaper.watch(process);
+    }
+
+    private ProcessBuilder command(String... arguments) {
+        List<String> words = new ArrayList<>(List.of(launcher.toString()));
+        words.addAll(List.of(arguments));
+        ProcessBuilder command = new ProcessBuilder(words).directory(dir.toFile());
+        command.environment()
+                .keySet()
+                .removeAll(List.of("FEDCAT_JAVA_OPTS", "FEDCAT_URL", "FEDCAT_SQL_URL", "FEDCAT_CREDENTIAL_FILE"));
+        command.environment().putAll(environment);
+        return command;
+    }
+
+    private Redirect log(String name) {
+        return Redirect.appendTo(logs.resolve(name + ".log").toFile());
+    }
+
+    private String clusterDir() {
+        return dir.resolve("catalog").toString();
+    }
+
+    /** The first of so many ports in a row that are free now. */
+    private static int freePorts(int count) {
+        while (true) {
+            try (Port first = Port.reserveAny()) {
+                List<Port> others = IntStream.range(1, count)
+                        .mapToObj(offset -> Port.reserve(first.number() + offset))
+                        .flatMap(Optional::stream)
+                        .toList();
+                others.forEach(Port::close);
+                if (others.size() == count - 1) {
+                    return first.number();
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,212 @@
+package io.fedcat.harness.queries.tidewater;
+
+import io.fedcat.client.FedcatClient;
+import io.fedcat.harness.queries.Report;
+import io.fedcat.harness.queries.Testbed;
+import io.fedcat.harness.queries.tidewater.Logbook.Window;
+import io.fedcat.local.Patience;
+import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.StoreSettings;
+import io.fedcat.stores.Stores;
+import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.collect.Trimming;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** One run: the load and its measurement, a check of the files that are left, and then the yardsticks on an idle machine. */
+final class Run {
+    private static final Duration STRAGGLERS = Duration.ofMinutes(3);
+    private static final Duration HEAD_START = Duration.ofSeconds(3);
+    private static final long YARDSTICK_MS = 8_000;
+    private static final double SHARE_UNDER_LOAD = 0.6;
+    private static final double SHARE_AT_REST = 0.8;
+
+    private final TidewaterBenchmark plan;
+    private final Testbed testbed;
+    private final Logbook logbook = new Logbook();
+    private final Scorecard scorecard;
+    private final Deployment deployment;
+    private final FedcatClient catalog;
+    private final WorkerContext context;
+    private final Timetable timetable;
+    private final Ledger ledger;
+    private final Cuts cuts;
+    private final Feed feed;
+    private final RowStoreLoad rowStore;
+    private final Analysts analysts;
+    private final FrontLoad front;
+    private final Meter meter;
+    private final Window measured;
+
+    Run(TidewaterBenchmark plan, Testbed testbed) throws IOException {
+        this.plan = plan;
+        this.testbed = testbed;
+        scorecard = new Scorecard(logbook, plan.deployment.s3Delays);
+        deployment = new Deployment(testbed, eventLoop(), plan.deployment, plan.traffic);
+        catalog = FedcatClient.connect(deployment.catalogUrls);
+        testbed.onClose(catalog::close);
+        Stores stores = new Stores(StoreSettings.read(deployment.storeSettings));
+        testbed.onClose(stores::close);
+        context = WorkerContext.of(catalog, stores, Deployment.TABLE, "bench-queries");
+        Trimming.permit(context, Deployment.LOG, holders -> true);
+
+        timetable = new Timetable(plan.traffic, Instant.now().plus(HEAD_START).truncatedTo(ChronoUnit.MILLIS));
+        ledger = new Ledger(plan.traffic.seed, timetable);
+        measured = new Window(plan.warmUpSeconds * 1000L, (plan.warmUpSeconds + plan.seconds) * 1000L);
+        cuts = new Cuts(catalog, plan.traffic);
+        feed = new Feed(ledger, logbook);
+        testbed.onClose(feed::close);
+        rowStore = new RowStoreLoad(ledger, logbook, cuts, plan.traffic);
+        analysts = new Analysts(deployment.sqlUrl(), ledger, logbook, cuts, rowStore);
+        testbed.onClose(analysts::close);
+        front = new FrontLoad(eventLoop(), deployment.frontPort.number(), deployment.bucket, timetable, logbook, cuts);
+        testbed.onClose(front::close);
+        meter = new Meter(deployment::processes);
+    }
+
+    Report play() throws IOException, InterruptedException, SQLException {
+        offerTheLoad();
+        testbed.say("checking the table's files");
+        feed.flush();
+        Patience.until(Patience.LONG, () -> published() >= feed.acknowledged());
+        long shown = published();
+        logbook.checked(
+                "the last cut",
+                Optional.of("expected all %s acknowledged events; found %s".formatted(feed.acknowledged(), shown))
+                        .filter(any -> shown != feed.acknowledged()));
+        Path files = Files.createDirectories(testbed.dir().resolve("snapshot"));
+        Question.Shown all = new Question.Shown(
+                Cuts.endsOf(cuts.fresh(), plan.traffic), rowStore.correctionsSaved(), rowStore.correctionsBegun());
+        front.download(files);
+        try (PlainDuckDb plain = new PlainDuckDb(testbed.dir(), ledger, logbook)) {
+            plain.check(files, all);
+            testbed.say("waiting for the movers, and then timing plain DuckDB");
+            awaitRest();
+            // The table grew while it was measured, so the yardstick gets the rows that it had half way.
+            Window halfWay = timePlain(plain, plain.compact(files, all, (measured.fromMs() + measured.toMs()) / 2));
+            scorecard.addQueries(measured, halfWay);
+            if (plan.clients > 0) {
+                scorecard.addThroughput("under these events", measured, halfWay, SHARE_UNDER_LOAD);
+                Window atRest =
+                        withClients((number, due) -> analysts.ask(Question.Kind.inTurn(number), measured.toMs(), due));
+                scorecard.addThroughput(
+                        "at rest", atRest, timePlain(plain, plain.compact(files, all, measured.toMs())), SHARE_AT_REST);
+            }
+        }
+        return scorecard.report(plan.describe(deployment.s3Name()));
+    }
+
+    private void offerTheLoad() throws IOException, InterruptedException {
+        try (Crew crew = new Crew(timetable, logbook, measured.toMs())) {
+            feed.start(crew, deployment.kafka.address(), plan.traffic);
+            sleepUntil(0);
+            testbed.say("warming up");
+            cuts.follow(crew, timetable, logbook);
+            rowStore.start(crew, context);
+            crew.pace("meter", 1, (number, due) -> meter.read());
+            crew.pace(FrontLoad.LOAD_TABLE, plan.loadTables, (number, due) -> front.call(due));
+            crew.offer(Analysts.FRESHNESS, plan.probes, (number, due) -> analysts.chaseNewEvent(feed));
+            Crew.Work query = (number, due) -> analysts.ask(Question.Kind.inTurn(number), timetable.nowMs(), due);
+            crew.offer("query", plan.clients == 0 ? plan.queries : 0, query);
+            hire(crew, plan.clients, query);
+
+            sleepUntil(measured.fromMs());
+            testbed.say("measuring");
+            Scorecard.Reading before = read();
+            Optional<Window> afterTheFault = plan.fault == null ? Optional.empty() : Optional.of(deal(plan.fault));
+            sleepUntil(measured.toMs());
+            Scorecard.Reading after = read();
+            awaitStragglers(crew);
+            front.finish();
+            scorecard.addTimes(measured);
+            scorecard.addCosts(before, after);
+            afterTheFault.ifPresent(scorecard::addRecovery);
+        }
+    }
+
+    private Window deal(Fault fault) throws IOException, InterruptedException {
+        String victim = fault.choose(deployment.product, catalog);
+        sleepUntil(measured.fromMs() + (measured.toMs() - measured.fromMs()) / 4);
+        Window after = new Window(timetable.nowMs(), measured.toMs());
+        testbed.say("%s %s".formatted(fault.action(), victim));
+        fault.strike(deployment.product, victim);
+        return after;
+    }
+
+    /** A yardstick must not share the machine with the workers' backlog. */
+    private void awaitRest() {
+        Patience.until(Patience.LONG, () -> {
+            LaneBounds log = cuts.fresh().source(Deployment.LOG).lanes();
+            return log.start().equals(log.end());
+        });
+    }
+
+    private Window timePlain(PlainDuckDb plain, PlainDuckDb.Rows rows) throws InterruptedException, SQLException {
+        for (Question.Kind kind : Question.Kind.values()) {
+            plain.ask(kind, rows);
+        }
+        return withClients((number, due) -> plain.ask(Question.Kind.inTurn(number), rows));
+    }
+
+    private Window withClients(Crew.Work query) throws InterruptedException {
+        Window window = new Window(timetable.nowMs(), timetable.nowMs() + YARDSTICK_MS);
+        try (Crew crew = new Crew(timetable, logbook, window.toMs())) {
+            hire(crew, Math.max(1, plan.clients), query);
+            awaitStragglers(crew);
+        }
+        return window;
+    }
+
+    /** Each client begins with another kind of query. */
+    private static void hire(Crew crew, int clients, Crew.Work query) {
+        for (int each = 0; each < clients; each++) {
+            int client = each;
+            crew.repeat("query", (number, due) -> query.run(number + client, due));
+        }
+    }
+
+    private void awaitStragglers(Crew crew) throws InterruptedException {
+        if (!crew.await(STRAGGLERS)) {
+            logbook.failed("the end", new IllegalStateException("some work did not end, and is in no figure"));
+        }
+    }
+
+    private Scorecard.Reading read() {
+        Table table = cuts.fresh();
+        Map<String, Long> counts = new TreeMap<>(Map.of(
+                "Events that left the log",
+                        Cuts.total(table.source(Deployment.LOG).lanes().start()),
+                "Rows that entered the row store",
+                        Cuts.total(table.source(Deployment.ROWS).lanes().end()),
+                "Corrections saved", rowStore.correctionsSaved()));
+        Map<String, Long> requests = new TreeMap<>();
+        deployment.slowS3.ifPresent(
+                s3 -> requests.putAll(Map.of("Reads from S3", s3.reads.sum(), "Writes to S3", s3.writes.sum())));
+        return new Scorecard.Reading(timetable.nowMs(), feed.acknowledged(), counts, requests, meter.read());
+    }
+
+    private long published() {
+        return Cuts.total(cuts.fresh().source(Deployment.LOG).lanes().end());
+    }
+
+    private void sleepUntil(long ms) throws InterruptedException {
+        Thread.sleep(Math.max(0, ms - timetable.nowMs()));
+    }
+
+    private Vertx eventLoop() {
+        Vertx vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(1));
+        testbed.onClose(vertx::close);
+        return vertx;
+    }
+}

@@ -1,0 +1,160 @@
+package io.fedcat.harness.queries.tidewater;
+
+import io.fedcat.harness.queries.Amount;
+import io.fedcat.harness.queries.Figure;
+import io.fedcat.harness.queries.Report;
+import io.fedcat.harness.queries.tidewater.Logbook.Window;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/** Turns what a run has noted into figures, and holds them to the targets. */
+final class Scorecard {
+    private static final Duration LOAD_TABLE = Duration.ofMillis(50);
+    private static final Duration LATE = Duration.ofMillis(100);
+    private static final double TIMES_DUCKDB = 1.5;
+    private static final double SLACK_MS = 50;
+    private static final double CPU_FOR_A_MILLION = 8;
+    private static final double HIDDEN_S = 3;
+    private static final double RECOVERY_S = 15;
+
+    /**
+     * The counters of a run at one moment.
+     *
+     * @param counts by what they count
+     */
+    record Reading(
+            long atMs,
+            long events,
+            Map<String, Long> counts,
+            Map<String, Long> s3Requests,
+            Map<String, Meter.Use> use) {}
+
+    private final Logbook logbook;
+    private final Duration freshness;
+    private final List<Figure> figures = new ArrayList<>();
+    private final List<Amount> amounts = new ArrayList<>();
+
+    Scorecard(Logbook logbook, boolean s3Delays) {
+        this.logbook = logbook;
+        this.freshness = Duration.ofSeconds(s3Delays ? 2 : 1);
+    }
+
+    void addTimes(Window measured) {
+        add(FrontLoad.LOAD_TABLE, measured, figure -> withP99Target(figure, LOAD_TABLE));
+        add(Analysts.FRESHNESS, measured, figure -> withP99Target(figure, freshness));
+        Stream.of(RowStoreLoad.INSERT, RowStoreLoad.CORRECT, Cuts.STAY)
+                .forEach(work -> add(work, measured, figure -> figure));
+        add(Feed.LATENESS, measured, figure -> withP99Target(figure, LATE));
+    }
+
+    void addQueries(Window measured, Window ofDuckDb) {
+        for (Question.Kind kind : Question.Kind.values()) {
+            Optional<Figure> yardstick = figure(kind.title + PlainDuckDb.SUFFIX, ofDuckDb);
+            add(
+                    kind.title,
+                    measured,
+                    figure -> yardstick.map(plain -> against(figure, plain)).orElse(figure));
+            yardstick.ifPresent(figures::add);
+        }
+    }
+
+    /** @param share of plain DuckDB's queries a second that is the target */
+    void addThroughput(String when, Window measured, Window ofDuckDb, double share) {
+        double own = queriesASecond("", measured);
+        double plain = queriesASecond(PlainDuckDb.SUFFIX, ofDuckDb);
+        amounts.add(new Amount("Queries " + when, own, "a second", null).atLeast(share * plain));
+        amounts.add(new Amount("Queries on as many rows" + PlainDuckDb.SUFFIX, plain, "a second", null));
+    }
+
+    void addCosts(Reading from, Reading to) {
+        double seconds = (to.atMs() - from.atMs()) / 1000.0;
+        double millions = Math.max(1, to.events() - from.events()) / 1e6;
+        amounts.add(new Amount("Events acknowledged", millions * 1e6 / seconds, "a second", null));
+        to.counts()
+                .forEach((what, count) -> amounts.add(
+                        new Amount(what, (count - from.counts().getOrDefault(what, 0L)) / seconds, "a second", null)));
+        to.s3Requests()
+                .forEach((what, count) -> amounts.add(new Amount(
+                        what,
+                        (count - from.s3Requests().getOrDefault(what, 0L)) / millions,
+                        "a million events",
+                        null)));
+        double ofPoolsAndFront = 0;
+        for (Map.Entry<String, Meter.Use> group : to.use().entrySet()) {
+            Meter.Use before = from.use().getOrDefault(group.getKey(), new Meter.Use(0, 0));
+            double cost = (group.getValue().cpuSeconds() - before.cpuSeconds()) / millions;
+            ofPoolsAndFront += List.of(Deployment.POOL, Deployment.FRONT).contains(group.getKey()) ? cost : 0;
+            String unit = "s a million events; memory from %s to %s MiB".formatted((long) before.residentMib(), (long)
+                    group.getValue().residentMib());
+            amounts.add(new Amount("Processor time of " + group.getKey(), cost, unit, null));
+        }
+        amounts.add(new Amount("Processor time of the pools and the front", ofPoolsAndFront, "s a million events", null)
+                .atMost(CPU_FOR_A_MILLION));
+    }
+
+    /** @param after from the fault to the end of the load */
+    void addRecovery(Window after) {
+        figure(Analysts.FRESHNESS, after)
+                .ifPresent(figure -> amounts.add(
+                        new Amount("After the fault, new events were hidden for", figure.maxMs() / 1000, "s", null)
+                                .atMost(HIDDEN_S)));
+        long lastSlowMs = Stream.concat(
+                        slowerThan(freshness, Analysts.FRESHNESS, after),
+                        slowerThan(LOAD_TABLE, FrontLoad.LOAD_TABLE, after))
+                .mapToLong(Logbook.Sample::atMs)
+                .reduce(after.fromMs(), Math::max);
+        amounts.add(new Amount(
+                        "The last request over its target came",
+                        (lastSlowMs - after.fromMs()) / 1000.0,
+                        "s after the fault",
+                        null)
+                .atMost(RECOVERY_S));
+    }
+
+    Report report(String setup) {
+        return new Report(setup, figures, amounts, logbook.failures(), logbook.checked(), logbook.wrong());
+    }
+
+    private Stream<Logbook.Sample> slowerThan(Duration limit, String work, Window window) {
+        return logbook.samples(work, window).stream()
+                .filter(sample -> sample.took().compareTo(limit) > 0);
+    }
+
+    /** Only queries that ended within the window count. */
+    private double queriesASecond(String suffix, Window window) {
+        Window untilItsEnd = new Window(Long.MIN_VALUE, window.toMs());
+        return Stream.of(Question.Kind.values())
+                        .flatMap(kind -> logbook.samples(kind.title + suffix, untilItsEnd).stream())
+                        .filter(sample ->
+                                window.has(sample.atMs() + sample.took().toMillis()))
+                        .count()
+                / window.seconds();
+    }
+
+    private void add(String work, Window window, UnaryOperator<Figure> target) {
+        figure(work, window).map(target).ifPresent(figures::add);
+    }
+
+    private Optional<Figure> figure(String work, Window window) {
+        return Optional.of(logbook.times(work, window))
+                .filter(times -> !times.isEmpty())
+                .map(times -> Figure.of(work, times));
+    }
+
+    private static Figure withP99Target(Figure figure, Duration limit) {
+        return figure.withTarget("p99 of " + limit.toMillis(), figure.p99Ms() <= limit.toMillis());
+    }
+
+    private static Figure against(Figure figure, Figure plain) {
+        double median = TIMES_DUCKDB * plain.medianMs() + SLACK_MS;
+        double p95 = TIMES_DUCKDB * plain.p95Ms() + SLACK_MS;
+        return figure.withTarget(
+                "median of %s, p95 of %s".formatted(Figure.format(median), Figure.format(p95)),
+                figure.medianMs() <= median && figure.p95Ms() <= p95);
+    }
+}

@@ -1,0 +1,107 @@
+package io.fedcat.harness.queries.tidewater;
+
+import io.fedcat.harness.queries.Benchmark;
+import io.fedcat.harness.queries.Report;
+import io.fedcat.harness.queries.Testbed;
+import io.fedcat.model.Limits;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The whole scenario. Every request is timed from when it was due, and every answer is checked. */
+@Command(
+        name = "tidewater",
+        description = {
+            "Run Tidewater's table whole, on Kafka, PostgreSQL and S3: events, inserts, corrections, loadTable and SQL at once.",
+            "The defaults need 32 cores, 24 GB of memory and 15 GB of disk. Maven fetches the servers."
+        },
+        showDefaultValues = true)
+public final class TidewaterBenchmark extends Benchmark {
+    static final class FaultConverter implements ITypeConverter<Fault> {
+        @Override
+        public Fault convert(String text) {
+            return Fault.parse(text);
+        }
+    }
+
+    @Mixin
+    Traffic traffic = new Traffic();
+
+    @Mixin
+    Deployment.Options deployment = new Deployment.Options();
+
+    @Option(
+            names = "--warm-up",
+            paramLabel = "SECONDS",
+            description = "The time before the measurement, under the same load.")
+    int warmUpSeconds = 45;
+
+    @Option(names = "--seconds", paramLabel = "N", description = "How long to measure.")
+    int seconds = 60;
+
+    @Option(names = "--load-tables", paramLabel = "N", description = "Calls of the front's loadTable a second.")
+    int loadTables = 1000;
+
+    @Option(names = "--queries", paramLabel = "N", description = "SQL queries a second, of five kinds in turn.")
+    double queries = 1;
+
+    @Option(
+            names = "--probes",
+            paramLabel = "N",
+            description = "New events a second that SQL is asked for until it has them.")
+    double probes = 2;
+
+    @Option(
+            names = "--clients",
+            paramLabel = "N",
+            description = "In place of --queries, so many clients that never pause.")
+    int clients;
+
+    @Option(
+            names = "--fault",
+            paramLabel = "ACTION-VICTIM",
+            converter = FaultConverter.class,
+            description =
+                    "A quarter into the measurement, kill or freeze the pool, front, sql or leader, as in kill-pool.")
+    @Nullable
+    Fault fault;
+
+    @Override
+    protected Report run(Testbed testbed) throws IOException, InterruptedException {
+        Limits.between("--events", traffic.events, 1, 10_000_000);
+        Limits.between("--hot-partitions", traffic.hotPartitions, 0, Timetable.PARTITIONS);
+        Limits.between("--seconds", seconds, 1, 86_400);
+        Limits.between("--pools", deployment.pools, 1, 64);
+        try {
+            return new Run(this, testbed).play();
+        } catch (SQLException e) {
+            throw new IOException("plain DuckDB failed: " + e.getMessage(), e);
+        }
+    }
+
+    String describe(String s3) {
+        return ("%s events a second%s, as %s with %s columns, to %s, with %s hot partitions. %s inserts and %s corrections a second."
+                        + " Pools: %s. S3: %s%s. Cores: %s. Seed: %s. %s s were measured, after %s s.")
+                .formatted(
+                        traffic.events,
+                        traffic.bursts ? " in bursts" : "",
+                        traffic.format.name().toUpperCase(Locale.ROOT),
+                        Event.columns(traffic.extraColumns).size(),
+                        traffic.route,
+                        traffic.hotPartitions,
+                        traffic.inserts(),
+                        traffic.corrections,
+                        deployment.pools,
+                        s3,
+                        deployment.s3Delays ? ", with delays" : "",
+                        Runtime.getRuntime().availableProcessors(),
+                        traffic.seed,
+                        seconds,
+                        warmUpSeconds);
+    }
+}
