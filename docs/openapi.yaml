@@ -119,7 +119,6 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Cut"}
             application/vnd.fedcat.cut.v2: {}
-            application/vnd.fedcat.cut.v1: {}
         "304": {$ref: "#/components/responses/NotModified"}
         "400": {$ref: "#/components/responses/Malformed"}
         "404": {$ref: "#/components/responses/NotFound"}

@@ -6,6 +6,8 @@ unset FEDCAT_URL FEDCAT_SQL_URL
 export AWS_EC2_METADATA_DISABLED=true
 present=$PWD/bin/fedcat
 samples=$PWD/harness/upgrade/samples
+last_release=3e28f9b0
+last_level=11
 table=shop.orders
 work=$(mktemp -d "${TMPDIR:-/tmp}/fedcat-upgrade.XXXXXX")
 witnesses=$(mktemp -d /dev/shm/fedcat-upgrade.XXXXXX)

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** How to start another JVM on this one's JDK and class path. */
 public final class Jvm {
@@ -47,8 +48,20 @@ public final class Jvm {
         return Files.isExecutable(setsid) ? setsid.toString() : "nohup";
     }
 
+    /** Every jar in a directory. They are listed, since a file of arguments does not expand a wildcard. */
+    public static String classPathOf(Path jars) {
+        try (Stream<Path> files = Files.list(jars)) {
+            return files.map(file -> file.toAbsolutePath().toString())
+                    .filter(file -> file.endsWith(".jar"))
+                    .sorted()
+                    .collect(joining(File.pathSeparator));
+        } catch (IOException e) {
+            throw new LocalClusterException("Could not list " + jars, e);
+        }
+    }
+
     /** Surefire starts its JVM on a temporary jar that only points at the class path, and names the real one apart. */
-    static String classPath() {
+    public static String classPath() {
         String entries = System.getProperty("surefire.test.class.path", System.getProperty("java.class.path"));
         return Arrays.stream(entries.split(File.pathSeparator))
                 .map(entry -> Path.of(entry).toAbsolutePath().toString())

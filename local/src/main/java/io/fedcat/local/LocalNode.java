@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.UUID;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One node of a {@link LocalCluster}: its process, which comes and goes, and its disk. */
@@ -37,6 +38,7 @@ public final class LocalNode {
     private final Probe probe;
     private List<String> prefix = List.of();
     private Map<String, String> environment = Map.of();
+    private Supplier<Optional<Path>> release = Optional::empty;
     private volatile boolean frozen;
     private int host;
 
@@ -118,6 +120,11 @@ public final class LocalNode {
         environment = Map.copyOf(extraEnvironment);
     }
 
+    /** At each start from now on, asks for a directory with the jars of another release. Without one it runs this release. */
+    public synchronized void runRelease(Supplier<Optional<Path>> jars) {
+        release = jars;
+    }
+
     /** Returns once the process is launched, which is before it serves. */
     public synchronized void start() {
         requireDown("start it");
@@ -126,7 +133,7 @@ public final class LocalNode {
                     .formatted(name(), member().httpPort(), member().peerPort()));
         }
         frozen = false;
-        process.launch(prefix, environment);
+        process.launch(prefix, environment, release.get().map(Jvm::classPathOf).orElseGet(Jvm::classPath));
     }
 
     /** Sends SIGKILL, if it is running, and waits until it is gone. */

@@ -36,7 +36,7 @@ final class NodeProcess {
         }
     }
 
-    void launch(List<String> prefix, Map<String, String> environment) {
+    void launch(List<String> prefix, Map<String, String> environment, String classPath) {
         ProcessBuilder builder = new ProcessBuilder(command(prefix))
                 .directory(home.root().toFile())
                 .redirectInput(new File("/dev/null"))
@@ -44,7 +44,7 @@ final class NodeProcess {
                 .redirectOutput(Redirect.appendTo(home.log().toFile()));
         builder.environment().putAll(environment);
         try {
-            home.writeClassPath(Jvm.classPath());
+            home.writeClassPath(classPath);
             Process process = builder.start();
             launched = process;
             own(process.toHandle());

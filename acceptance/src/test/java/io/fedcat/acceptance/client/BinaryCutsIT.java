@@ -26,7 +26,6 @@ import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.delta.CutPart;
 import io.fedcat.model.delta.TableDelta;
 import io.fedcat.model.error.ErrorCode;
-import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
@@ -128,29 +127,6 @@ class BinaryCutsIT extends SharedCluster {
         assertFails(missing, ErrorCode.UNKNOWN_TABLE);
         assertEqualsJsonAtItsVersion(first.join());
         assertEqualsJsonAtItsVersion(both.join());
-    }
-
-    @Test
-    void aReaderOfTheFirstFormatIsSentNothingThatItHasNoPlaceFor() {
-        String first = "application/vnd.fedcat.cut.v1";
-        Events events = Events.create(client, 2);
-        events.save(events.alter(new SchemaEdit.Add("speed", ColumnType.parse("float"))));
-        Table held = events.now();
-        events.save(events.alter(new SchemaEdit.Widen("speed", ColumnType.parse("double"))));
-        Table now = events.now();
-        assertThat(now.source(LOG).mapping()).anyMatch(field -> field.keptFrom() != null);
-
-        for (Table base : List.of(TableDelta.blank(events.name()), held)) {
-            Answer answer = new Http(cluster.node(0))
-                    .ask(Call.get("/v1/cut?table=" + base.name() + "@" + base.changedAt())
-                            .with("accept", first));
-            assertThat(answer.header("content-type")).contains(first);
-            Table seen = decode(answer.response().body(), base);
-            assertThat(seen.schema()).isEqualTo(now.schema());
-            assertThat(seen.source(LOG).bounds()).isEqualTo(now.source(LOG).bounds());
-            assertThat(seen.sources())
-                    .allSatisfy(source -> assertThat(source.mapping()).allMatch(field -> field.keptFrom() == null));
-        }
     }
 
     private void assertEqualsJsonAtItsVersion(PinnedCut binary) {

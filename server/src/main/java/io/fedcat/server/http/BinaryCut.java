@@ -4,7 +4,6 @@ import io.fedcat.catalog.CatalogView;
 import io.fedcat.catalog.access.Rights;
 import io.fedcat.model.access.Privilege;
 import io.fedcat.model.codec.ByteWriter;
-import io.fedcat.model.delta.FirstCutFormat;
 import io.fedcat.model.delta.Lineage;
 import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.stream.Wanted;
@@ -57,16 +56,11 @@ abstract class BinaryCut implements Read {
 
     abstract void send(ByteBuf body);
 
-    /** Whether the reader asked for the {@link FirstCutFormat}. Such a cut always takes a step for each table. */
-    boolean wantsFirstFormat() {
-        return false;
-    }
-
     @Override
     public final boolean step(CatalogView fresh) {
         if (parts.isEmpty()) {
             requireAllowed(fresh);
-            if (!wantsFirstFormat() && fitsOneStep(fresh)) {
+            if (fitsOneStep(fresh)) {
                 send(out -> writeAll(fresh, out));
                 return true;
             }
@@ -96,9 +90,7 @@ abstract class BinaryCut implements Read {
                 encoders.add(() -> part);
             } else {
                 kept.add(table);
-                encoders.add(() -> wantsFirstFormat() && !FirstCutFormat.hasPlaceForAllOf(table)
-                        ? FirstCutFormat.encode(table)
-                        : encoded.binary(table, each.held()));
+                encoders.add(() -> encoded.binary(table, each.held()));
             }
         }
         releaseTables = memory().retain(kept);

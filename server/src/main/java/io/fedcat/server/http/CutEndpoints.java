@@ -6,7 +6,6 @@ import io.fedcat.model.Limits;
 import io.fedcat.model.access.Privilege;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.delta.CutPart;
-import io.fedcat.model.delta.FirstCutFormat;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.stream.Wanted;
 import io.fedcat.model.table.TableName;
@@ -59,14 +58,9 @@ final class CutEndpoints {
         List<TableName> names = namesOf(wanted);
         String pin = exchange.parameters().get("pin");
         String accept = exchange.request().getHeader(HttpHeaders.ACCEPT);
-        boolean wantsFirstFormat = FirstCutFormat.MEDIA_TYPE.equals(accept);
-        if (pin == null && (wantsFirstFormat || CutPart.MEDIA_TYPE.equals(accept))) {
-            reads.whenFresh(
-                    exchange.principal(),
-                    exchange.requester(),
-                    0,
-                    names,
-                    new HttpCut(exchange, wanted, wantsFirstFormat));
+
+        if (pin == null && CutPart.MEDIA_TYPE.equals(accept)) {
+            reads.whenFresh(exchange.principal(), exchange.requester(), 0, names, new HttpCut(exchange, wanted));
             return;
         }
         reads.whenFresh(exchange, pin == null ? names : List.of(), catalog -> {
@@ -86,17 +80,10 @@ final class CutEndpoints {
 
     private final class HttpCut extends BinaryCut {
         private final HttpExchange exchange;
-        private final boolean wantsFirstFormat;
 
-        HttpCut(HttpExchange exchange, List<Wanted> wanted, boolean wantsFirstFormat) {
+        HttpCut(HttpExchange exchange, List<Wanted> wanted) {
             super(wanted, encoded, metrics::cutServed);
             this.exchange = exchange;
-            this.wantsFirstFormat = wantsFirstFormat;
-        }
-
-        @Override
-        boolean wantsFirstFormat() {
-            return wantsFirstFormat;
         }
 
         @Override
@@ -119,7 +106,7 @@ final class CutEndpoints {
 
         @Override
         void send(ByteBuf body) {
-            exchange.send(200, wantsFirstFormat ? FirstCutFormat.MEDIA_TYPE : BINARY, BufferInternal.buffer(body));
+            exchange.send(200, BINARY, BufferInternal.buffer(body));
         }
 
         @Override

@@ -62,8 +62,12 @@ class StoredSamplesTest {
         assertThat(replayed.catalog().version()).isEqualTo(loaded.catalog().version());
         assertThat(replayed.hash()).isEqualTo(loaded.hash());
         byte[] catalog = Arrays.copyOfRange(stored, HEAD_BYTES, stored.length - Integer.BYTES);
-        assertThat(Arrays.mismatch(bytesOf(replayed), catalog)).as("the first byte that a replay changes").isEqualTo(-1);
-        assertThat(Arrays.mismatch(bytesOf(loaded), catalog)).as("the first byte that a load changes").isEqualTo(-1);
+        assertThat(Arrays.mismatch(bytesOf(replayed), catalog))
+                .as("the first byte that a replay changes")
+                .isEqualTo(-1);
+        assertThat(Arrays.mismatch(bytesOf(loaded), catalog))
+                .as("the first byte that a load changes")
+                .isEqualTo(-1);
     }
 
     @ParameterizedTest
@@ -99,7 +103,9 @@ class StoredSamplesTest {
 
     private void unpack(int level) throws IOException, InterruptedException {
         Path archive = SAMPLES.resolve(level + ".tar.gz");
-        assertThat(archive).as("the sample that 'harness/upgrade/make-sample %d' writes", level).exists();
+        assertThat(archive)
+                .as("the sample that 'harness/upgrade/make-sample %d' writes", level)
+                .exists();
         Process tar = new ProcessBuilder("tar", "-C", sample.toString(), "-xzf", archive.toString()).start();
         assertThat(tar.waitFor()).isZero();
     }

@@ -52,11 +52,6 @@ public record Revision(
         this(token, lane, end, base, rows, deleted, List.of());
     }
 
-    /** For writers that count their attempts, as earlier releases asked. The count is ignored, since only the first can succeed. */
-    public Revision(long token, long attempt, int lane, long end, long base, List<Row> rows, List<Long> deleted) {
-        this(token, lane, end, base, rows, deleted);
-    }
-
     /** The lane's revision once this one is committed. */
     public long number() {
         return LaneBounds.revisionAfter(base, token);

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
@@ -108,6 +109,15 @@ public final class TortureCommand implements Callable<Integer> {
     String stores = "local";
 
     @Option(
+            names = "--beside",
+            paramLabel = "DIR",
+            description =
+                    "The jars of the release before. One worker runs them, and each node at random starts. After two thirds of the"
+                            + " time, all nodes are upgraded and the format level is raised.")
+    @Nullable
+    Path earlierJars;
+
+    @Option(
             names = "--retention-seconds",
             paramLabel = "N",
             description = "How long a cut is pinned. Default: 6 under faults, and otherwise the real 600.")
@@ -157,6 +167,11 @@ public final class TortureCommand implements Callable<Integer> {
         if (!Set.of("local", "real").contains(stores)) {
             throw new ParameterException(spec.commandLine(), "expected local or real stores; found " + stores);
         }
+        if (earlierJars != null
+                && (scenario != Scenario.FAULTS || !namedCatalog().isEmpty())) {
+            throw new ParameterException(
+                    spec.commandLine(), "expected --beside only with the scenario faults, and without --catalog");
+        }
         Path home = dir != null ? dir : Path.of("fedcat-data", "torture-" + seed + "-" + System.currentTimeMillis());
         Plan plan = new Plan(
                 scenario,
@@ -171,6 +186,7 @@ public final class TortureCommand implements Callable<Integer> {
                 secured,
                 strangers,
                 stores.equals("real"),
+                Optional.ofNullable(earlierJars),
                 home.toAbsolutePath());
         if (Files.exists(plan.history())) {
             throw new ParameterException(spec.commandLine(), home + " holds a run already; choose another --dir");

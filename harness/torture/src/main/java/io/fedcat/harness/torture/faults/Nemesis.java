@@ -1,5 +1,8 @@
 package io.fedcat.harness.torture.faults;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.fedcat.harness.torture.history.Call;
 import io.fedcat.harness.torture.history.Event.FaultDealt;
 import io.fedcat.harness.torture.history.Event.FaultSkipped;
@@ -11,6 +14,7 @@ import io.fedcat.harness.torture.workload.Tables;
 import io.fedcat.harness.torture.workload.rows.WorkerProcess;
 import io.fedcat.local.LocalCluster;
 import io.fedcat.local.LocalNode;
+import io.fedcat.model.FormatLevel;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,6 +23,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -145,6 +150,29 @@ public final class Nemesis {
                     .forEach(worker -> recorder.recordUnmet(Promise.PROGRESS, worker + " to run; see its log"));
         }
         return recovered;
+    }
+
+    /** Likewise, on {@link Releases#mix mixed releases}. For the last third all nodes are upgraded, and the level is raised. */
+    public boolean runAndUpgrade(Duration length, PrintWriter log) {
+        Operator own = requireNonNull(operator, "only a cluster of the run's own can be upgraded");
+        Duration third = length.dividedBy(3);
+        if (!run(length.minus(third), log) || !Releases.upgradeNodes(own, log)) {
+            return false;
+        }
+        // The first fault comes within a second, so this may meet it at any point.
+        CompletableFuture<Boolean> raised = CompletableFuture.runAsync(
+                        () -> {}, CompletableFuture.delayedExecutor(schedule.nextInt(1000), MILLISECONDS))
+                .thenCompose(due -> Releases.raiseLevel(own.cluster()));
+        return run(third, log)
+                && recorder.demand(
+                        Promise.PROGRESS,
+                        () -> "every node to reach format level " + FormatLevel.NEWEST,
+                        Progress.PATIENCE,
+                        () -> raised.join()
+                                && own.serving().stream()
+                                        .allMatch(node -> node.status()
+                                                .filter(status -> status.level().has(FormatLevel.NEWEST))
+                                                .isPresent()));
     }
 
     private void play(Episode episode, List<Fault> hand, PrintWriter log) {

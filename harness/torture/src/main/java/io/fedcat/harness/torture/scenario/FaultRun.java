@@ -29,7 +29,9 @@ final class FaultRun {
         if (!plan.faults().isEmpty()) {
             nemesis.keepTo(plan.faults());
         }
-        return nemesis.run(plan.length(), log);
+        return plan.earlierJars().isPresent()
+                ? nemesis.runAndUpgrade(plan.length(), log)
+                : nemesis.run(plan.length(), log);
     }
 
     /** @param deal deals the faults once the load is running, and says whether the cluster recovered */
@@ -55,7 +57,8 @@ final class FaultRun {
         long firstVersion = stage.createTables();
         Set<Role> all = EnumSet.allOf(Role.class);
         try (WorkerProcess one = new WorkerProcess("worker-1", all, wire, tables.real(), plan.scratch());
-                WorkerProcess other = new WorkerProcess("worker-2", all, wire, tables.real(), plan.scratch());
+                WorkerProcess other =
+                        new WorkerProcess("worker-2", all, wire, tables.real(), plan.scratch(), plan.earlierJars());
                 Workload workload = new Workload(wire, tables, plan.seed(), firstVersion)) {
             if (plan.secured()) {
                 workload.changeAccess();

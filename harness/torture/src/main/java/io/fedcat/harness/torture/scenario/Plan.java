@@ -4,6 +4,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -16,6 +17,7 @@ import java.util.Set;
  * @param retention of the cluster that is started; zero for the scenario's own
  * @param faults the kinds to deal; none for the usual ones
  * @param realStores whether to start Kafka and PostgreSQL for the real table
+ * @param earlierJars of the release before, which some nodes and a worker then run
  */
 public record Plan(
         Scenario scenario,
@@ -30,6 +32,7 @@ public record Plan(
         boolean secured,
         boolean strangers,
         boolean realStores,
+        Optional<Path> earlierJars,
         Path dir) {
     public Path history() {
         return dir.resolve("history.jsonl.gz");

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.fedcat.client.Credentials;
 import io.fedcat.harness.torture.faults.Progress;
+import io.fedcat.harness.torture.faults.Releases;
 import io.fedcat.harness.torture.faults.WallClocks;
 import io.fedcat.harness.torture.history.Event.Write;
 import io.fedcat.harness.torture.history.Promise;
@@ -166,6 +167,7 @@ record Stage(Plan plan, Optional<LocalCluster> cluster, Wire wire, Tables tables
         if (plan.zones() > 0) {
             builder.zones(IntStream.range(0, plan.zones()).mapToObj(Rush::zone).toArray(String[]::new));
         }
+        plan.earlierJars().ifPresent(jars -> builder.level(Releases.EARLIER_LEVEL));
         LocalCluster cluster = builder.retention(plan.retention().isZero() ? FAULT_RETENTION : plan.retention())
                 .snapshotEvery(FAULT_SNAPSHOT_EVERY)
                 .jvmFlags("-XX:ActiveProcessorCount=4")
@@ -176,6 +178,7 @@ record Stage(Plan plan, Optional<LocalCluster> cluster, Wire wire, Tables tables
         try {
             cluster.addNode().kill();
             cluster.nodes().forEach(WallClocks::prepare);
+            plan.earlierJars().ifPresent(jars -> Releases.mix(cluster, jars, plan.seed()));
             cluster.start();
             return cluster;
         } catch (RuntimeException e) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.fedcat.harness.torture.history.Pace;
 import io.fedcat.harness.torture.wire.Wire;
 import io.fedcat.local.Exits;
+import io.fedcat.local.Jvm;
 import io.fedcat.local.Signals;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.StoreSettings;
@@ -30,6 +31,11 @@ public final class WorkerProcess implements AutoCloseable {
     private volatile Optional<String> front = Optional.empty();
 
     public WorkerProcess(String name, Set<Role> roles, Wire wire, TableName table, Path dir) {
+        this(name, roles, wire, table, dir, Optional.empty());
+    }
+
+    /** @param jars of another release, to run in place of this one */
+    public WorkerProcess(String name, Set<Role> roles, Wire wire, TableName table, Path dir, Optional<Path> jars) {
         this.name = name;
         String urls = wire.tapped().nodes().stream().map(URI::toString).collect(Collectors.joining(","));
         launcher = new ProcessBuilder(
@@ -49,10 +55,7 @@ public final class WorkerProcess implements AutoCloseable {
                         roles.stream().map(Role::name).collect(Collectors.joining(",")))
                 .redirectError(ProcessBuilder.Redirect.appendTo(
                         dir.resolve(name + ".log").toFile()));
-        launcher.environment()
-                .put(
-                        "CLASSPATH",
-                        System.getProperty("surefire.test.class.path", System.getProperty("java.class.path")));
+        launcher.environment().put("CLASSPATH", jars.map(Jvm::classPathOf).orElseGet(Jvm::classPath));
         process = launch();
     }
 
