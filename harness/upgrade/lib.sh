@@ -70,7 +70,8 @@ up() {
 ingest() { seq "$2" "$3" | sed 's/.*/{"id":&,"price":12.5,"weight":0.1}/' | "$fedcat" ingest $table --source "$1"; }
 move() { "$fedcat" mover $table --from "$1" --to files --leave 0s --every 0s --once; }
 query() { "$fedcat" sql --csv "$@" | tr -d '\r'; }
-all_rows() { query "$@" "SELECT * FROM $table ORDER BY id"; }
+all_rows() { query "SELECT * FROM $table ORDER BY id"; }
+rows_at() { query --at "$1" "SELECT * FROM $table ORDER BY id"; }
 counts() { query "SELECT count(*), count(DISTINCT id) FROM $table" | tail -n 1; }
 history_up_to() { "$fedcat" table history $table --json --limit 1000 --before $(($1 + 1)) | jq --sort-keys .entries; }
 
