@@ -5,6 +5,7 @@ import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.stores.attach.ExistingTable;
 import io.fedcat.stores.cache.CacheDirectory;
+import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.RowReader;
 import java.nio.file.Path;
@@ -29,7 +30,11 @@ public interface FileStore extends Store {
      * @param token of the move claim that the hand-off will carry
      * @return empty if there were no rows
      */
-    Optional<Manifest> write(long token, Projection columns, RowReader rows);
+    Optional<Manifest> write(long token, Projection columns, BatchReader rows);
+
+    default Optional<Manifest> write(long token, Projection columns, RowReader rows) {
+        return write(token, columns, BatchReader.of(columns, rows));
+    }
 
     /**
      * Lists the files within the bounds, lazily, and always in the same order. Close the stream.
@@ -79,7 +84,12 @@ public interface FileStore extends Store {
     void requireSameStore(FileBounds bounds);
 
     /** Checks one file, and streams its rows. */
-    RowReader read(DataFile file, Projection columns);
+    BatchReader batches(DataFile file, Projection columns);
+
+    /** The same rows one by one. */
+    default RowReader read(DataFile file, Projection columns) {
+        return batches(file, columns).rows();
+    }
 
     /** For an engine with a Parquet reader of its own. */
     FileBytes open(DataFile file);

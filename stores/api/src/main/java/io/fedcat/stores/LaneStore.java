@@ -1,6 +1,7 @@
 package io.fedcat.stores;
 
 import io.fedcat.model.change.LaneRange;
+import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.RowReader;
 import java.time.Duration;
@@ -18,14 +19,19 @@ public interface LaneStore extends Store {
      * <p>This call or the reader throws {@link io.fedcat.stores.error.MissingDataException} if any of the range was
      * collected, is damaged or was never written. An empty range can always be read.
      */
-    RowReader read(LaneRange range, Projection columns);
+    BatchReader batches(LaneRange range, Projection columns);
+
+    /** The same rows one by one. */
+    default RowReader read(LaneRange range, Projection columns) {
+        return batches(range, columns).rows();
+    }
 
     /**
      * Prepares to read many short ranges, which a remote store may be able to fetch in one request. The function reads any range
-     * as {@link #read} does, and any number of threads may call it.
+     * as {@link #batches} does, and any number of threads may call it.
      */
-    default Function<LaneRange, RowReader> prefetch(List<LaneRange> ranges, Projection columns) {
-        return range -> read(range, columns);
+    default Function<LaneRange, BatchReader> prefetch(List<LaneRange> ranges, Projection columns) {
+        return range -> batches(range, columns);
     }
 
     /**

@@ -3,8 +3,8 @@ package io.fedcat.stores;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.LaneBounds;
+import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
-import io.fedcat.stores.row.RowReader;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -17,12 +17,12 @@ import java.util.function.Function;
  */
 record MarkedLanes(LogStore log, Tenancy tenancy, LaneBounds published) implements LaneStore {
     @Override
-    public RowReader read(LaneRange range, Projection columns) {
-        return log.read(marked(range), columns);
+    public BatchReader batches(LaneRange range, Projection columns) {
+        return log.batches(marked(range), columns);
     }
 
     @Override
-    public Function<LaneRange, RowReader> prefetch(List<LaneRange> ranges, Projection columns) {
+    public Function<LaneRange, BatchReader> prefetch(List<LaneRange> ranges, Projection columns) {
         return log.prefetch(ranges.stream().map(this::withRevision).toList(), columns)
                 .compose(this::marked);
     }

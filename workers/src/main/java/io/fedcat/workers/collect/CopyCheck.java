@@ -16,6 +16,7 @@ import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.RowTooLongException;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
@@ -286,7 +287,8 @@ final class CopyCheck {
         if (!log.skipsPositions()) {
             ranges.forEach(range -> records.addRun(source.name(), range));
         } else if (!ranges.isEmpty()) {
-            Function<LaneRange, RowReader> open = log.prefetch(ranges, Projection.of(table, source, List.of()));
+            Function<LaneRange, RowReader> open = log.prefetch(ranges, Projection.of(table, source, List.of()))
+                    .andThen(BatchReader::rows);
             ranges.forEach(range -> addRecords(source, range, open, records));
         }
         return records;

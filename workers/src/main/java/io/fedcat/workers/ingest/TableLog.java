@@ -10,6 +10,7 @@ import io.fedcat.stores.LogStore;
 import io.fedcat.stores.error.MisfitException;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.JsonRecords;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
@@ -168,7 +169,10 @@ final class TableLog {
 
     private Function<LaneRange, RowReader> stampReader(Table table, List<LaneRange> prefetched) {
         Source log = table.source(source);
-        return context.stores().log(table, log).prefetch(prefetched, Projection.ofStamp(table, log));
+        return context.stores()
+                .log(table, log)
+                .prefetch(prefetched, Projection.ofStamp(table, log))
+                .andThen(BatchReader::rows);
     }
 
     /** All that a lane has published from a position on, whether or not it has been handed off. */

@@ -11,19 +11,18 @@ import io.fedcat.stores.LaneStore;
 import io.fedcat.stores.error.MisfitException;
 import io.fedcat.stores.error.RecordFailure;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.row.Batch;
+import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.HeapSize;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
-import io.fedcat.stores.row.RowReader;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.turn.Turn;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,8 +66,8 @@ final class Copy {
     }
 
     /** Reads one of the planned ranges. It ends early at a row that does not fit or cannot be read. */
-    RowReader read(LaneRange range) {
-        return read(range, row -> true);
+    BatchReader read(LaneRange range) {
+        return new Reading(range);
     }
 
     /** As {@link #read(LaneRange)}, but it also ends after the row that passes so many bytes. With fewer than none, it reads no row. */
@@ -77,9 +76,24 @@ final class Copy {
             cutShort = true;
             return List.of();
         }
-        AtomicLong left = new AtomicLong(bytes);
-        return read(range, row -> left.addAndGet(-HeapSize.ofRow(row.values())) >= 0)
-                .toList();
+        List<Row> taken = new ArrayList<>();
+        long left = bytes;
+        try (Reading batches = new Reading(range)) {
+            for (Batch batch = batches.next(); batch != null; batch = batches.next()) {
+                for (int i = 0; i < batch.size(); i++) {
+                    Row row = batch.row(i);
+                    taken.add(row);
+                    left -= HeapSize.ofRow(row.values());
+                    if (left < 0 && row.position() + 1 < range.to()) {
+                        cutShort = true;
+                        rows -= batch.size() - (i + 1);
+                        batches.end(row.position() + 1);
+                        return taken;
+                    }
+                }
+            }
+        }
+        return taken;
     }
 
     /** Gives the copy up, because its destination cannot hold a row that was read. The next one ends before that row. */
@@ -94,50 +108,51 @@ final class Copy {
         return cutShort;
     }
 
-    private RowReader read(LaneRange range, Predicate<Row> goesOnAfter) {
-        RowReader reader = store.read(range, columns);
-        return new RowReader() {
-            private boolean ended;
+    private final class Reading implements BatchReader {
+        private final LaneRange range;
+        private final BatchReader batches;
+        private boolean ended;
 
-            @Override
-            public @Nullable Row next() {
-                try {
-                    Row row = ended ? null : reader.next();
-                    turn.noteProgress();
-                    if (row == null) {
-                        end(range.to());
-                        return null;
-                    }
-                    if (rows++ == 0) {
-                        turn.report(Step.COPYING, 0, "");
-                    }
-                    if (!goesOnAfter.test(row) && row.position() + 1 < range.to()) {
-                        cutShort = true;
-                        end(row.position() + 1);
-                    }
-                    return row;
-                } catch (StoreException e) {
-                    if (!(e instanceof RecordFailure failure)) {
-                        throw e;
-                    }
-                    end(failure.position());
-                    onStop.accept(failure, e);
+        Reading(LaneRange range) {
+            this.range = range;
+            this.batches = store.batches(range, columns);
+        }
+
+        @Override
+        public @Nullable Batch next() {
+            try {
+                Batch batch = ended ? null : batches.next();
+                turn.noteProgress();
+                if (batch == null) {
+                    end(range.to());
                     return null;
                 }
-            }
-
-            private void end(long position) {
-                if (!ended && position > range.from()) {
-                    copied.add(range.upTo(position));
+                if (rows == 0) {
+                    turn.report(Step.COPYING, 0, "");
                 }
-                ended = true;
+                rows += batch.size();
+                return batch;
+            } catch (StoreException e) {
+                if (!(e instanceof RecordFailure failure)) {
+                    throw e;
+                }
+                end(failure.position());
+                onStop.accept(failure, e);
+                return null;
             }
+        }
 
-            @Override
-            public void close() {
-                reader.close();
+        void end(long position) {
+            if (!ended && position > range.from()) {
+                copied.add(range.upTo(position));
             }
-        };
+            ended = true;
+        }
+
+        @Override
+        public void close() {
+            batches.close();
+        }
     }
 
     /** Hands off what has been read, which must by now be durable at {@code into}. Gives the refusal, if any. */

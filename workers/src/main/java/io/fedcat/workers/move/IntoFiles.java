@@ -9,8 +9,8 @@ import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.FileStore;
+import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
-import io.fedcat.stores.row.RowReader;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.turn.ConfirmedRows;
 import io.fedcat.workers.turn.TableClient;
@@ -48,7 +48,7 @@ final class IntoFiles implements Target {
         Untouched.requireWhole(context, copy.table());
         requireSameStore(copy.table(), turn.token());
         Optional<Manifest> written;
-        try (RowReader rows = RowReader.concat(copy.planned(), copy::read)) {
+        try (BatchReader rows = BatchReader.concat(copy.planned(), copy::read)) {
             written = files.write(turn.token(), Projection.all(copy.table(), source), rows);
         }
         // A copy takes a while, and the volume may have gone or come back meanwhile. A fold may have replaced the files

@@ -7,6 +7,7 @@ import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.error.Problem;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.error.MisfitException;
+import io.fedcat.stores.row.BatchMemory;
 import io.fedcat.stores.row.HeapSize;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
@@ -21,7 +22,7 @@ import java.util.TreeMap;
 
 /** Appends a log's rows to lanes of a row store. */
 final class IntoRows implements Target {
-    /** Correctors wait while they are staged. They are held in memory, so a {@link HeapShare} bounds them too. */
+    /** Correctors wait while they are staged. They are held in memory, so a share of the {@link BatchMemory} bounds them too. */
     private static final long MAX_POSITIONS = 20_000;
 
     private final WorkerContext context;
@@ -39,7 +40,7 @@ final class IntoRows implements Target {
 
     @Override
     public Optional<Problem> receive(Turn turn, Copy copy) {
-        try (HeapShare share = HeapShare.take()) {
+        try (BatchMemory share = BatchMemory.takeShare()) {
             // Read before the write claim is taken: that leaves other writers a gap, however far behind this mover is.
             return write(copy, read(copy, share));
         }
@@ -72,7 +73,7 @@ final class IntoRows implements Target {
         }
     }
 
-    private Map<Integer, List<Row>> read(Copy copy, HeapShare share) {
+    private Map<Integer, List<Row>> read(Copy copy, BatchMemory share) {
         Map<Integer, List<Row>> rowsByLane = new TreeMap<>();
         long positionsLeft =
                 copy.planned().stream().mapToLong(LaneRange::length).sum();

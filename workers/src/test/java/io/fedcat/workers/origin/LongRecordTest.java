@@ -14,9 +14,8 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
-import io.fedcat.stores.row.JsonRecords;
+import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
-import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -67,15 +66,11 @@ class LongRecordTest {
         }
 
         private static Function<LaneRange, RowReader> reader(Projection columns, byte[] record) {
-            return range -> new RowReader() {
-                @Override
-                public Row next() {
-                    return new JsonRecords(columns).decode(0, 0, record, 0, record.length);
-                }
-
-                @Override
-                public void close() {}
-            };
+            return range -> BatchReader.of(columns.types(), 0, batch -> {
+                        columns.json().decode(0, 0, record, 0, record.length, batch);
+                        return true;
+                    })
+                    .rows();
         }
     }
 }

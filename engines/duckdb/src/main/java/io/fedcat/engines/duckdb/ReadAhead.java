@@ -5,21 +5,16 @@ import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.cache.Cover;
-import io.fedcat.stores.row.Row;
-import io.fedcat.stores.row.RowReader;
-import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
-import java.util.Arrays;
+import io.fedcat.stores.row.BatchMemory;
+import io.fedcat.stores.row.BatchReader;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Starts to read the few rows that a table's cache lacks while DuckDB still plans the query. That work is mostly waiting for a
@@ -32,7 +27,6 @@ final class ReadAhead {
     /** The rest of a split with large values is read when DuckDB asks for it. */
     private static final long MAX_BYTES_OF_SPLIT = 2 << 20;
 
-    private static final int BYTES_PER_VALUE = 32;
     private static final ExecutorService READERS = Executors.newCachedThreadPool(task -> {
         Thread thread = new Thread(task, "read-ahead");
         thread.setDaemon(true);
@@ -41,7 +35,7 @@ final class ReadAhead {
 
     private final Stores stores;
     private final TableScan scan;
-    private final Map<Split, CompletableFuture<RowReader>> started = new ConcurrentHashMap<>();
+    private final Map<Split, CompletableFuture<BatchReader>> started = new ConcurrentHashMap<>();
 
     ReadAhead(Stores stores, TableScan scan) {
         this.stores = stores;
@@ -67,16 +61,18 @@ final class ReadAhead {
         database.afterClose(() -> started.values().forEach(ReadAhead::discard));
     }
 
-    /** The same as {@code wanted.read}. */
-    RowReader read(TableScan wanted, Split split) {
-        CompletableFuture<RowReader> reading =
+    /** The same as {@code wanted.batches}. */
+    BatchReader read(TableScan wanted, Split split) {
+        CompletableFuture<BatchReader> reading =
                 scan.columns().containsAll(wanted.columns()) ? started.remove(split) : null;
         if (reading == null) {
-            return wanted.read(stores, split);
+            return wanted.batches(stores, split);
         }
-        return project(
-                await(reading),
-                wanted.columns().stream().mapToInt(scan.columns()::indexOf).toArray());
+        List<Integer> places =
+                wanted.columns().stream().map(scan.columns()::indexOf).toList();
+        return await(reading)
+                .map(batch ->
+                        batch.withColumns(places.stream().map(batch::column).toList()));
     }
 
     private static <T> T await(CompletableFuture<T> work) {
@@ -88,65 +84,22 @@ final class ReadAhead {
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // Nobody needs these rows, so nobody needs their errors.
-    private static void discard(CompletableFuture<RowReader> reading) {
-        reading.thenAccept(RowReader::close);
+    private static void discard(CompletableFuture<BatchReader> reading) {
+        reading.thenAccept(BatchReader::close);
     }
 
-    private RowReader buffer(Split split) {
-        RowReader rest = scan.read(stores, split);
-        Queue<Row> rows = new ArrayDeque<>();
+    private BatchReader buffer(Split split) {
+        BatchMemory share = BatchMemory.takeShare(MAX_BYTES_OF_SPLIT);
         try {
-            for (long bytes = 0; bytes < MAX_BYTES_OF_SPLIT; ) {
-                Row row = rest.next();
-                if (row == null) {
-                    rest.close();
-                    return rows::poll;
+            BatchReader batches = scan.batches(stores, split).ahead(share.bytes(), share::resize);
+            return BatchReader.closing(batches, () -> {
+                try (share) {
+                    batches.close();
                 }
-                rows.add(row);
-                bytes += sizeOf(row);
-            }
-        } catch (RuntimeException e) {
-            rest.close();
+            });
+        } catch (RuntimeException | Error e) {
+            share.close();
             throw e;
         }
-        return reader(() -> rows.isEmpty() ? rest.next() : rows.poll(), rest);
-    }
-
-    private static RowReader project(RowReader rows, int[] columns) {
-        return reader(
-                () -> {
-                    Row row = rows.next();
-                    if (row == null) {
-                        return null;
-                    }
-                    @Nullable Object[] values = new Object[columns.length];
-                    Arrays.setAll(values, column -> row.get(columns[column]));
-                    return Row.of(row.origin(), row.position(), values);
-                },
-                rows);
-    }
-
-    private static RowReader reader(RowReader rows, RowReader toClose) {
-        return new RowReader() {
-            @Override
-            public @Nullable Row next() {
-                return rows.next();
-            }
-
-            @Override
-            public void close() {
-                toClose.close();
-            }
-        };
-    }
-
-    private static long sizeOf(Row row) {
-        long bytes = 0;
-        for (Object value : row.values()) {
-            bytes += BYTES_PER_VALUE;
-            bytes += value instanceof String text ? text.length() : 0;
-            bytes += value instanceof ByteBuffer binary ? binary.remaining() : 0;
-        }
-        return bytes;
     }
 }

@@ -4,11 +4,10 @@ import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.table.Table;
-import io.fedcat.stores.row.HeapSize;
-import io.fedcat.stores.row.Row;
-import io.fedcat.stores.row.RowReader;
+import io.fedcat.stores.row.Batch;
+import io.fedcat.stores.row.BatchMemory;
+import io.fedcat.stores.row.BatchReader;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -29,18 +28,18 @@ import org.jspecify.annotations.Nullable;
  * of which takes one split at a time. A query that names a table twice scans it twice.
  */
 final class SplitFunction implements DuckDBTableFunction<TableScan, SplitFunction.Pass, SplitFunction.Cursor> {
-    /** The rows of a chunk wait in the heap, and each of DuckDB's threads fills one. */
-    private static final long CHUNK_BYTES =
-            Math.min(4 << 20, Runtime.getRuntime().maxMemory() / 256);
-
     /** One scan of all the splits, for the columns that DuckDB asked for. */
     static final class Pass implements DuckDBTableFunctionState {
         private final TableScan scan;
+        private final List<BatchVectors.Writer> writers;
         private final Stream<Split> splits;
         private final Iterator<Split> waiting;
 
         Pass(TableScan scan, Stream<Split> splits) {
             this.scan = scan;
+            this.writers = scan.columns().stream()
+                    .map(column -> BatchVectors.writerOf(column.type()))
+                    .toList();
             this.splits = splits;
             this.waiting = splits.iterator();
         }
@@ -57,12 +56,15 @@ final class SplitFunction implements DuckDBTableFunction<TableScan, SplitFunctio
 
     /** One thread's place in a pass. DuckDB closes it, also when a query ends early. */
     static final class Cursor implements DuckDBTableFunctionState {
-        private RowReader reader = RowReader.of(List.of());
+        private BatchReader reader = BatchReader.empty();
+
+        /** What the last chunk had no room for. */
+        private @Nullable Batch waiting;
 
         @Override
         public void close() {
-            RowReader finished = reader;
-            reader = RowReader.of(List.of());
+            BatchReader finished = reader;
+            reader = BatchReader.empty();
             finished.close();
         }
     }
@@ -89,7 +91,7 @@ final class SplitFunction implements DuckDBTableFunction<TableScan, SplitFunctio
     @Override
     public TableScan bind(DuckDBTableFunctionBindInfo info) throws SQLException {
         for (Column column : scan.columns()) {
-            try (DuckDBLogicalType type = RowVectors.typeOf(column.type())) {
+            try (DuckDBLogicalType type = BatchVectors.typeOf(column.type())) {
                 info.addResultColumn(column.name(), type);
             }
         }
@@ -130,28 +132,36 @@ final class SplitFunction implements DuckDBTableFunction<TableScan, SplitFunctio
         }
     }
 
-    /** Returns how many rows it wrote. None means that this thread is done. */
+    /** Returns how many rows it wrote. None means that this thread is done. Small batches share a chunk. */
     private long fill(DuckDBDataChunkWriter chunk, Pass pass, Cursor cursor) {
-        List<Row> rows = new ArrayList<>();
-        long bytes = 0;
-        while (rows.size() < chunk.capacity() && bytes < CHUNK_BYTES) {
-            Row row = cursor.reader.next();
-            if (row != null) {
-                rows.add(row);
-                bytes += HeapSize.ofRow(row.values());
-                continue;
+        int rows = 0;
+        for (long bytes = 0; rows < chunk.capacity() && bytes < BatchMemory.BATCH_BYTES; ) {
+            Batch batch = cursor.waiting == null ? next(pass, cursor) : cursor.waiting;
+            boolean fits = batch != null && (rows == 0 || rows + batch.size() <= chunk.capacity());
+            cursor.waiting = fits ? null : batch;
+            if (batch == null || !fits) {
+                break;
             }
+            for (int column = 0; column < pass.writers.size(); column++) {
+                pass.writers.get(column).write(batch.column(column), batch.size(), chunk.vector(column), rows);
+            }
+            rows += batch.size();
+            bytes += batch.heapBytes();
+        }
+        return rows;
+    }
+
+    private @Nullable Batch next(Pass pass, Cursor cursor) {
+        Batch batch = cursor.reader.next();
+        while (batch == null) {
             cursor.close();
             Split split = pass.take();
             if (split == null) {
-                break;
+                return null;
             }
             cursor.reader = readers.read(pass.scan, split);
+            batch = cursor.reader.next();
         }
-        List<Column> columns = pass.scan.columns();
-        for (int column = 0; column < columns.size(); column++) {
-            RowVectors.write(chunk.vector(column), columns.get(column).type(), rows, column);
-        }
-        return rows.size();
+        return batch;
     }
 }

@@ -72,7 +72,7 @@ record TableView(
             long laneRows = lanes.stream().mapToLong(Split::mostRows).sum();
             database.register(
                     function, new SplitFunction(readers, table, this::unlisted, laneRows, database::noteScanFailure));
-            parts.add(select(table, RowVectors::expression) + " FROM " + function + "()");
+            parts.add(select(table, BatchVectors::expression) + " FROM " + function + "()");
         }
         database.execute("CREATE VIEW %s AS %s"
                 .formatted(schemas.nameOf(table.name()), parts.isEmpty() ? noRows(table) : union(parts)));

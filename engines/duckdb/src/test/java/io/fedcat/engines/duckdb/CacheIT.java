@@ -33,8 +33,8 @@ import io.fedcat.stores.cache.TableCache;
 import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.error.MisfitException;
 import io.fedcat.stores.error.MissingDataException;
+import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
-import io.fedcat.stores.row.RowReader;
 import io.fedcat.workers.correct.Correction;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -338,9 +338,9 @@ class CacheIT {
         render(table);
         Table cut = table.cut().table();
         Cover.Piece piece = available(table).pieces().get(0);
-        Function<LaneRange, RowReader> damageMeanwhile = range -> {
+        Function<LaneRange, BatchReader> damageMeanwhile = range -> {
             flipABitOfTheFirstColumn(Path.of(piece.file().path()));
-            return RowReader.of(List.of());
+            return BatchReader.empty();
         };
 
         assertThatThrownBy(() -> CATALOG.stores()

@@ -16,8 +16,8 @@ import io.fedcat.stores.cache.Cover;
 import io.fedcat.stores.cache.LaneRanges;
 import io.fedcat.stores.cache.TableCache;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
-import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Turns one table of a cut into splits, and reads them. It never calls the catalog, so it works while the catalog is
@@ -147,19 +146,30 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
         return split;
     }
 
+    /** The rows of a split. Every engine and every reader of a table comes through here, or through {@link #open}. */
+    public BatchReader batches(Stores stores, Split split) {
+        return stored(stores, split);
+    }
+
+    /** The same rows one by one. */
     public RowReader read(Stores stores, Split split) {
+        return batches(stores, split).rows();
+    }
+
+    private BatchReader stored(Stores stores, Split split) {
         if (split instanceof Split.OfCache cached) {
             return readCached(stores, cached);
         }
         Source source = table.source(split.source());
         Projection projection = Projection.of(table, source, columns);
         if (split instanceof Split.OfFile ofFile) {
-            return stores.files(table, source).read(ofFile.file(), projection);
+            return stores.files(table, source).batches(ofFile.file(), projection);
         }
         if (split instanceof Split.OfLanes lanes) {
-            return RowReader.concat(lanes.ranges(), stores.lanes(table, source).prefetch(lanes.ranges(), projection));
+            return BatchReader.concat(
+                    lanes.ranges(), stores.lanes(table, source).prefetch(lanes.ranges(), projection));
         }
-        return stores.lanes(table, source).read(((Split.OfLane) split).range(), projection);
+        return stores.lanes(table, source).batches(((Split.OfLane) split).range(), projection);
     }
 
     /** For an engine's own reader of Parquet, which must find each column by its {@link #fieldId}. */
@@ -197,48 +207,20 @@ public record TableScan(Table table, List<Column> columns, Filter filter) {
         }
     }
 
-    /** Falls back on the store up to the first row. The file has been checked and opened by then. */
-    private RowReader readCached(Stores stores, Split.OfCache split) {
+    /** Falls back on the store up to the first batch. The file has been checked and opened by then. */
+    private BatchReader readCached(Stores stores, Split.OfCache split) {
         try {
-            return stores.cache(table).fetch(() -> openCached(stores, split), RowReader::close);
+            return stores.cache(table).fetch(() -> openCached(stores, split), BatchReader::close);
         } catch (StoreException goneDamagedOrSilent) {
-            return RowReader.concat(split.ranges(), range -> read(stores, new Split.OfLane(split.source(), range)));
+            return BatchReader.concat(split.ranges(), range -> stored(stores, new Split.OfLane(split.source(), range)));
         }
     }
 
-    private RowReader openCached(Stores stores, Split.OfCache split) {
-        RowReader rows = stores.files(table, cacheHome())
+    private BatchReader openCached(Stores stores, Split.OfCache split) {
+        return stores.files(table, cacheHome())
                 .cache()
-                .read(split.file(), split.ranges(), Projection.of(table, cacheHome(), columns));
-        try {
-            return new Resumed(rows.next(), rows);
-        } catch (RuntimeException e) {
-            rows.close();
-            throw e;
-        }
-    }
-
-    /** A reader whose first row has been taken already. */
-    private static final class Resumed implements RowReader {
-        private final RowReader rest;
-        private @Nullable Row first;
-
-        Resumed(@Nullable Row first, RowReader rest) {
-            this.first = first;
-            this.rest = rest;
-        }
-
-        @Override
-        public @Nullable Row next() {
-            Row row = first;
-            first = null;
-            return row == null ? rest.next() : row;
-        }
-
-        @Override
-        public void close() {
-            rest.close();
-        }
+                .read(split.file(), split.ranges(), Projection.of(table, cacheHome(), columns))
+                .ahead(1, any -> {});
     }
 
     private Source cacheHome() {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
+import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.Values;
 import java.nio.ByteBuffer;
@@ -49,11 +50,11 @@ final class Overlaps {
 
     /**
      * @param source its index among the table's sources
-     * @param row with all of the table's columns
+     * @param rows with all of the table's columns
      */
-    void saw(int source, Row row) {
-        if (isNeeded) {
-            long hash = hashOf(row, keyColumns);
+    void saw(int source, Batch rows) {
+        for (int row = 0; isNeeded && row < rows.size(); row++) {
+            long hash = hashOf(rows.row(row), keyColumns);
             if (isSampled(hash)) {
                 record(hash, source);
             }

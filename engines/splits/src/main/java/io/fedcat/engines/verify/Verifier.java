@@ -13,9 +13,9 @@ import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.error.MisfitException;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.row.Batch;
+import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Origin;
-import io.fedcat.stores.row.Row;
-import io.fedcat.stores.row.RowReader;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -149,7 +149,7 @@ public final class Verifier {
     }
 
     private void read(Split split) {
-        try (RowReader rows = scan.read(stores, split)) {
+        try (BatchReader rows = scan.batches(stores, split)) {
             long count = count(rows, split);
             census.counted(split, count);
             if (split instanceof Split.OfFile && count != split.mostRows()) {
@@ -166,28 +166,33 @@ public final class Verifier {
     }
 
     /** Tells the census of whole runs rather than of rows, so that threads seldom meet there. */
-    private long count(RowReader rows, Split split) {
+    private long count(BatchReader rows, Split split) {
         Map<Lane, Run> growing = new HashMap<>();
         long count = 0;
         int source = scan.table().sources().stream().map(Source::name).toList().indexOf(split.source());
-        for (Row row = rows.next(); row != null; row = rows.next()) {
-            count++;
-            overlaps.saw(source, row);
-            Origin origin = row.origin();
-            if (origin.equals(Origin.UNKNOWN)) {
-                continue;
+        for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
+            count += batch.size();
+            overlaps.saw(source, batch);
+            for (int row = 0; row < batch.size(); row++) {
+                grow(growing, batch.origin(row), split);
             }
-            Lane lane = new Lane(origin.source(), origin.lane());
-            Run run = growing.get(lane);
-            long from = origin.position();
-            if (run != null && run.to() == from) {
-                from = run.from();
-            } else if (run != null) {
-                census.saw(lane, run, split);
-            }
-            growing.put(lane, new Run(from, origin.position() + 1));
         }
         growing.forEach((lane, run) -> census.saw(lane, run, split));
         return count;
+    }
+
+    private void grow(Map<Lane, Run> growing, Origin origin, Split split) {
+        if (origin.equals(Origin.UNKNOWN)) {
+            return;
+        }
+        Lane lane = new Lane(origin.source(), origin.lane());
+        Run run = growing.get(lane);
+        long from = origin.position();
+        if (run != null && run.to() == from) {
+            from = run.from();
+        } else if (run != null) {
+            census.saw(lane, run, split);
+        }
+        growing.put(lane, new Run(from, origin.position() + 1));
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.schema.ScalarType;
 import io.fedcat.model.schema.Schema;
 import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.Snapshot;
@@ -11,6 +12,7 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
+import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Row;
 import java.util.List;
@@ -38,12 +40,18 @@ class OverlapsTest {
 
     private static List<Finding> overlap(long firstOwnKey, int maxKeys) {
         Overlaps overlaps = new Overlaps(TABLE, maxKeys);
-        LongStream.range(0, 100_000).forEach(id -> overlaps.saw(0, Row.of(Origin.UNKNOWN, id, id)));
-        LongStream.range(firstOwnKey, 200_000).forEach(id -> overlaps.saw(1, Row.of(Origin.UNKNOWN, id, id)));
+        LongStream.range(0, 100_000).forEach(id -> overlaps.saw(0, keyed(id)));
+        LongStream.range(firstOwnKey, 200_000).forEach(id -> overlaps.saw(1, keyed(id)));
         return overlaps.findings();
     }
 
     private static Source files(String name, FileBounds bounds) {
         return new Source(name, SourceKind.FILES, "/" + name, 0, List.of(), bounds);
+    }
+
+    private static Batch keyed(long id) {
+        Batch.Builder batch = Batch.Builder.of(List.of(ScalarType.parse("long")), 1, 0);
+        batch.add(Row.of(Origin.UNKNOWN, id, id));
+        return batch.build();
     }
 }

@@ -2,8 +2,8 @@ package io.fedcat.stores.cache;
 
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.stores.DataFile;
+import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
-import io.fedcat.stores.row.RowReader;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -28,7 +28,7 @@ public interface CacheDirectory {
             Projection columns,
             List<Selection> copied,
             List<LaneRange> fresh,
-            Function<LaneRange, RowReader> read);
+            Function<LaneRange, BatchReader> read);
 
     /** The same as {@link #write} for a caller who is waiting. The file is larger, and {@code read} may be asked twice for a range. */
     CachedFile writeQuickly(
@@ -36,10 +36,10 @@ public interface CacheDirectory {
             Projection columns,
             List<Selection> copied,
             List<LaneRange> fresh,
-            Function<LaneRange, RowReader> read);
+            Function<LaneRange, BatchReader> read);
 
     /** Checks these columns of a file, and then streams its rows within the ranges, each with its position in its lane. */
-    RowReader read(DataFile file, List<LaneRange> ranges, Projection columns);
+    BatchReader read(DataFile file, List<LaneRange> ranges, Projection columns);
 
     /** The file as a file store would list it, with the ranges of these columns. */
     DataFile describe(CachedFile file, Projection columns);

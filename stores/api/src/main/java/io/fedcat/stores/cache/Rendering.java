@@ -5,8 +5,8 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.error.MisfitException;
+import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
-import io.fedcat.stores.row.RowReader;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -135,7 +135,7 @@ final class Rendering {
         int skipped = 0;
         while (!job.copied().isEmpty() || !job.fresh().isEmpty()) {
             try {
-                Function<LaneRange, RowReader> read = reader(source, job.fresh());
+                Function<LaneRange, BatchReader> read = reader(source, job.fresh());
                 CachedFile file = purpose == Purpose.RENDERER
                         ? directory.write(table.changedAt(), columns, job.copied(), job.fresh(), read)
                         : directory.writeQuickly(table.changedAt(), columns, job.copied(), job.fresh(), read);
@@ -156,7 +156,7 @@ final class Rendering {
     }
 
     /** The store may fetch short ranges together, within a limit in bytes. All else is streamed when its turn comes. */
-    private Function<LaneRange, RowReader> reader(Source source, List<LaneRange> ranges) {
+    private Function<LaneRange, BatchReader> reader(Source source, List<LaneRange> ranges) {
         Projection columns = Projection.all(table, source);
         List<LaneRange> brief = ranges.stream()
                 .filter(range -> range.length() <= MAX_READ_AHEAD_POSITIONS)

@@ -56,22 +56,92 @@ public final class JsonRecords {
         }
     }
 
-    /** Counts the strings that are taken from one record, so that a row which is too long is never held whole. */
-    private final class Strings {
+    /** A longer string would take much more memory as the parser's array of characters. */
+    private static final int MAX_COPIED_CHARACTERS = 4096;
+
+    /** Sets a column's row from the parser's token without making an object, if that surely gives what {@link Values} would. */
+    private interface Shortcut {
+        Shortcut NONE = (json, column, row) -> false;
+
+        boolean trySet(JsonParser json, BatchColumn column, int row) throws IOException;
+    }
+
+    /** One record on its way into a batch. */
+    private final class Decoding {
         private final int lane;
         private final long position;
+        private final Batch.Builder batch;
+
+        /** What the record's own keys hold, by column. */
+        private final @Nullable Object[] own = new Object[projection.size()];
+
+        /** What the objects inside it hold. */
+        private final @Nullable Object[] nested = parents.isEmpty() ? own : new Object[projection.size()];
+
+        /** Of the strings that have been taken, so that a row which is too long is never held whole. */
         private long length;
 
-        Strings(int lane, long position) {
+        Decoding(int lane, long position, Batch.Builder batch) {
             this.lane = lane;
             this.position = position;
+            this.batch = batch;
         }
 
-        String take(JsonParser json) throws IOException {
+        /**
+         * Reads the object that the parser has just entered.
+         *
+         * @param prefix the object's path and a dot, or nothing for the record itself
+         * @return the object's stamp, if it has one
+         */
+        @Nullable
+        Stamp readObject(JsonParser json, String prefix) throws IOException {
+            @Nullable Object[] values = prefix.isEmpty() ? own : nested;
+            Stamp stamp = null;
+            for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
+                String path = prefix.isEmpty() ? key : prefix + key;
+                JsonToken token = json.nextToken();
+                if (token == JsonToken.VALUE_STRING && path.equals(Stamp.KEY)) {
+                    stamp = new Stamp(json.getText());
+                }
+                Integer column = columnByKey.get(path);
+                if (column != null) {
+                    values[column] = values[column] == null ? read(json, column, prefix.isEmpty()) : Special.REPEATED;
+                }
+                if (token == JsonToken.START_OBJECT && parents.contains(path)) {
+                    readObject(json, path + ".");
+                } else {
+                    json.skipChildren();
+                }
+            }
+            return stamp;
+        }
+
+        void end(@Nullable Stamp stamp) {
+            for (int i = 0; i < own.length; i++) {
+                Object found = own[i] == null ? nested[i] : own[i];
+                own[i] = found == Special.NULL ? null : found;
+            }
+            if (stamp != null) {
+                projection.hideLaterColumns(stamp, lane, position, own);
+            }
+            projection.add(lane, position, own, batch);
+        }
+
+        /** @param isOwn whether the key is the record's own. One of a nested object must not overwrite that in the batch. */
+        private Object read(JsonParser json, int column, boolean isOwn) throws IOException {
+            if (json.hasToken(JsonToken.VALUE_STRING)) {
+                countString(json);
+            }
+            return isOwn && shortcuts[column].trySet(json, batch.column(column), batch.row())
+                    ? Projection.IN_BATCH
+                    : stored(json, projection.types().get(column));
+        }
+
+        private void countString(JsonParser json) throws IOException {
             try {
                 length += json.getTextLength();
                 if (length <= RowLength.MAX_READ) {
-                    return json.getText();
+                    return;
                 }
             } catch (StreamConstraintsException e) {
                 // This one string is too long already.
@@ -81,6 +151,7 @@ public final class JsonRecords {
     }
 
     private final Projection projection;
+    private final Shortcut[] shortcuts;
 
     private final Map<String, Integer> columnByKey = new HashMap<>();
 
@@ -89,6 +160,8 @@ public final class JsonRecords {
 
     public JsonRecords(Projection projection) {
         this.projection = projection;
+        this.shortcuts =
+                projection.types().stream().map(JsonRecords::shortcutFor).toArray(Shortcut[]::new);
         for (int i = 0; i < projection.size(); i++) {
             String field = projection.fields().get(i).name();
             columnByKey.put(field, i);
@@ -99,22 +172,21 @@ public final class JsonRecords {
     }
 
     /**
-     * Reads the record that a log holds at a position.
+     * Adds the record that a log holds at a position to a batch of these columns.
      *
      * @throws io.fedcat.stores.error.MisfitException if it is not one JSON object, or does not fit the columns
      */
-    public Row decode(int lane, long position, byte[] bytes, int offset, int length) {
+    public void decode(int lane, long position, byte[] bytes, int offset, int length, Batch.Builder batch) {
         if (!isUtf8(bytes, offset, length)) {
             throw projection.misfit(lane, position, "expected JSON in UTF-8; found other bytes");
         }
-        @Nullable Object[] values = new Object[projection.size()];
-        @Nullable Object[] nested = parents.isEmpty() ? values : new Object[projection.size()];
+        Decoding record = new Decoding(lane, position, batch);
         Stamp stamp;
         try (JsonParser json = JSON.createParser(bytes, offset, length)) {
             if (json.nextToken() != JsonToken.START_OBJECT) {
                 throw projection.misfit(lane, position, "expected a JSON object; found something else");
             }
-            stamp = readObject(json, "", values, nested, new Strings(lane, position));
+            stamp = record.readObject(json, "");
             if (json.nextToken() != null) {
                 throw projection.misfit(lane, position, "expected one JSON object; found more after it");
             }
@@ -122,15 +194,8 @@ public final class JsonRecords {
             String detail = e instanceof JsonProcessingException syntax ? syntax.getOriginalMessage() : e.toString();
             throw projection.misfit(lane, position, "expected JSON; " + detail);
         }
-        for (int i = 0; i < values.length; i++) {
-            Object found = values[i] == null ? nested[i] : values[i];
-            values[i] = found == Special.NULL ? null : found;
-        }
-        if (stamp != null) {
-            projection.hideLaterColumns(stamp, lane, position, values);
-        }
-        projection.fit(lane, position, values);
-        return Row.of(new Origin(projection.source(), lane, position), position, values);
+        record.end(stamp);
+        batch.countRead(length);
     }
 
     /** Writes a record with a value, or null, for each column. */
@@ -187,44 +252,35 @@ public final class JsonRecords {
         }
     }
 
-    /**
-     * Reads the object that the parser has just entered.
-     *
-     * @param prefix the object's path and a dot, or nothing for the record itself
-     * @param own receives what the object's own keys hold, by column
-     * @param nested receives what the objects inside it hold
-     * @return the object's stamp, if it has one
-     */
-    private @Nullable Stamp readObject(
-            JsonParser json, String prefix, @Nullable Object[] own, @Nullable Object[] nested, Strings strings)
-            throws IOException {
-        Stamp stamp = null;
-        for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
-            String path = prefix.isEmpty() ? key : prefix + key;
-            JsonToken token = json.nextToken();
-            if (token == JsonToken.VALUE_STRING && path.equals(Stamp.KEY)) {
-                stamp = new Stamp(json.getText());
-            }
-            Integer column = columnByKey.get(path);
-            if (column != null) {
-                own[column] = own[column] == null
-                        ? read(json, projection.columns().get(column).type(), strings)
-                        : Special.REPEATED;
-            }
-            if (token == JsonToken.START_OBJECT && parents.contains(path)) {
-                readObject(json, path + ".", nested, nested, strings);
-            } else {
-                json.skipChildren();
-            }
-        }
-        return stamp;
+    private static Shortcut shortcutFor(ScalarType type) {
+        return switch (type.kind()) {
+            case INT -> (json, column, row) -> trySetWhole(json, JsonParser.NumberType.INT, column, row);
+            case LONG -> (json, column, row) -> trySetWhole(json, JsonParser.NumberType.LONG, column, row);
+            case STRING ->
+                (json, column, row) -> json.hasToken(JsonToken.VALUE_STRING)
+                        && json.getTextLength() <= MAX_COPIED_CHARACTERS
+                        && ((BytesColumn) column)
+                                .trySetAscii(row, json.getTextCharacters(), json.getTextOffset(), json.getTextLength());
+            case BOOLEAN, FLOAT, DOUBLE, DECIMAL, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, UUID, BINARY -> Shortcut.NONE;
+        };
     }
 
-    private static Object read(JsonParser json, ScalarType type, Strings strings) throws IOException {
+    private static boolean trySetWhole(JsonParser json, JsonParser.NumberType widest, BatchColumn column, int row)
+            throws IOException {
+        boolean fits = json.hasToken(JsonToken.VALUE_NUMBER_INT)
+                && (json.getNumberType() == JsonParser.NumberType.INT || json.getNumberType() == widest);
+        if (fits) {
+            ((NumberColumn) column).setBits(row, json.getLongValue());
+        }
+        return fits;
+    }
+
+    /** The token as {@link Projection#fit} takes it. */
+    private static Object stored(JsonParser json, ScalarType type) throws IOException {
         return switch (json.currentToken()) {
             case VALUE_NULL -> Special.NULL;
             case VALUE_TRUE, VALUE_FALSE -> json.getBooleanValue();
-            case VALUE_STRING -> strings.take(json);
+            case VALUE_STRING -> json.getText();
             case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT ->
                 switch (type.kind()) {
                     // From the digits themselves, so that nothing is rounded twice.

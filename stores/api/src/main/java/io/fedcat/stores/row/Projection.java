@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public final class Projection {
     private static final ScalarType FLOAT = ColumnType.of(ColumnType.Kind.FLOAT);
 
+    /** Stands for a value that a decoder has set in its batch already, because it fits as it is. */
+    static final Object IN_BATCH = new Object();
+
     private final String stampPrefix;
     private final long schemaId;
     private final String source;
@@ -27,6 +30,10 @@ public final class Projection {
     private final List<Column> columns;
     private final List<Field> fields;
     private final FirstPositions firstPositions;
+    private final List<ScalarType> types;
+
+    /** Threads may race to set it, since any of their immutable values will do. */
+    private @Nullable JsonRecords json;
 
     private Projection(Table table, Source source, List<Column> columns, List<Field> fields) {
         this.stampPrefix = Stamp.prefix(table.catalogId(), table.id());
@@ -36,6 +43,7 @@ public final class Projection {
         this.columns = List.copyOf(columns);
         this.fields = List.copyOf(fields);
         this.firstPositions = new FirstPositions(source.marks(), this.fields);
+        this.types = columns.stream().map(Column::type).toList();
     }
 
     /** Every column, in the schema's order. */
@@ -86,6 +94,20 @@ public final class Projection {
         return columns;
     }
 
+    public List<ScalarType> types() {
+        return types;
+    }
+
+    /** The codec of a log's records for these columns. It is built once, since a scan may read thousands of short ranges. */
+    public JsonRecords json() {
+        JsonRecords known = json;
+        if (known == null) {
+            known = new JsonRecords(this);
+            json = known;
+        }
+        return known;
+    }
+
     /** One for each column. */
     public List<Field> fields() {
         return fields;
@@ -93,6 +115,17 @@ public final class Projection {
 
     public int size() {
         return columns.size();
+    }
+
+    /** {@linkplain #fit Fits} a log's record, and adds it to a batch. */
+    public void add(int lane, long position, @Nullable Object[] values, Batch.Builder batch) {
+        fit(lane, position, values);
+        for (int i = 0; i < values.length; i++) {
+            if (values[i] != IN_BATCH) {
+                batch.column(i).set(batch.row(), values[i]);
+            }
+        }
+        batch.endRow(source, lane, position, position);
     }
 
     /**
@@ -111,6 +144,9 @@ public final class Projection {
             // A log's records may have used this key before the column was added, for something else.
             boolean mapped = kind != SourceKind.LOG || position >= first[i];
             Object stored = mapped ? values[i] : null;
+            if (stored == IN_BATCH) {
+                continue;
+            }
             if (stored == null && column.key()) {
                 throw misfit(lane, position, "expected a value for the key '%s'; found none".formatted(column.name()));
             }

@@ -6,14 +6,12 @@ import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A stream of rows, of which it holds only a few at a time. One thread at a time may use it. */
-public interface RowReader extends AutoCloseable {
+/** A stream of rows, for work that has no need of {@linkplain BatchReader batches}. One thread at a time may use it. */
+public interface RowReader extends Reader<Row> {
     /** The next row, or null after the last. */
+    @Override
     @Nullable
     Row next();
-
-    @Override
-    default void close() {}
 
     /** Reads all the rest, and closes the reader. */
     default List<Row> toList() {
@@ -33,26 +31,16 @@ public interface RowReader extends AutoCloseable {
 
     /** The rows of each part in turn. Only one part is open at a time. */
     static <T> RowReader concat(List<T> parts, Function<T, RowReader> open) {
-        Iterator<T> rest = parts.iterator();
+        Concatenation<T, Row> all = new Concatenation<>(parts, open);
         return new RowReader() {
-            private RowReader current = of(List.of());
-
             @Override
             public @Nullable Row next() {
-                Row row = current.next();
-                while (row == null && rest.hasNext()) {
-                    close();
-                    current = open.apply(rest.next());
-                    row = current.next();
-                }
-                return row;
+                return all.next();
             }
 
             @Override
             public void close() {
-                RowReader finished = current;
-                current = of(List.of());
-                finished.close();
+                all.close();
             }
         };
     }

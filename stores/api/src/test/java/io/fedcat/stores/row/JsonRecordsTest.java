@@ -9,6 +9,7 @@ import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.Schema;
+import io.fedcat.model.table.CatalogId;
 import io.fedcat.model.table.Field;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
@@ -18,9 +19,11 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import io.fedcat.stores.error.MisfitException;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -36,7 +39,7 @@ class JsonRecordsTest {
 
         byte[] record = records.encode(List.of(longest));
 
-        assertThat(longest.equals(records.decode(0, 0, record, 0, record.length).get(0)))
+        assertThat(longest.equals(decode(oneColumn("string", false), record).get(0)))
                 .isTrue();
         assertThatExceptionOfType(CatalogException.class).isThrownBy(() -> records.encode(List.of(longest + "x")));
     }
@@ -144,7 +147,7 @@ class JsonRecordsTest {
         byte[] record = ("{\"v\":\"" + text + "\"}").getBytes(ISO_8859_1);
 
         assertThatExceptionOfType(MisfitException.class)
-                .isThrownBy(() -> new JsonRecords(oneColumn("string", false)).decode(2, 9, record, 0, record.length))
+                .isThrownBy(() -> decode(oneColumn("string", false), record))
                 .withMessageContaining("UTF-8");
     }
 
@@ -180,9 +183,48 @@ class JsonRecordsTest {
         assertThat(inAnotherLane).containsOnlyNulls();
     }
 
+    /** Some values go into the batch while their record is still being read. */
+    @Test
+    void aValueThatIsInTheBatchAlreadyIsStillHiddenOrReplaced() {
+        Projection columns = ofLog(
+                MarkChain.NONE.plus(List.of(1, 2), LaneVector.of(0, 0, 1)),
+                column(1, "a", "long", false),
+                column(2, "b", "string", false),
+                column(3, "c", "int", false));
+        Batch.Builder batch = Batch.Builder.of(columns.types(), 9, 1 << 20);
+        List<String> records = List.of(
+                "{'a':1,'b':'before the mark','c':1}",
+                "{'a':2,'b':'fails later','c':'two'}",
+                "{'b':'half é ASCII'}",
+                "{'a':4,'b':'twice','b':'twice'}",
+                "{'a':-9223372036854775808,'c':5,'fedcat:ingest':'" + Stamp.prefix(CatalogId.NONE, 1) + "2/1/x'}");
+        List<Long> misfits = new ArrayList<>();
+        for (int position = 0; position < records.size(); position++) {
+            byte[] record = records.get(position).replace('\'', '"').getBytes(UTF_8);
+            try {
+                columns.json().decode(2, position, record, 0, record.length, batch);
+            } catch (MisfitException e) {
+                misfits.add(e.position());
+            }
+        }
+
+        Batch decoded = batch.build();
+        assertThat(misfits).containsExactly(1L, 3L);
+        assertThat(IntStream.range(0, decoded.size()).mapToObj(decoded::row))
+                .containsExactly(
+                        Row.of(new Origin("log", 2, 0), 0, null, null, 1),
+                        Row.of(new Origin("log", 2, 2), 2, null, "half é ASCII", null),
+                        Row.of(new Origin("log", 2, 4), 4, Long.MIN_VALUE, null, null));
+    }
+
     private static Row decode(Projection columns, String record) {
-        byte[] bytes = record.getBytes(UTF_8);
-        return new JsonRecords(columns).decode(2, 9, bytes, 0, bytes.length);
+        return decode(columns, record.getBytes(UTF_8));
+    }
+
+    private static Row decode(Projection columns, byte[] record) {
+        Batch.Builder batch = Batch.Builder.of(columns.types(), 1, 0);
+        columns.json().decode(2, 9, record, 0, record.length, batch);
+        return batch.build().row(0);
     }
 
     private static Projection oneColumn(String type, boolean key) {

@@ -14,9 +14,9 @@ import io.fedcat.stores.iceberg.parquet.IcebergTypes;
 import io.fedcat.stores.iceberg.parquet.ParquetReader;
 import io.fedcat.stores.iceberg.parquet.ParquetWriter;
 import io.fedcat.stores.iceberg.parquet.QuickWriter;
+import io.fedcat.stores.row.BatchReader;
+import io.fedcat.stores.row.NumberColumn;
 import io.fedcat.stores.row.Projection;
-import io.fedcat.stores.row.Row;
-import io.fedcat.stores.row.RowReader;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -24,14 +24,12 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -42,7 +40,6 @@ import java.util.stream.Stream;
 import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.io.SupportsPrefixOperations;
 import org.apache.iceberg.types.Conversions;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The directory {@code cache} beside a file store's {@code data} and {@code metadata}. Its files are like the store's own, but
@@ -79,11 +76,12 @@ final class IcebergCache implements CacheDirectory {
             Projection columns,
             List<Selection> copied,
             List<LaneRange> fresh,
-            Function<LaneRange, RowReader> read) {
+            Function<LaneRange, BatchReader> read) {
         ParquetWriter writer =
                 new ParquetWriter(io, FileField.ofCached(columns), () -> newPath(files, version, ".parquet"));
         org.apache.iceberg.DataFile file;
-        try (RowReader rows = RowReader.concat(fresh, range -> withPlace(range.lane(), read.apply(range)))) {
+        try (BatchReader rows =
+                BatchReader.concat(fresh, range -> FileField.withPlace(range.lane(), read.apply(range)))) {
             file = writer.assemble(copied, rows);
         }
         return cached(file, columns);
@@ -95,7 +93,7 @@ final class IcebergCache implements CacheDirectory {
             Projection columns,
             List<Selection> copied,
             List<LaneRange> fresh,
-            Function<LaneRange, RowReader> read) {
+            Function<LaneRange, BatchReader> read) {
         return new QuickWriter(io, FileField.ofCached(columns))
                 .tryWrite(newPath(files, version, ".parquet"), copied, fresh, read)
                 .map(file -> cached(file, columns))
@@ -119,28 +117,16 @@ final class IcebergCache implements CacheDirectory {
     }
 
     @Override
-    public RowReader read(DataFile file, List<LaneRange> ranges, Projection columns) {
+    public BatchReader read(DataFile file, List<LaneRange> ranges, Projection columns) {
         int size = columns.size();
         LaneRanges wanted = new LaneRanges(ranges);
-        RowReader all = new ParquetReader(io, file, FileField.ofCached(columns), size + 2);
-        return new RowReader() {
-            @Override
-            public @Nullable Row next() {
-                for (Row row = all.next(); row != null; row = all.next()) {
-                    int lane = (Integer) Objects.requireNonNull(row.get(size));
-                    long position = (Long) Objects.requireNonNull(row.get(size + 1));
-                    if (wanted.contains(lane, position)) {
-                        return new Row(row.origin(), position, row.values().subList(0, size));
-                    }
-                }
-                return null;
-            }
-
-            @Override
-            public void close() {
-                all.close();
-            }
-        };
+        return ParquetReader.open(io, file, FileField.ofCached(columns)).map(batch -> {
+            NumberColumn lanes = (NumberColumn) batch.column(size);
+            NumberColumn positions = (NumberColumn) batch.column(size + 1);
+            return batch.withColumns(batch.columns().subList(0, size))
+                    .withPositions(positions::bits)
+                    .filter(row -> wanted.contains((int) lanes.bits(row), positions.bits(row)));
+        });
     }
 
     @Override
@@ -363,28 +349,5 @@ final class IcebergCache implements CacheDirectory {
 
     private static Object value(FileField field, ByteBuffer bound) {
         return IcebergTypes.toValue(Conversions.fromByteBuffer(IcebergTypes.of(field.type()), bound), field.type());
-    }
-
-    /** Appends each row's lane and position to its values. */
-    private static RowReader withPlace(int lane, RowReader rows) {
-        return new RowReader() {
-            @Override
-            public @Nullable Row next() {
-                Row row = rows.next();
-                if (row == null) {
-                    return null;
-                }
-                List<@Nullable Object> values = new ArrayList<>(row.values().size() + 2);
-                values.addAll(row.values());
-                values.add(lane);
-                values.add(row.position());
-                return new Row(row.origin(), row.position(), values);
-            }
-
-            @Override
-            public void close() {
-                rows.close();
-            }
-        };
     }
 }

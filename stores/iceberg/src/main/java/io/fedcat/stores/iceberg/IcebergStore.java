@@ -22,6 +22,7 @@ import io.fedcat.stores.iceberg.parquet.FileField;
 import io.fedcat.stores.iceberg.parquet.LocalCopies;
 import io.fedcat.stores.iceberg.parquet.ParquetReader;
 import io.fedcat.stores.iceberg.parquet.ParquetWriter;
+import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.RowReader;
 import java.io.IOException;
@@ -76,7 +77,7 @@ final class IcebergStore implements FileStore {
     }
 
     @Override
-    public Optional<Manifest> write(long token, Projection columns, RowReader rows) {
+    public Optional<Manifest> write(long token, Projection columns, BatchReader rows) {
         admit(token);
         if (tenancy.location().isLocal()) {
             new Reserve(tenancy.location().path()).setAside();
@@ -167,9 +168,9 @@ final class IcebergStore implements FileStore {
     }
 
     @Override
-    public RowReader read(io.fedcat.stores.DataFile file, Projection columns) {
+    public BatchReader batches(io.fedcat.stores.DataFile file, Projection columns) {
         requireLength(file);
-        return new ParquetReader(io, file, columns);
+        return ParquetReader.open(io, file, columns);
     }
 
     @Override
@@ -286,7 +287,7 @@ final class IcebergStore implements FileStore {
             fence.keepBelow(token);
             Remains remains = new Remains(io, layout);
             Remains.Manifests manifests = remains.manifestsOf(bounds);
-            List<DataFile> written = writer(token, columns).write(added);
+            List<DataFile> written = writer(token, columns).write(BatchReader.of(columns, added));
             written.forEach(file -> readBack.dataFile(file, columns));
             List<DataFile> files = Stream.concat(remains.filesOf(manifests).stream(), written.stream())
                     .toList();

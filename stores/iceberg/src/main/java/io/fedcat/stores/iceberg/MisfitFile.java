@@ -11,9 +11,10 @@ import io.fedcat.stores.error.MisfitException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.iceberg.parquet.FileField;
 import io.fedcat.stores.iceberg.parquet.QuickWriter;
+import io.fedcat.stores.row.Batch;
+import io.fedcat.stores.row.BatchColumn;
+import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
-import io.fedcat.stores.row.Row;
-import io.fedcat.stores.row.RowReader;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,8 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The rows that stay out of the cache because a value among them does not fit the schema, as a file for one snapshot. The columns that
@@ -61,13 +62,13 @@ record MisfitFile(CachedFile file, MisfitException misfit) {
             throw new StoreException("expected a row that does not fit the schema in %s; found none".formatted(ranges));
         }
         Projection readable = Projection.of(table, source, fitting);
-        int[] places = fitting.stream().mapToInt(columns::indexOf).toArray();
+        int[] places = columns.stream().mapToInt(fitting::indexOf).toArray();
         CachedFile file = new QuickWriter(store.io(), fields, unreadable)
                 .tryWrite(
                         store.icebergCache().newFile(table.changedAt(), ".rows-that-do-not-fit-the-schema.parquet"),
                         List.of(),
                         ranges,
-                        range -> padded(lanes.read(range, readable), places, columns.size()))
+                        range -> lanes.batches(range, readable).map(batch -> padded(batch, places, columns)))
                 .map(written -> IcebergCache.cached(written, inFiles))
                 .orElseThrow(() -> misfits.get(0));
         // An engine would otherwise answer from the count of nulls, without opening the file.
@@ -77,30 +78,17 @@ record MisfitFile(CachedFile file, MisfitException misfit) {
     }
 
     private static void readAll(LaneStore lanes, List<LaneRange> ranges, Projection columns) {
-        try (RowReader rows = RowReader.concat(ranges, range -> lanes.read(range, columns))) {
-            Stream.generate(rows::next).takeWhile(Objects::nonNull).forEach(row -> {});
+        try (BatchReader rows = BatchReader.concat(ranges, range -> lanes.batches(range, columns))) {
+            Stream.generate(rows::next).takeWhile(Objects::nonNull).forEach(batch -> {});
         }
     }
 
-    private static RowReader padded(RowReader rows, int[] places, int width) {
-        return new RowReader() {
-            @Override
-            public @Nullable Row next() {
-                Row row = rows.next();
-                if (row == null) {
-                    return null;
-                }
-                @Nullable Object[] values = new Object[width];
-                for (int i = 0; i < places.length; i++) {
-                    values[places[i]] = row.get(i);
-                }
-                return Row.of(row.origin(), row.position(), values);
-            }
-
-            @Override
-            public void close() {
-                rows.close();
-            }
-        };
+    /** @param places for each column, its place in the batch, or -1 if it is to be null */
+    private static Batch padded(Batch batch, int[] places, List<Column> columns) {
+        return batch.withColumns(IntStream.range(0, places.length)
+                .mapToObj(i -> places[i] < 0
+                        ? BatchColumn.ofNulls(columns.get(i).type(), batch.size())
+                        : batch.column(places[i]))
+                .toList());
     }
 }

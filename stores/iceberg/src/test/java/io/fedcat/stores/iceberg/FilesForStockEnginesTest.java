@@ -11,6 +11,7 @@ import io.fedcat.stores.iceberg.parquet.FileField;
 import io.fedcat.stores.iceberg.parquet.MisreadValues;
 import io.fedcat.stores.iceberg.parquet.ParquetWriter;
 import io.fedcat.stores.iceberg.parquet.QuickWriter;
+import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
@@ -68,8 +69,9 @@ class FilesForStockEnginesTest {
     }
 
     private Path write(boolean quick, float ratio, double delta, LocalTime clock) {
-        RowReader rows =
-                RowReader.of(List.of(Row.of(new Origin("log", 0, 0), 0, 1L, "Rotterdam", ratio, delta, clock)));
+        BatchReader rows = BatchReader.of(
+                table().all(),
+                RowReader.of(List.of(Row.of(new Origin("log", 0, 0), 0, 1L, "Rotterdam", ratio, delta, clock))));
         String path = dir.resolve("a.parquet").toString();
         return Path.of(
                 quick

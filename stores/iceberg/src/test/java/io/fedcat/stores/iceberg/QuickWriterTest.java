@@ -13,6 +13,7 @@ import io.fedcat.stores.cache.CachedFile;
 import io.fedcat.stores.cache.DamagedCacheException;
 import io.fedcat.stores.contract.EveryType;
 import io.fedcat.stores.contract.Fixture;
+import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
@@ -133,11 +134,12 @@ class QuickWriterTest {
 
     private List<Row> read(CachedFile file) {
         return cache.read(cache.describe(file, events.all()), EVERYTHING, events.all())
+                .rows()
                 .toList();
     }
 
-    private static Function<LaneRange, RowReader> reader(List<Row> rows) {
-        return range -> RowReader.of(within(rows, range));
+    private Function<LaneRange, BatchReader> reader(List<Row> rows) {
+        return range -> BatchReader.of(events.all(), RowReader.of(within(rows, range)));
     }
 
     private static List<Row> within(List<Row> rows, LaneRange range) {

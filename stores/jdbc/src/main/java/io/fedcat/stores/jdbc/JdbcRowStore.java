@@ -15,6 +15,7 @@ import io.fedcat.stores.error.NoRoomException;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.jdbc.sql.Database;
 import io.fedcat.stores.jdbc.sql.Dialect;
+import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
@@ -216,8 +217,8 @@ final class JdbcRowStore implements RowStore {
         LaneRange left = surviving(shown, keepLastWrite);
         Set<Long> undone = database.read(
                 shown.lane(), connection -> stagings(shown.lane(), connection).undoneIn(shown));
-        return new PagedReader(
-                left, columns, page -> read(page, versions -> versions.readSound(page, columns, undone)));
+        return PagedReader.of(left, columns, page -> read(page, versions -> versions.readSound(page, columns, undone)))
+                .rows();
     }
 
     @Override
@@ -314,8 +315,8 @@ final class JdbcRowStore implements RowStore {
     }
 
     @Override
-    public RowReader read(LaneRange range, Projection columns) {
-        return new PagedReader(range, columns, page -> read(page, versions -> versions.read(page, columns)));
+    public BatchReader batches(LaneRange range, Projection columns) {
+        return PagedReader.of(range, columns, page -> read(page, versions -> versions.read(page, columns)));
     }
 
     @Override

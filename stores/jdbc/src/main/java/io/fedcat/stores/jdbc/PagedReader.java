@@ -1,22 +1,18 @@
 package io.fedcat.stores.jdbc;
 
 import io.fedcat.model.change.LaneRange;
+import io.fedcat.stores.row.Batch;
+import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
-import io.fedcat.stores.row.Row;
-import io.fedcat.stores.row.RowReader;
 import java.util.List;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a range in many short transactions, so that a slow query holds nothing in the database. A committed revision
  * never changes, and each page checks that it is still there.
  */
-final class PagedReader implements RowReader {
+final class PagedReader implements BatchReader.Filler {
     static final int PAGE_POSITIONS = 2048;
-
-    /** Dozens of readers may each hold a page, and a database's driver another. */
-    static final long PAGE_BYTES = Math.min(4 << 20, Runtime.getRuntime().maxMemory() / 256);
 
     /** The rows below {@code end}, which is past the start of the range that was asked for, but may be short of its end. */
     record Page(List<StoredRow> rows, long end) {}
@@ -28,17 +24,21 @@ final class PagedReader implements RowReader {
     private List<StoredRow> page = List.of();
     private int index;
 
-    PagedReader(LaneRange range, Projection columns, Function<LaneRange, Page> pages) {
+    private PagedReader(LaneRange range, Projection columns, Function<LaneRange, Page> pages) {
         this.rest = range;
         this.columns = columns;
         this.pages = pages;
     }
 
+    static BatchReader of(LaneRange range, Projection columns, Function<LaneRange, Page> pages) {
+        return BatchReader.of(columns.types(), range.length(), new PagedReader(range, columns, pages));
+    }
+
     @Override
-    public @Nullable Row next() {
+    public boolean addNext(Batch.Builder batch) {
         while (index == page.size()) {
             if (rest.length() <= 0) {
-                return null;
+                return false;
             }
             Page next = pages.apply(rest.upTo(rest.from() + PAGE_POSITIONS));
             page = next.rows();
@@ -46,8 +46,10 @@ final class PagedReader implements RowReader {
             rest = rest.onFrom(next.end());
         }
         // Converted before moving on, so that a row that does not fit cannot be skipped by asking again.
-        Row row = page.get(index).toRow(rest.lane(), columns);
-        index++;
-        return row;
+        batch.add(page.get(index).toRow(rest.lane(), columns));
+        if (++index == page.size()) {
+            batch.finish();
+        }
+        return true;
     }
 }

@@ -1,6 +1,7 @@
 package io.fedcat.stores.jdbc;
 
 import io.fedcat.stores.jdbc.sql.Dialect;
+import io.fedcat.stores.row.BatchMemory;
 import io.fedcat.stores.row.HeapSize;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -51,7 +52,7 @@ final class Transaction {
                 bind(statement, parameters);
                 statement.addBatch();
                 bytes += HeapSize.ofRow(Arrays.asList(parameters));
-                if (bytes >= PagedReader.PAGE_BYTES) {
+                if (bytes >= BatchMemory.BATCH_BYTES) {
                     Arrays.stream(statement.executeBatch()).forEach(changed);
                     bytes = 0;
                 }

@@ -5,6 +5,7 @@ import io.fedcat.model.table.Field;
 import io.fedcat.stores.LaneStore;
 import io.fedcat.stores.error.DamagedRecordException;
 import io.fedcat.stores.jdbc.RowCodec.Version;
+import io.fedcat.stores.row.BatchMemory;
 import io.fedcat.stores.row.HeapSize;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Projection;
@@ -120,7 +121,7 @@ final class Versions {
         LaneRange range = new LaneRange(lane, positions.get(0), positions.get(positions.size() - 1) + 1, revision);
         String condition = "%s AND fedcat_position IN (%s)"
                 .formatted(VISIBLE, positions.stream().map(String::valueOf).collect(Collectors.joining(", ")));
-        AtomicLong bytesLeft = new AtomicLong(PagedReader.PAGE_BYTES);
+        AtomicLong bytesLeft = new AtomicLong(BatchMemory.BATCH_BYTES);
         List<Version> found = stream(
                 columns,
                 version -> version,
@@ -143,7 +144,7 @@ final class Versions {
     private record Stretch(LaneRange range, List<Version> versions) {}
 
     private Stretch firstOf(LaneRange range, Projection columns) throws SQLException {
-        AtomicLong bytesLeft = new AtomicLong(PagedReader.PAGE_BYTES);
+        AtomicLong bytesLeft = new AtomicLong(BatchMemory.BATCH_BYTES);
         Predicate<Version> fits =
                 version -> bytesLeft.addAndGet(-bytesOf(version)) >= 0 || version.position() <= range.from();
         List<Version> found = stream(columns, version -> version, fits, VISIBLE, boundsOf(range));
@@ -399,7 +400,7 @@ final class Versions {
                             parameters)
                     .get(0);
         }
-        return (int) Math.max(1, PagedReader.PAGE_BYTES / bytes);
+        return (int) Math.max(1, BatchMemory.BATCH_BYTES / bytes);
     }
 
     private static long bytesOf(Version version) {

@@ -2,9 +2,8 @@ package io.fedcat.stores.kafka;
 
 import io.fedcat.model.codec.Utf8;
 import io.fedcat.model.schema.ColumnType;
-import io.fedcat.stores.row.Origin;
+import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.Projection;
-import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.Values;
 import java.io.IOException;
 import java.util.IdentityHashMap;
@@ -39,8 +38,8 @@ final class AvroRecords {
         this.columns = columns;
     }
 
-    /** Reads the record that takes the bytes from {@code start} on. */
-    Row decode(int lane, long position, Schema schema, byte[] value, int start) {
+    /** Adds the record that takes the bytes from {@code start} on to a batch. */
+    void decode(int lane, long position, Schema schema, byte[] value, int start, Batch.Builder batch) {
         BinaryDecoder bytes = DecoderFactory.get().binaryDecoder(value, start, value.length - start, null);
         @Nullable Object[] values = new Object[columns.size()];
         try {
@@ -56,8 +55,8 @@ final class AvroRecords {
             // Avro reports bad bytes by exceptions of many kinds.
             throw columns.misfit(lane, position, "expected an Avro record of its schema; " + e);
         }
-        columns.fit(lane, position, values);
-        return Row.of(new Origin(columns.source(), lane, position), position, values);
+        columns.add(lane, position, values, batch);
+        batch.countRead(value.length);
     }
 
     /** A map's keys may hold dots themselves, so the whole path is tried first, and then each way to split it. */

@@ -17,8 +17,8 @@ import io.fedcat.stores.hold.CopyProofs;
 import io.fedcat.stores.hold.Holder;
 import io.fedcat.stores.hold.Holds;
 import io.fedcat.stores.hold.TrimLimit;
+import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
-import io.fedcat.stores.row.RowReader;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -191,19 +191,23 @@ final class KafkaLog implements LogStore {
     }
 
     @Override
-    public RowReader read(LaneRange range, Projection columns) {
+    public BatchReader batches(LaneRange range, Projection columns) {
         CheckedCursor cursor = new CheckedCursor(topic, checks, range, options.ignoresGaps());
-        return new RecordReader(cursor::next, cursor::close, columns, schemas);
+        return BatchReader.of(
+                columns.types(), range.length(), new RecordReader(cursor::next, cursor::close, columns, schemas));
     }
 
     @Override
-    public Function<LaneRange, RowReader> prefetch(List<LaneRange> ranges, Projection columns) {
+    public Function<LaneRange, BatchReader> prefetch(List<LaneRange> ranges, Projection columns) {
         Map<LaneRange, List<ConsumerRecord<byte[], byte[]>>> fetched = batchFetch.fetch(ranges);
         return range -> {
             List<ConsumerRecord<byte[], byte[]>> records = fetched.get(range);
             return records == null
-                    ? read(range, columns)
-                    : new RecordReader(new ArrayDeque<>(records)::poll, () -> {}, columns, schemas);
+                    ? batches(range, columns)
+                    : BatchReader.of(
+                            columns.types(),
+                            records.size(),
+                            new RecordReader(new ArrayDeque<>(records)::poll, () -> {}, columns, schemas));
         };
     }
 

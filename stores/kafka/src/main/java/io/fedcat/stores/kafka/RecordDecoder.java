@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.error.UnreadableRecordException;
+import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.JsonRecords;
 import io.fedcat.stores.row.Projection;
-import io.fedcat.stores.row.Row;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -41,11 +41,11 @@ final class RecordDecoder {
     RecordDecoder(Projection columns, WriterSchemas schemas) {
         this.columns = columns;
         this.schemas = schemas;
-        this.json = new JsonRecords(columns);
+        this.json = columns.json();
         this.avro = new AvroRecords(columns);
     }
 
-    Row decode(ConsumerRecord<byte[], byte[]> record) {
+    void decode(ConsumerRecord<byte[], byte[]> record, Batch.Builder batch) {
         int lane = record.partition();
         long position = record.offset();
         byte[] value = record.value();
@@ -55,7 +55,8 @@ final class RecordDecoder {
         SchemaName inHeader = nameInHeader(record);
         SchemaName name = inHeader == null ? nameInValue(record) : inHeader;
         if (name == null) {
-            return json.decode(lane, position, value, 0, value.length);
+            json.decode(lane, position, value, 0, value.length, batch);
+            return;
         }
         WriterSchema schema = find(name, lane, position)
                 .orElseThrow(() -> columns.misfit(
@@ -64,9 +65,11 @@ final class RecordDecoder {
                         "expected Avro under a known schema; found another. If it is a producer's new one, add it to the registry"
                                 + " or the directory"));
         int start = inHeader == null ? name.length() : 0;
-        return schema instanceof WriterSchema.Avro written
-                ? avro.decode(lane, position, written.schema(), value, start)
-                : json.decode(lane, position, value, start, value.length - start);
+        if (schema instanceof WriterSchema.Avro written) {
+            avro.decode(lane, position, written.schema(), value, start, batch);
+        } else {
+            json.decode(lane, position, value, start, value.length - start, batch);
+        }
     }
 
     private @Nullable SchemaName nameInHeader(ConsumerRecord<byte[], byte[]> record) {

@@ -1,14 +1,14 @@
 package io.fedcat.stores.kafka;
 
+import io.fedcat.stores.row.Batch;
+import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
-import io.fedcat.stores.row.Row;
-import io.fedcat.stores.row.RowReader;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of some records. */
-final class RecordReader implements RowReader {
+final class RecordReader implements BatchReader.Filler {
     private final Supplier<@Nullable ConsumerRecord<byte[], byte[]>> records;
     private final Runnable onClose;
     private final RecordDecoder decoder;
@@ -27,13 +27,16 @@ final class RecordReader implements RowReader {
     }
 
     @Override
-    public @Nullable Row next() {
+    public boolean addNext(Batch.Builder batch) {
         if (record == null) {
             record = records.get();
         }
-        Row row = record == null ? null : decoder.decode(record);
+        if (record == null) {
+            return false;
+        }
+        decoder.decode(record, batch);
         record = null;
-        return row;
+        return true;
     }
 
     @Override

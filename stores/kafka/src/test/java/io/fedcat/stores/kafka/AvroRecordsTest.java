@@ -11,6 +11,9 @@ import io.fedcat.stores.contract.Fixture;
 import io.fedcat.stores.error.MisfitException;
 import io.fedcat.stores.error.RecordFailure;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.row.Batch;
+import io.fedcat.stores.row.Projection;
+import io.fedcat.stores.row.Row;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.net.InetAddress;
@@ -64,14 +67,17 @@ class AvroRecordsTest {
     @Test
     void readsASingleObjectByItsFingerprint(@TempDir Path dir) throws IOException {
         RecordDecoder records = records(Map.of("avro.schema.directory", dir.toString()));
-        assertThatExceptionOfType(MisfitException.class).isThrownBy(() -> records.decode(at(0, 0, singleObject())));
+        assertThatExceptionOfType(MisfitException.class)
+                .isThrownBy(() -> decode(records, EVENTS.all(), at(0, 0, singleObject())));
 
         Files.writeString(dir.resolve("event.avsc"), WRITTEN.toString());
-        assertThat(records.decode(at(0, 0, singleObject())).values()).isEqualTo(ROW);
+        assertThat(decode(records, EVENTS.all(), at(0, 0, singleObject())).values())
+                .isEqualTo(ROW);
 
         for (int change : new int[] {-1, 1}) {
             byte[] damaged = Arrays.copyOf(singleObject(), singleObject().length + change);
-            assertThatExceptionOfType(MisfitException.class).isThrownBy(() -> records.decode(at(0, 0, damaged)));
+            assertThatExceptionOfType(MisfitException.class)
+                    .isThrownBy(() -> decode(records, EVENTS.all(), at(0, 0, damaged)));
         }
     }
 
@@ -90,13 +96,15 @@ class AvroRecordsTest {
                 "schema.registry.url",
                 "http://localhost:" + registry.getAddress().getPort()));
         try {
-            assertThat(records.decode(at(0, 0, withId(42))).values()).isEqualTo(ROW);
-            assertThatExceptionOfType(MisfitException.class).isThrownBy(() -> records.decode(at(0, 0, withId(7))));
+            assertThat(decode(records, EVENTS.all(), at(0, 0, withId(42))).values())
+                    .isEqualTo(ROW);
+            assertThatExceptionOfType(MisfitException.class)
+                    .isThrownBy(() -> decode(records, EVENTS.all(), at(0, 0, withId(7))));
         } finally {
             registry.stop(0);
         }
         assertThatExceptionOfType(StoreException.class)
-                .isThrownBy(() -> records.decode(at(0, 0, withId(7))))
+                .isThrownBy(() -> decode(records, EVENTS.all(), at(0, 0, withId(7))))
                 .isNotInstanceOf(MisfitException.class);
     }
 
@@ -116,14 +124,14 @@ class AvroRecordsTest {
         RecordDecoder records = records(Map.of("schema.registry.url", url));
 
         assertThatExceptionOfType(StoreException.class)
-                .isThrownBy(() -> records.decode(at(0, 0, withId(7))))
+                .isThrownBy(() -> decode(records, EVENTS.all(), at(0, 0, withId(7))))
                 .satisfies(error -> assertThat(Throwables.getStackTrace(error)).doesNotContain("hunter2"));
     }
 
     @Test
     void aStrayRecordThatBeginsAsAvroDoesIsNamed() {
         assertThatExceptionOfType(StoreException.class)
-                .isThrownBy(() -> records(Map.of()).decode(at(2, 50, withId(7))))
+                .isThrownBy(() -> decode(records(Map.of()), EVENTS.all(), at(2, 50, withId(7))))
                 .matches(failure -> failure instanceof RecordFailure at && at.lane() == 2 && at.position() == 50)
                 .withMessageContaining("schema.registry.url");
     }
@@ -132,12 +140,13 @@ class AvroRecordsTest {
     void aRunningProcessSeesASecondSchemaWithAKnownFingerprint(@TempDir Path schemas) throws IOException {
         WriterSchemas ofProcess = new WriterSchemas(Map.of("avro.schema.directory", schemas.toString()));
         Files.writeString(schemas.resolve("first.avsc"), WRITTEN.toString());
-        new RecordDecoder(EVENTS.all(), ofProcess).decode(at(0, 0, singleObject()));
+        decode(new RecordDecoder(EVENTS.all(), ofProcess), EVENTS.all(), at(0, 0, singleObject()));
 
         Files.writeString(
                 schemas.resolve("second.avsc"), WRITTEN.toString().replaceAll("\"scale\":\\d+", "\"scale\":0"));
 
-        assertThatThrownBy(() -> new RecordDecoder(EVENTS.all(), ofProcess).decode(at(0, 1, singleObject())))
+        assertThatThrownBy(() ->
+                        decode(new RecordDecoder(EVENTS.all(), ofProcess), EVENTS.all(), at(0, 1, singleObject())))
                 .hasMessageContaining("one schema for each fingerprint");
     }
 
@@ -149,6 +158,12 @@ class AvroRecordsTest {
 
     private static RecordDecoder records(Map<String, String> settings) {
         return new RecordDecoder(EVENTS.all(), new WriterSchemas(settings));
+    }
+
+    static Row decode(RecordDecoder decoder, Projection columns, ConsumerRecord<byte[], byte[]> record) {
+        Batch.Builder batch = Batch.Builder.of(columns.types(), 1, 0);
+        decoder.decode(record, batch);
+        return batch.build().row(0);
     }
 
     static ConsumerRecord<byte[], byte[]> at(int lane, long position, byte[] value) {

@@ -103,8 +103,11 @@ class AvroValuesTest {
         List<Column> columns = List.of(new Column(1, "value", ColumnType.parse(columnType), false));
         Table table = new Table(any.name(), any.id(), 1, new io.fedcat.model.schema.Schema(1, columns), List.of(log));
         WriterSchemas schemas = new WriterSchemas(Map.of("avro.schema.directory", dir.toString()));
-        return new RecordDecoder(Projection.all(table, log), schemas)
-                .decode(AvroRecordsTest.at(0, 0, record.toByteArray()))
+        Projection projection = Projection.all(table, log);
+        return AvroRecordsTest.decode(
+                        new RecordDecoder(projection, schemas),
+                        projection,
+                        AvroRecordsTest.at(0, 0, record.toByteArray()))
                 .get(0);
     }
 }

@@ -27,6 +27,7 @@ import io.fedcat.stores.error.MisfitException;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.RecordFailure;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
 import java.io.IOException;
@@ -144,7 +145,7 @@ class KafkaLongIT extends LogStoreContract {
         log.append(1, ids(10, 14));
         List<LaneRange> ranges = List.of(new LaneRange(0, 3, 7, 1), new LaneRange(1, 1, 3, 1));
 
-        Function<LaneRange, RowReader> read = log.prefetch(ranges, events.all());
+        Function<LaneRange, RowReader> read = log.prefetch(ranges, events.all()).andThen(BatchReader::rows);
         admin.deleteTopics(List.of(topic)).all().get();
 
         assertThat(RowReader.concat(ranges, read).toList())
@@ -239,7 +240,8 @@ class KafkaLongIT extends LogStoreContract {
         sendCompressed(records, 70 / records, 100 << 20);
         LaneRange all = new LaneRange(0, 0, 3 + records, publish().revisionOf(0));
 
-        try (RowReader rows = log.prefetch(List.of(all), events.all()).apply(all)) {
+        try (RowReader rows =
+                log.prefetch(List.of(all), events.all()).apply(all).rows()) {
             assertThat(Stream.generate(rows::next).limit(3)).doesNotContainNull();
             assertThatExceptionOfType(StoreException.class)
                     .isThrownBy(rows::next)
@@ -341,6 +343,7 @@ class KafkaLongIT extends LogStoreContract {
                 () -> restored.read(whole.upTo(15), events.all()).toList(),
                 () -> restored.prefetch(List.of(whole), events.all())
                         .apply(whole)
+                        .rows()
                         .toList())) {
             assertThatExceptionOfType(MissingDataException.class)
                     .isThrownBy(use)
@@ -549,7 +552,7 @@ class KafkaLongIT extends LogStoreContract {
     }
 
     private List<Row> prefetched(LaneRange range) {
-        return log.prefetch(List.of(range), events.all()).apply(range).toList();
+        return log.prefetch(List.of(range), events.all()).apply(range).rows().toList();
     }
 
     private void begin(Producer<byte[], byte[]> producer, long fromId, long toId) {

@@ -121,9 +121,8 @@ class RecordDecoderTest {
 
     private List<?> read(ConsumerRecord<byte[], byte[]> record) {
         String url = "http://localhost:" + registry.getAddress().getPort();
-        return new RecordDecoder(EVENTS.all(), new WriterSchemas(Map.of("schema.registry.url", url)))
-                .decode(record)
-                .values();
+        RecordDecoder decoder = new RecordDecoder(EVENTS.all(), new WriterSchemas(Map.of("schema.registry.url", url)));
+        return AvroRecordsTest.decode(decoder, EVENTS.all(), record).values();
     }
 
     private void register(String path, Map<String, String> schema) {

@@ -18,9 +18,8 @@ import io.fedcat.stores.hold.CopyProofs;
 import io.fedcat.stores.hold.Holder;
 import io.fedcat.stores.hold.Holds;
 import io.fedcat.stores.hold.TrimLimit;
-import io.fedcat.stores.row.JsonRecords;
+import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
-import io.fedcat.stores.row.RowReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -245,14 +244,15 @@ final class LocalLog implements LogStore {
     }
 
     @Override
-    public RowReader read(LaneRange range, Projection columns) {
+    public BatchReader batches(LaneRange range, Projection columns) {
         if (range.length() > 0) {
             requireSameLog();
         }
-        return new RangeReader(lane(range.lane()), range, new JsonRecords(columns), () -> {
+        RangeReader records = new RangeReader(lane(range.lane()), range, columns.json(), () -> {
             requireSameLog();
             requireMark(range.lane(), range.revision());
         });
+        return BatchReader.of(columns.types(), range.length(), records);
     }
 
     @Override

@@ -3,9 +3,9 @@ package io.fedcat.stores.log;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.stores.error.DamagedRecordException;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.row.Batch;
+import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.JsonRecords;
-import io.fedcat.stores.row.Row;
-import io.fedcat.stores.row.RowReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -14,7 +14,7 @@ import java.nio.file.NoSuchFileException;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a range a frame at a time. This log has no gaps, so every position must be found. */
-final class RangeReader implements RowReader {
+final class RangeReader implements BatchReader.Filler {
     private final Lane lane;
     private final LaneRange range;
     private final JsonRecords format;
@@ -37,9 +37,9 @@ final class RangeReader implements RowReader {
     }
 
     @Override
-    public @Nullable Row next() {
+    public boolean addNext(Batch.Builder batch) {
         if (position >= range.to()) {
-            return null;
+            return false;
         }
         try {
             if (records == null || position >= records.end()) {
@@ -47,10 +47,10 @@ final class RangeReader implements RowReader {
             }
             ByteBuffer record = records.peek();
             // Decoded before moving on, so that a record that does not fit cannot be skipped by asking again.
-            Row row = format.decode(range.lane(), position, record.array(), record.arrayOffset(), record.remaining());
+            format.decode(range.lane(), position, record.array(), record.arrayOffset(), record.remaining(), batch);
             records.skip();
             position++;
-            return row;
+            return true;
         } catch (NoSuchFileException trimmed) {
             throw lane.missing(position);
         } catch (IOException e) {

@@ -140,7 +140,11 @@ final class FileBatches implements Batches {
     private static ColumnVector asText(ColumnVector stored, int rows, ScalarType type) {
         OnHeapColumnVector text = new OnHeapColumnVector(rows, DataTypes.StringType);
         for (int row = 0; row < rows; row++) {
-            SparkTypes.put(text, row, type, stored.isNullAt(row) ? null : timeOrUuid(stored, row, type));
+            if (stored.isNullAt(row)) {
+                text.putNull(row);
+            } else {
+                text.putByteArray(row, SparkTypes.textOf(timeOrUuid(stored, row, type)));
+            }
         }
         return text;
     }

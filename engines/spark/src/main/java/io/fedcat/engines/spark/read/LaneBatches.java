@@ -1,23 +1,26 @@
 package io.fedcat.engines.spark.read;
 
 import io.fedcat.model.schema.Column;
-import io.fedcat.stores.row.Row;
-import io.fedcat.stores.row.RowReader;
+import io.fedcat.stores.row.Batch;
+import io.fedcat.stores.row.BatchColumn;
+import io.fedcat.stores.row.BatchMemory;
+import io.fedcat.stores.row.BatchReader;
 import java.util.List;
 import org.apache.spark.sql.execution.vectorized.OnHeapColumnVector;
 import org.apache.spark.sql.vectorized.ColumnarBatch;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of a log or a row store, as batches. */
+/** The scan's own batches, as Spark's. */
 final class LaneBatches implements Batches {
-    private final List<Column> columns;
-    private final RowReader rows;
+    private final List<SparkTypes.Writer> writers;
+    private final BatchReader batches;
     private final OnHeapColumnVector[] vectors;
-    private boolean ended;
 
-    LaneBatches(List<Column> columns, RowReader rows) {
-        this.columns = columns;
-        this.rows = rows;
+    LaneBatches(List<Column> columns, BatchReader batches) {
+        this.writers = columns.stream()
+                .map(column -> SparkTypes.writerOf(column.type()))
+                .toList();
+        this.batches = batches;
         this.vectors = OnHeapColumnVector.allocateColumns(ROWS, SparkTypes.of(columns));
     }
 
@@ -27,21 +30,32 @@ final class LaneBatches implements Batches {
             vector.reset();
         }
         int count = 0;
-        while (count < ROWS && !ended) {
-            Row row = rows.next();
-            ended = row == null;
-            if (row != null) {
-                for (int i = 0; i < vectors.length; i++) {
-                    SparkTypes.put(vectors[i], count, columns.get(i).type(), row.get(i));
-                }
-                count++;
+        for (long bytes = 0; count + Batch.MAX_ROWS <= ROWS && bytes < BatchMemory.BATCH_BYTES; ) {
+            Batch batch = batches.next();
+            if (batch == null) {
+                break;
             }
+            for (int i = 0; i < vectors.length; i++) {
+                put(batch.column(i), batch.size(), writers.get(i), vectors[i], count);
+            }
+            count += batch.size();
+            bytes += batch.heapBytes();
         }
         return count == 0 ? null : new ColumnarBatch(vectors, count);
     }
 
     @Override
     public void close() {
-        rows.close();
+        batches.close();
+    }
+
+    private static void put(BatchColumn from, int rows, SparkTypes.Writer writer, OnHeapColumnVector to, int at) {
+        for (int row = 0; row < rows; row++) {
+            if (from.isNull(row)) {
+                to.putNull(at + row);
+            } else {
+                writer.write(from, row, to, at + row);
+            }
+        }
     }
 }

@@ -1,15 +1,15 @@
 package io.fedcat.engines.spark.read;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.fedcat.model.schema.Column;
 import io.fedcat.model.schema.ScalarType;
-import io.fedcat.stores.row.Values;
+import io.fedcat.stores.row.BatchColumn;
+import io.fedcat.stores.row.BytesColumn;
+import io.fedcat.stores.row.NumberColumn;
 import java.math.BigDecimal;
-import java.nio.ByteBuffer;
-import java.time.Instant;
 import java.time.LocalDate;
-import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
@@ -23,7 +23,6 @@ import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.Decimal;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.unsafe.types.UTF8String;
-import org.jspecify.annotations.Nullable;
 
 /** Column types and values as Spark has them. It has no UUIDs, and its times are not yet switched on, so both are strings. */
 public final class SparkTypes {
@@ -72,24 +71,30 @@ public final class SparkTypes {
                 });
     }
 
-    static void put(WritableColumnVector vector, int row, ScalarType type, @Nullable Object value) {
-        if (value == null) {
-            vector.putNull(row);
-            return;
-        }
-        switch (type.kind()) {
-            case BOOLEAN -> vector.putBoolean(row, (Boolean) value);
-            case INT -> vector.putInt(row, (Integer) value);
-            case LONG -> vector.putLong(row, (Long) value);
-            case FLOAT -> vector.putFloat(row, (Float) value);
-            case DOUBLE -> vector.putDouble(row, (Double) value);
-            case DECIMAL -> vector.putDecimal(row, Decimal.apply((BigDecimal) value), type.precision());
-            case DATE -> vector.putInt(row, DateTimeUtils.localDateToDays((LocalDate) value));
-            case TIMESTAMP -> vector.putLong(row, DateTimeUtils.localDateTimeToMicros((LocalDateTime) value));
-            case TIMESTAMPTZ -> vector.putLong(row, DateTimeUtils.instantToMicros((Instant) value));
-            case TIME -> vector.putByteArray(row, TIME.format((LocalTime) value).getBytes(UTF_8));
-            case STRING, UUID -> vector.putByteArray(row, value.toString().getBytes(UTF_8));
-            case BINARY -> vector.putByteArray(row, Values.bytes((ByteBuffer) value));
-        }
+    /** Writes a value that is not null. */
+    interface Writer {
+        void write(BatchColumn from, int row, WritableColumnVector to, int at);
+    }
+
+    static Writer writerOf(ScalarType type) {
+        return switch (type.kind()) {
+            case BOOLEAN -> (from, row, to, at) -> to.putBoolean(at, ((NumberColumn) from).bits(row) != 0);
+            case INT, DATE -> (from, row, to, at) -> to.putInt(at, (int) ((NumberColumn) from).bits(row));
+            case LONG, TIMESTAMP, TIMESTAMPTZ -> (from, row, to, at) -> to.putLong(at, ((NumberColumn) from).bits(row));
+            case FLOAT -> (from, row, to, at) -> to.putFloat(at, ((NumberColumn) from).getFloat(row));
+            case DOUBLE -> (from, row, to, at) -> to.putDouble(at, ((NumberColumn) from).getDouble(row));
+            case DECIMAL ->
+                (from, row, to, at) -> to.putDecimal(at, Decimal.apply((BigDecimal) from.get(row)), type.precision());
+            case TIME, UUID -> (from, row, to, at) -> to.putByteArray(at, textOf(requireNonNull(from.get(row))));
+            case STRING, BINARY ->
+                (from, row, to, at) -> {
+                    BytesColumn bytes = (BytesColumn) from;
+                    to.putByteArray(at, bytes.data(), bytes.offset(row), bytes.length(row));
+                };
+        };
+    }
+
+    static byte[] textOf(Object timeOrUuid) {
+        return (timeOrUuid instanceof LocalTime time ? TIME.format(time) : timeOrUuid.toString()).getBytes(UTF_8);
     }
 }

@@ -85,7 +85,7 @@ public final class TaskReaders implements PartitionReaderFactory {
                 Split split = scan.asFileIfPossible(stores, slice.split());
                 open = split instanceof Split.OfFile file
                         ? FileBatches.open(stores, scan, file, slice)
-                        : new LaneBatches(scan.columns(), scan.read(stores, split));
+                        : new LaneBatches(scan.columns(), scan.batches(stores, split));
                 batch = open.next();
             }
             return batch != null;

@@ -3,12 +3,14 @@ package io.fedcat.engines.trino.handles;
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
 import io.fedcat.model.schema.ScalarType;
-import io.fedcat.stores.row.Values;
+import io.fedcat.stores.row.BatchColumn;
+import io.fedcat.stores.row.BytesColumn;
+import io.fedcat.stores.row.NumberColumn;
+import io.trino.spi.block.BlockBuilder;
 import io.trino.spi.type.BigintType;
 import io.trino.spi.type.BooleanType;
 import io.trino.spi.type.DateType;
 import io.trino.spi.type.DecimalType;
-import io.trino.spi.type.Decimals;
 import io.trino.spi.type.DoubleType;
 import io.trino.spi.type.Int128;
 import io.trino.spi.type.IntegerType;
@@ -23,7 +25,6 @@ import io.trino.spi.type.UuidType;
 import io.trino.spi.type.VarbinaryType;
 import io.trino.spi.type.VarcharType;
 import java.math.BigDecimal;
-import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -38,6 +39,8 @@ import org.jspecify.annotations.Nullable;
 public final class TrinoTypes {
     private static final LocalDateTime EPOCH = LocalDateTime.ofEpochSecond(0, 0, ZoneOffset.UTC);
     private static final long PICOS_PER_NANO = 1000;
+    private static final int PICOS_PER_MICRO = 1_000_000;
+    private static final int MICROS_PER_MILLI = 1000;
 
     private TrinoTypes() {}
 
@@ -59,28 +62,43 @@ public final class TrinoTypes {
         };
     }
 
-    /** A row's value, in the class that Trino holds its type in. */
-    public static Object toTrino(Object value, ScalarType type) {
+    /** Writes a value that is not null. */
+    public interface Writer {
+        void write(BatchColumn from, int row, BlockBuilder to);
+    }
+
+    public static Writer writerOf(ScalarType type) {
+        Type theirs = of(type);
+        Writer asLong = (from, row, to) -> theirs.writeLong(to, bits(from, row));
         return switch (type.kind()) {
-            case BOOLEAN, LONG, DOUBLE -> value;
-            case INT -> ((Integer) value).longValue();
-            case FLOAT -> (long) Float.floatToIntBits((Float) value);
+            case BOOLEAN -> (from, row, to) -> theirs.writeBoolean(to, bits(from, row) != 0);
+            case INT, LONG, DATE, TIMESTAMP -> asLong;
+            case FLOAT ->
+                (from, row, to) -> theirs.writeLong(to, Float.floatToIntBits(((NumberColumn) from).getFloat(row)));
+            case DOUBLE -> (from, row, to) -> theirs.writeDouble(to, ((NumberColumn) from).getDouble(row));
             case DECIMAL ->
-                type.precision() <= Decimals.MAX_SHORT_PRECISION
-                        ? (Object) Decimals.encodeShortScaledValue((BigDecimal) value, type.scale())
-                        : Decimals.encodeScaledValue((BigDecimal) value, type.scale());
-            case DATE -> ((LocalDate) value).toEpochDay();
-            case TIME -> ((LocalTime) value).toNanoOfDay() * PICOS_PER_NANO;
-            case TIMESTAMP -> ChronoUnit.MICROS.between(EPOCH, (LocalDateTime) value);
-            case TIMESTAMPTZ -> {
-                Instant time = (Instant) value;
-                yield LongTimestampWithTimeZone.fromEpochSecondsAndFraction(
-                        time.getEpochSecond(), time.getNano() * PICOS_PER_NANO, TimeZoneKey.UTC_KEY);
-            }
-            case STRING -> Slices.utf8Slice((String) value);
-            case UUID -> UuidType.javaUuidToTrinoUuid((UUID) value);
-            case BINARY -> Slices.wrappedBuffer(Values.bytes((ByteBuffer) value));
+                BatchColumn.holdsNumbers(type)
+                        ? asLong
+                        : (from, row, to) ->
+                                theirs.writeObject(to, Int128.fromBigEndian(((BytesColumn) from).copyOf(row)));
+            case TIME -> (from, row, to) -> theirs.writeLong(to, bits(from, row) * PICOS_PER_MICRO);
+            case TIMESTAMPTZ ->
+                (from, row, to) -> theirs.writeObject(
+                        to,
+                        LongTimestampWithTimeZone.fromEpochMillisAndFraction(
+                                Math.floorDiv(bits(from, row), MICROS_PER_MILLI),
+                                Math.floorMod(bits(from, row), MICROS_PER_MILLI) * PICOS_PER_MICRO,
+                                TimeZoneKey.UTC_KEY));
+            case STRING, UUID, BINARY ->
+                (from, row, to) -> {
+                    BytesColumn bytes = (BytesColumn) from;
+                    theirs.writeSlice(to, Slices.wrappedBuffer(bytes.data(), bytes.offset(row), bytes.length(row)));
+                };
         };
+    }
+
+    private static long bits(BatchColumn column, int row) {
+        return ((NumberColumn) column).bits(row);
     }
 
     /** A query's constant as a value of a column, if files can be ruled out by it. */

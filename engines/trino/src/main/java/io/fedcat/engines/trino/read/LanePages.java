@@ -3,39 +3,39 @@ package io.fedcat.engines.trino.read;
 import io.fedcat.engines.trino.handles.Failures;
 import io.fedcat.engines.trino.handles.TrinoTypes;
 import io.fedcat.model.schema.Column;
-import io.fedcat.stores.row.Row;
-import io.fedcat.stores.row.RowReader;
+import io.fedcat.stores.row.Batch;
+import io.fedcat.stores.row.BatchColumn;
+import io.fedcat.stores.row.BatchReader;
 import io.trino.spi.Page;
 import io.trino.spi.PageBuilder;
+import io.trino.spi.block.BlockBuilder;
 import io.trino.spi.classloader.ThreadContextClassLoader;
 import io.trino.spi.connector.ConnectorPageSource;
 import io.trino.spi.connector.MemoryContext;
 import io.trino.spi.connector.SourcePage;
-import io.trino.spi.type.Type;
-import io.trino.spi.type.TypeUtils;
 import java.util.List;
 
-/** The rows of a log or a row store, a page at a time. */
+/** The scan's own batches, as Trino's pages. */
 final class LanePages implements ConnectorPageSource {
     /** Trino can switch to another split only between pages. */
     private static final int MAX_ROWS = 4096;
 
-    private final List<Column> columns;
-    private final List<Type> types;
-    private final RowReader rows;
+    private final List<TrinoTypes.Writer> writers;
+    private final BatchReader rows;
     private final MemoryContext memory;
     private final PageBuilder page;
     private long readBytes;
     private long readNanos;
     private boolean finished;
 
-    LanePages(List<Column> columns, RowReader rows, MemoryContext memory) {
-        this.columns = columns;
-        this.types =
-                columns.stream().map(column -> TrinoTypes.of(column.type())).toList();
+    LanePages(List<Column> columns, BatchReader rows, MemoryContext memory) {
+        this.writers = columns.stream()
+                .map(column -> TrinoTypes.writerOf(column.type()))
+                .toList();
         this.rows = rows;
         this.memory = memory;
-        this.page = new PageBuilder(types);
+        this.page = new PageBuilder(
+                columns.stream().map(column -> TrinoTypes.of(column.type())).toList());
     }
 
     @Override
@@ -72,28 +72,30 @@ final class LanePages implements ConnectorPageSource {
 
     private Page fill() {
         page.reset();
-        while (!finished && !page.isFull() && page.getPositionCount() < MAX_ROWS) {
-            Row row = rows.next();
-            if (row == null) {
+        while (!finished && !page.isFull() && page.getPositionCount() + Batch.MAX_ROWS <= MAX_ROWS) {
+            Batch batch = rows.next();
+            if (batch == null) {
                 finished = true;
             } else {
-                append(row);
+                append(batch);
             }
         }
         memory.setBytes(page.getRetainedSizeInBytes());
         return page.build();
     }
 
-    private void append(Row row) {
-        page.declarePosition();
-        for (int i = 0; i < columns.size(); i++) {
-            Object value = row.get(i);
-            TypeUtils.writeNativeValue(
-                    types.get(i),
-                    page.getBlockBuilder(i),
-                    value == null
-                            ? null
-                            : TrinoTypes.toTrino(value, columns.get(i).type()));
+    private void append(Batch batch) {
+        page.declarePositions(batch.size());
+        for (int i = 0; i < writers.size(); i++) {
+            BatchColumn column = batch.column(i);
+            BlockBuilder block = page.getBlockBuilder(i);
+            for (int row = 0; row < batch.size(); row++) {
+                if (column.isNull(row)) {
+                    block.appendNull();
+                } else {
+                    writers.get(i).write(column, row, block);
+                }
+            }
         }
     }
 }

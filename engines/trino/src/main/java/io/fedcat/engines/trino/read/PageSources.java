@@ -49,7 +49,7 @@ public record PageSources(Stores stores, boolean allowsNegativeZero) implements 
         ConnectorPageSource pages = Failures.coded(() -> scan.asFileIfPossible(stores, slice.split())
                         instanceof Split.OfFile file
                 ? FilePages.open(new ParquetBytes(scan.open(stores, file), file), scan, slice, handle.wanted(), memory)
-                : new LanePages(scan.columns(), scan.read(stores, slice.split()), memory));
+                : new LanePages(scan.columns(), scan.batches(stores, slice.split()), memory));
         return allowsNegativeZero ? pages : new NegativeZeroGuard(pages, scan.columns());
     }
 }

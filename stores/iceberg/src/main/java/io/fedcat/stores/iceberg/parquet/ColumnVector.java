@@ -5,6 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.stores.iceberg.bounded.HeapBudget;
+import io.fedcat.stores.row.BatchColumn;
+import io.fedcat.stores.row.BytesColumn;
+import io.fedcat.stores.row.NumberColumn;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -21,7 +24,6 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Type;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One field of some rows in memory, and its encoding as one page of Parquet. Numbers are PLAIN, and byte arrays always have a
@@ -38,7 +40,7 @@ final class ColumnVector {
     private final BitSet nulls = new BitSet();
     private final List<byte[]> dictionary = new ArrayList<>();
     private final Map<ByteBuffer, Integer> codeByBytes = new HashMap<>();
-    private final Map<Object, Integer> codeByValue = new HashMap<>();
+    private final Map<String, Integer> codeByText = new HashMap<>();
 
     /** For each row, the bits of its number or the code of its byte array. */
     private long[] values;
@@ -84,19 +86,26 @@ final class ColumnVector {
         return (long) Long.BYTES * values.length + 2 * dictionaryBytes + (long) BYTES_PER_ENTRY * dictionary.size();
     }
 
-    void add(@Nullable Object value) {
-        if (value == null) {
-            addNull();
-        } else if (hasDictionary) {
-            Integer code = codeByValue.get(value);
-            if (code == null) {
-                code = codeOf(ParquetTypes.toBytes(value, field.type()));
-                codeByValue.put(value, code);
+    /** Appends the first rows of a batch's column of the same type. */
+    void addAll(BatchColumn from, int rows) {
+        for (int row = 0; row < rows; row++) {
+            if (from.isNull(row)) {
+                addNull();
+            } else if (from instanceof BytesColumn bytes) {
+                // Parquet gives a decimal only as many bytes as its precision needs.
+                int length = element.type == Type.BYTE_ARRAY ? bytes.length(row) : element.type_length;
+                int end = bytes.offset(row) + bytes.length(row);
+                Integer known = codeByBytes.get(ByteBuffer.wrap(bytes.data(), end - length, length));
+                addBits(known == null ? codeOf(Arrays.copyOfRange(bytes.data(), end - length, end)) : known);
+            } else {
+                addBits(((NumberColumn) from).bits(row));
             }
-            addBits(code);
-        } else {
-            addBits(ParquetTypes.toBits(value, field.type()));
         }
+    }
+
+    /** For a column with few different strings. */
+    void addText(String text) {
+        addBits(codeByText.computeIfAbsent(text, absent -> codeOf(text.getBytes(UTF_8))));
     }
 
     void addBits(long bits) {

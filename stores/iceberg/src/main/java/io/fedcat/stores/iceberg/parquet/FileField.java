@@ -5,6 +5,8 @@ import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.ScalarType;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.row.BatchColumn;
+import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -31,6 +33,21 @@ public record FileField(int id, String name, ScalarType type) {
         List<FileField> fields = new ArrayList<>(of(columns));
         fields.addAll(columns.size(), List.of(LANE, POSITION));
         return List.copyOf(fields);
+    }
+
+    /** Adds the lane and the position to a lane's batches, as {@link #ofCached} has them. */
+    public static BatchReader withPlace(int lane, BatchReader batches) {
+        return batches.map(batch -> {
+            List<BatchColumn> columns = new ArrayList<>(batch.columns());
+            columns.add(batch.columnOf(LANE.type(), row -> lane));
+            columns.add(batch.columnOf(POSITION.type(), batch::position));
+            return batch.withColumns(columns);
+        });
+    }
+
+    /** The fields that are columns of a batch. The others are its origins. */
+    static List<FileField> withoutOrigin(List<FileField> fields) {
+        return fields.subList(0, fields.size() - ORIGIN.size());
     }
 
     /** One for each column, then the origin's source, lane and position. */

@@ -4,10 +4,12 @@ import io.fedcat.model.schema.ScalarType;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.row.Batch;
+import io.fedcat.stores.row.BatchColumn;
+import io.fedcat.stores.row.BatchReader;
+import io.fedcat.stores.row.NumberColumn;
 import io.fedcat.stores.row.Origin;
 import io.fedcat.stores.row.Projection;
-import io.fedcat.stores.row.Row;
-import io.fedcat.stores.row.RowReader;
 import io.fedcat.stores.row.Values;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,10 +24,15 @@ import org.duckdb.DuckDBReadableVector;
 import org.jspecify.annotations.Nullable;
 
 /** Streams the rows of one Parquet file, through DuckDB. */
-public final class ParquetReader implements RowReader {
+public final class ParquetReader implements BatchReader.Filler {
+    /** Sets a batch's row from one of DuckDB's that is not null. */
+    private interface Decoder {
+        void decode(DuckDBReadableVector from, int theirs, BatchColumn into, int row);
+    }
+
     private final DataFile file;
     private final List<FileField> fields;
-    private final int columns;
+    private final Decoder[] decoders;
     private final LocalCopies local;
     private final String path;
     private final DuckDBConnection database;
@@ -36,15 +43,21 @@ public final class ParquetReader implements RowReader {
     private long position;
     private boolean checkedAgain;
 
-    public ParquetReader(FileIO io, DataFile file, Projection projection) {
-        this(io, file, FileField.of(projection), projection.size());
+    public static BatchReader open(FileIO io, DataFile file, Projection projection) {
+        return open(io, file, FileField.of(projection));
     }
 
-    /** @param columns how many of the fields are values of a row. The origin's fields follow them. */
-    public ParquetReader(FileIO io, DataFile file, List<FileField> fields, int columns) {
+    /** @param fields the batches' columns, and then the origin's */
+    public static BatchReader open(FileIO io, DataFile file, List<FileField> fields) {
+        List<ScalarType> types =
+                FileField.withoutOrigin(fields).stream().map(FileField::type).toList();
+        return BatchReader.of(types, file.rows(), new ParquetReader(io, file, fields, types));
+    }
+
+    private ParquetReader(FileIO io, DataFile file, List<FileField> fields, List<ScalarType> types) {
         this.file = file;
         this.fields = fields;
-        this.columns = columns;
+        this.decoders = types.stream().map(ParquetReader::decoderOf).toArray(Decoder[]::new);
         this.local = new LocalCopies(io);
         try {
             this.path = local.withFields(file.path(), fields);
@@ -59,20 +72,28 @@ public final class ParquetReader implements RowReader {
     }
 
     @Override
-    public @Nullable Row next() {
+    public boolean addNext(Batch.Builder batch) {
         if (position == file.rows()) {
             checkAgain();
-            return null;
+            return false;
         }
         while (chunk.isEmpty() || rowInChunk == chunk.get(0).rowCount()) {
             chunk = nextChunk();
             rowInChunk = 0;
         }
-        @Nullable Object[] values = new Object[columns];
-        for (int i = 0; i < columns; i++) {
-            values[i] = value(chunk.get(i), rowInChunk, fields.get(i).type());
+        for (int i = 0; i < decoders.length; i++) {
+            DuckDBReadableVector vector = chunk.get(i);
+            if (vector.isNull(rowInChunk)) {
+                batch.column(i).setNull(batch.row());
+            } else {
+                decoders[i].decode(vector, rowInChunk, batch.column(i), batch.row());
+            }
         }
-        return Row.of(origin(rowInChunk++), position++, values);
+        Origin origin = origin(rowInChunk);
+        batch.endRow(origin.source(), origin.lane(), origin.position(), position);
+        rowInChunk++;
+        position++;
+        return true;
     }
 
     /** DuckDB reads the file unchecked, and perhaps long after it was opened. One that has been deleted since cannot be checked. */
@@ -110,6 +131,7 @@ public final class ParquetReader implements RowReader {
     }
 
     private Origin origin(int row) {
+        int columns = decoders.length;
         DuckDBReadableVector source = chunk.get(columns);
         return source.isNull(row)
                 ? Origin.UNKNOWN
@@ -129,20 +151,27 @@ public final class ParquetReader implements RowReader {
         };
     }
 
-    private static @Nullable Object value(DuckDBReadableVector vector, int row, ScalarType type) {
-        if (vector.isNull(row)) {
-            return null;
-        }
+    private static Decoder decoderOf(ScalarType type) {
         return switch (type.kind()) {
-            case BOOLEAN -> vector.getBoolean(row);
-            case INT, DATE -> IcebergTypes.toValue(vector.getInt(row), type);
-            case LONG, TIME, TIMESTAMP, TIMESTAMPTZ -> IcebergTypes.toValue(vector.getLong(row), type);
-            case FLOAT -> vector.getFloat(row);
-            case DOUBLE -> vector.getDouble(row);
-            case DECIMAL -> vector.getBigDecimal(row);
-            case STRING -> vector.getString(row);
-            case UUID, BINARY -> Values.fit(vector.getString(row), type);
+            case BOOLEAN -> bits((from, row) -> from.getBoolean(row) ? 1 : 0);
+            case INT, DATE -> bits(DuckDBReadableVector::getInt);
+            case LONG, TIMESTAMP, TIMESTAMPTZ -> bits(DuckDBReadableVector::getLong);
+            // An attached file may have 24:00, which no time is.
+            case TIME -> (from, theirs, into, row) -> into.set(row, IcebergTypes.toValue(from.getLong(theirs), type));
+            case FLOAT -> bits((from, row) -> Float.floatToRawIntBits(from.getFloat(row)));
+            case DOUBLE -> bits((from, row) -> Double.doubleToRawLongBits(from.getDouble(row)));
+            case DECIMAL -> (from, theirs, into, row) -> into.set(row, from.getBigDecimal(theirs));
+            case STRING -> (from, theirs, into, row) -> into.set(row, from.getString(theirs));
+            case UUID, BINARY -> (from, theirs, into, row) -> into.set(row, Values.fit(from.getString(theirs), type));
         };
+    }
+
+    private interface Bits {
+        long of(DuckDBReadableVector vector, int row);
+    }
+
+    private static Decoder bits(Bits bits) {
+        return (from, theirs, into, row) -> ((NumberColumn) into).setBits(row, bits.of(from, theirs));
     }
 
     @Override

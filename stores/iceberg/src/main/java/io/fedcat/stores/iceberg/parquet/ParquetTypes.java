@@ -1,21 +1,9 @@
 package io.fedcat.stores.iceberg.parquet;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.schema.ScalarType;
-import io.fedcat.stores.row.Values;
-import java.math.BigDecimal;
-import java.nio.ByteBuffer;
-import java.time.Instant;
-import java.time.LocalDate;
-import java.time.LocalDateTime;
-import java.time.LocalTime;
 import java.util.UUID;
 import org.apache.iceberg.types.TypeUtil;
-import org.apache.iceberg.util.DateTimeUtil;
-import org.apache.iceberg.util.DecimalUtil;
-import org.apache.iceberg.util.UUIDUtil;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.DateType;
 import org.apache.parquet.format.DecimalType;
@@ -30,7 +18,7 @@ import org.apache.parquet.format.TimestampType;
 import org.apache.parquet.format.Type;
 import org.apache.parquet.format.UUIDType;
 
-/** Column types and values as Parquet stores them, by the mapping in Iceberg's specification. */
+/** Column types as Parquet stores them, by the mapping in Iceberg's specification. */
 final class ParquetTypes {
     private static final int MAX_INT32_DIGITS = 9;
     private static final int MAX_INT64_DIGITS = 18;
@@ -74,45 +62,6 @@ final class ParquetTypes {
                         .setLogicalType(LogicalType.UUID(new UUIDType()));
             case BINARY -> element.setType(Type.BYTE_ARRAY);
         };
-    }
-
-    /** The bits of a value that Parquet stores as a boolean or a number. */
-    static long toBits(Object value, ScalarType type) {
-        return switch (type.kind()) {
-            case BOOLEAN -> (Boolean) value ? 1 : 0;
-            case INT -> (Integer) value;
-            case LONG -> (Long) value;
-            case FLOAT -> Float.floatToRawIntBits((Float) value);
-            case DOUBLE -> Double.doubleToRawLongBits((Double) value);
-            case DECIMAL ->
-                ((BigDecimal) value).setScale(type.scale()).unscaledValue().longValueExact();
-            case DATE -> ((LocalDate) value).toEpochDay();
-            case TIME -> DateTimeUtil.microsFromTime((LocalTime) value);
-            case TIMESTAMP -> DateTimeUtil.microsFromTimestamp((LocalDateTime) value);
-            case TIMESTAMPTZ -> microsOf((Instant) value);
-            case STRING, UUID, BINARY -> throw new IllegalArgumentException("expected a number; found " + type);
-        };
-    }
-
-    /** The bytes of a value that Parquet stores as a byte array. */
-    static byte[] toBytes(Object value, ScalarType type) {
-        return switch (type.kind()) {
-            case STRING -> ((String) value).getBytes(UTF_8);
-            case UUID -> UUIDUtil.convert((UUID) value);
-            case DECIMAL ->
-                DecimalUtil.toReusedFixLengthBytes(
-                        type.precision(),
-                        type.scale(),
-                        (BigDecimal) value,
-                        new byte[TypeUtil.decimalRequiredBytes(type.precision())]);
-            case BINARY -> Values.bytes((ByteBuffer) value);
-            case BOOLEAN, INT, LONG, FLOAT, DOUBLE, DATE, TIME, TIMESTAMP, TIMESTAMPTZ ->
-                throw new IllegalArgumentException("expected a byte array; found " + type);
-        };
-    }
-
-    private static long microsOf(Instant time) {
-        return time.getEpochSecond() * 1_000_000 + time.getNano() / 1000;
     }
 
     private static SchemaElement asDecimal(SchemaElement element, ScalarType type) {

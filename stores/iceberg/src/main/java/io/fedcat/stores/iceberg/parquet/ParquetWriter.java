@@ -6,29 +6,20 @@ import io.fedcat.stores.cache.DamagedCacheException;
 import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
-import io.fedcat.stores.row.Row;
-import io.fedcat.stores.row.RowReader;
-import io.fedcat.stores.row.Values;
+import io.fedcat.stores.row.Batch;
+import io.fedcat.stores.row.BatchReader;
 import java.io.IOException;
-import java.math.BigDecimal;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.time.Instant;
-import java.time.LocalDate;
-import java.time.LocalDateTime;
-import java.time.LocalTime;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 import java.util.function.Supplier;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.io.FileIO;
-import org.apache.iceberg.util.DateTimeUtil;
 import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
@@ -37,8 +28,6 @@ import org.jspecify.annotations.Nullable;
 public final class ParquetWriter {
     /** Rows wait in memory until they make a file. Compaction makes larger ones later. */
     private static final long BUFFER_BYTES = 96 << 20;
-
-    private static final int BYTES_PER_VALUE = 16;
 
     private final FileIO io;
     private final List<FileField> fields;
@@ -51,9 +40,9 @@ public final class ParquetWriter {
     }
 
     /** Writes as many files as the rows need, which may be none. */
-    public List<DataFile> write(RowReader rows) {
+    public List<DataFile> write(BatchReader rows) {
         List<DataFile> files = new ArrayList<>();
-        for (Row first = rows.next(); first != null; first = rows.next()) {
+        for (Batch first = rows.next(); first != null; first = rows.next()) {
             try (LocalCopies local = new LocalCopies(io);
                     DuckDBConnection database = Sql.connectShared()) {
                 long count = buffer(database, first, rows, BUFFER_BYTES);
@@ -89,7 +78,7 @@ public final class ParquetWriter {
      *
      * @throws DamagedCacheException if a file to copy from is gone or damaged
      */
-    public DataFile assemble(List<CacheDirectory.Selection> copied, RowReader fresh) {
+    public DataFile assemble(List<CacheDirectory.Selection> copied, BatchReader fresh) {
         try (LocalCopies local = new LocalCopies(io);
                 DuckDBConnection database = Sql.connectShared();
                 Statement sql = database.createStatement()) {
@@ -128,22 +117,20 @@ public final class ParquetWriter {
                         Sql.name(FileField.POSITION));
     }
 
-    private long buffer(DuckDBConnection database, @Nullable Row first, RowReader rest, long maxBytes)
+    private long buffer(DuckDBConnection database, @Nullable Batch first, BatchReader rest, long maxBytes)
             throws SQLException {
         try (Statement sql = database.createStatement()) {
             sql.execute("CREATE TEMP TABLE buffer (%s)"
                     .formatted(Sql.each(fields, field -> Sql.name(field) + " " + Sql.type(field))));
         }
-        long count = 0;
-        long bytes = 0;
         try (DuckDBAppender buffer = database.createAppender("temp", "main", "buffer")) {
-            for (Row row = first; row != null; row = bytes < maxBytes ? rest.next() : null) {
-                bytes += append(buffer, row);
-                count++;
+            BatchAppender appender = new BatchAppender(buffer, FileField.withoutOrigin(fields));
+            for (Batch batch = first; batch != null; batch = appender.bytes() < maxBytes ? rest.next() : null) {
+                appender.append(batch);
             }
             buffer.flush();
+            return appender.rows();
         }
-        return count;
     }
 
     private DataFile save(DuckDBConnection database, LocalCopies local, String query, long expectedRows)
@@ -170,50 +157,5 @@ public final class ParquetWriter {
                     "expected %d rows in %s; found %d".formatted(expectedRows, path, saved.recordCount()));
         }
         return saved;
-    }
-
-    /** Returns about how much memory the row takes. */
-    private long append(DuckDBAppender buffer, Row row) throws SQLException {
-        long bytes = (long) fields.size() * BYTES_PER_VALUE;
-        buffer.beginRow();
-        for (int i = 0; i < row.values().size(); i++) {
-            Object value = row.get(i);
-            if (value == null) {
-                buffer.appendNull();
-            } else {
-                append(buffer, fields.get(i), value);
-                bytes += lengthOf(value);
-            }
-        }
-        buffer.append(row.origin().source())
-                .append(row.origin().lane())
-                .append(row.origin().position())
-                .endRow();
-        return bytes;
-    }
-
-    private static DuckDBAppender append(DuckDBAppender buffer, FileField field, Object value) throws SQLException {
-        return switch (field.type().kind()) {
-            case BOOLEAN -> buffer.append((Boolean) value);
-            case INT -> buffer.append((Integer) value);
-            case LONG -> buffer.append((Long) value);
-            case FLOAT -> buffer.append((Float) value);
-            case DOUBLE -> buffer.append((Double) value);
-            case DECIMAL -> buffer.append((BigDecimal) value);
-            case DATE -> buffer.appendEpochDays(DateTimeUtil.daysFromDate((LocalDate) value));
-            case TIME -> buffer.appendDayMicros(DateTimeUtil.microsFromTime((LocalTime) value));
-            case TIMESTAMP -> buffer.appendEpochMicros(DateTimeUtil.microsFromTimestamp((LocalDateTime) value));
-            case TIMESTAMPTZ -> buffer.appendEpochMicros(DateTimeUtil.microsFromInstant((Instant) value));
-            case STRING -> buffer.append((String) value);
-            case UUID -> buffer.append((UUID) value);
-            case BINARY -> buffer.append(Values.bytes((ByteBuffer) value));
-        };
-    }
-
-    private static int lengthOf(Object value) {
-        if (value instanceof String text) {
-            return text.length();
-        }
-        return value instanceof ByteBuffer binary ? binary.remaining() : 0;
     }
 }

@@ -10,8 +10,8 @@ import io.fedcat.stores.cache.LaneRanges;
 import io.fedcat.stores.cache.SharedThreads;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
-import io.fedcat.stores.row.Row;
-import io.fedcat.stores.row.RowReader;
+import io.fedcat.stores.row.Batch;
+import io.fedcat.stores.row.BatchReader;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -83,7 +83,7 @@ public final class QuickWriter {
             String location,
             List<CacheDirectory.Selection> copied,
             List<LaneRange> fresh,
-            Function<LaneRange, RowReader> read) {
+            Function<LaneRange, BatchReader> read) {
         long positions = Stream.concat(fresh.stream(), copied.stream().flatMap(some -> some.ranges().stream()))
                 .mapToLong(LaneRange::length)
                 .sum();
@@ -161,16 +161,15 @@ public final class QuickWriter {
         return rows.build().toArray();
     }
 
-    /** Each row goes straight into the columns, so that it is garbage before a collection could copy it. */
     private Optional<List<ColumnVector>> decode(
-            List<LaneRange> ranges, Function<LaneRange, RowReader> read, long maxGrowth) {
+            List<LaneRange> ranges, Function<LaneRange, BatchReader> read, long maxGrowth) {
         List<ColumnVector> columns =
                 newColumns(ranges.stream().mapToLong(LaneRange::length).sum());
         long maxBytes = heapBytes(columns) + maxGrowth;
         for (LaneRange range : ranges) {
-            try (RowReader rows = read.apply(range)) {
-                for (Row row = rows.next(); row != null; row = rows.next()) {
-                    add(range.lane(), row, columns);
+            try (BatchReader batches = FileField.withPlace(range.lane(), read.apply(range))) {
+                for (Batch batch = batches.next(); batch != null; batch = batches.next()) {
+                    add(batch, columns);
                     if (heapBytes(columns) > maxBytes) {
                         return Optional.empty();
                     }
@@ -180,16 +179,16 @@ public final class QuickWriter {
         return Optional.of(columns);
     }
 
-    private void add(int lane, Row row, List<ColumnVector> columns) {
-        int next = 0;
-        for (; next < laneIndex; next++) {
-            columns.get(next).add(row.get(next));
+    private static void add(Batch batch, List<ColumnVector> columns) {
+        int origin = batch.columns().size();
+        for (int i = 0; i < origin; i++) {
+            columns.get(i).addAll(batch.column(i), batch.size());
         }
-        columns.get(next++).addBits(lane);
-        columns.get(next++).addBits(row.position());
-        columns.get(next++).add(row.origin().source());
-        columns.get(next++).addBits(row.origin().lane());
-        columns.get(next).addBits(row.origin().position());
+        for (int row = 0; row < batch.size(); row++) {
+            columns.get(origin).addText(batch.originSource(row));
+            columns.get(origin + 1).addBits(batch.originLane(row));
+            columns.get(origin + 2).addBits(batch.originPosition(row));
+        }
     }
 
     private static <T> T await(CompletableFuture<T> work) {

@@ -1,0 +1,207 @@
+package io.fedcat.stores.row;
+
+import io.fedcat.model.schema.ScalarType;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Some rows of a table, column by column, each with its {@link Origin} and its {@linkplain Row#position position}. It is
+ * immutable, and lies in the heap, so it can be kept or passed to another thread, and is never closed.
+ */
+public final class Batch {
+    /** As many as a vector of DuckDB's has. */
+    public static final int MAX_ROWS = 2048;
+
+    /** For an origin and a position. */
+    private static final int BYTES_PER_ROW = 24;
+
+    private static final int BYTES_PER_VALUE = Long.BYTES + 1;
+
+    private final int size;
+    private final List<BatchColumn> columns;
+    private final String[] originSources;
+    private final int[] originLanes;
+    private final long[] originPositions;
+    private final long[] positions;
+
+    private Batch(
+            int size,
+            List<BatchColumn> columns,
+            String[] originSources,
+            int[] originLanes,
+            long[] originPositions,
+            long[] positions) {
+        this.size = size;
+        this.columns = columns;
+        this.originSources = originSources;
+        this.originLanes = originLanes;
+        this.originPositions = originPositions;
+        this.positions = positions;
+    }
+
+    public int size() {
+        return size;
+    }
+
+    /** One for each column of the {@link Projection} that was read. There may be none. */
+    public List<BatchColumn> columns() {
+        return columns;
+    }
+
+    public BatchColumn column(int index) {
+        return columns.get(index);
+    }
+
+    public String originSource(int row) {
+        return originSources[row];
+    }
+
+    public int originLane(int row) {
+        return originLanes[row];
+    }
+
+    public long originPosition(int row) {
+        return originPositions[row];
+    }
+
+    public Origin origin(int row) {
+        return new Origin(originSources[row], originLanes[row], originPositions[row]);
+    }
+
+    public long position(int row) {
+        return positions[row];
+    }
+
+    /** It shares no memory with the batch. */
+    public Row row(int row) {
+        @Nullable Object[] values = new Object[columns.size()];
+        for (int i = 0; i < values.length; i++) {
+            values[i] = columns.get(i).get(row);
+        }
+        return Row.of(origin(row), positions[row], values);
+    }
+
+    public long heapBytes() {
+        return (long) BYTES_PER_ROW * positions.length
+                + columns.stream().mapToLong(BatchColumn::heapBytes).sum();
+    }
+
+    /** The same rows with other columns, which are not copied. */
+    public Batch withColumns(List<BatchColumn> others) {
+        return new Batch(size, List.copyOf(others), originSources, originLanes, originPositions, positions);
+    }
+
+    public Batch withPositions(IntToLongFunction ofRow) {
+        long[] others = new long[size];
+        Arrays.setAll(others, ofRow);
+        return new Batch(size, columns, originSources, originLanes, originPositions, others);
+    }
+
+    /** The rows that pass a test, which may be none. Nothing is copied if all do. */
+    public Batch filter(IntPredicate keepsRow) {
+        int[] kept = IntStream.range(0, size).filter(keepsRow).toArray();
+        if (kept.length == size) {
+            return this;
+        }
+        Builder some =
+                new Builder(kept.length, columns.stream().map(BatchColumn::type).toList(), Long.MAX_VALUE);
+        for (int row : kept) {
+            for (int i = 0; i < columns.size(); i++) {
+                some.column(i).copy(some.row(), columns.get(i), row);
+            }
+            some.endRow(originSources[row], originLanes[row], originPositions[row], positions[row]);
+        }
+        return some.build();
+    }
+
+    /** A number for each row, as a column of ints or longs. */
+    public BatchColumn columnOf(ScalarType type, IntToLongFunction ofRow) {
+        NumberColumn column = new NumberColumn(type, size);
+        for (int row = 0; row < size; row++) {
+            column.setBits(row, ofRow.applyAsLong(row));
+        }
+        return column;
+    }
+
+    /** Makes a batch row by row. A row is set in every column, and counts once it has been ended. */
+    public static final class Builder {
+        private final BatchColumn[] columns;
+        private final String[] originSources;
+        private final int[] originLanes;
+        private final long[] originPositions;
+        private final long[] positions;
+        private final long mostBytes;
+        private int size;
+        private long bytes;
+        private long bytesRead;
+
+        private Builder(int capacity, List<ScalarType> types, long mostBytes) {
+            this.columns = new BatchColumn[types.size()];
+            Arrays.setAll(columns, i -> BatchColumn.of(types.get(i), capacity));
+            this.originSources = new String[capacity];
+            this.originLanes = new int[capacity];
+            this.originPositions = new long[capacity];
+            this.positions = new long[capacity];
+            this.mostBytes = mostBytes;
+        }
+
+        /** For at least one row, however long. It is full with the row that passes either limit. */
+        public static Builder of(List<ScalarType> types, long mostRows, long mostBytes) {
+            long fitting = mostBytes / (BYTES_PER_ROW + (long) BYTES_PER_VALUE * types.size());
+            return new Builder((int) Math.max(1, Math.min(MAX_ROWS, Math.min(mostRows, fitting))), types, mostBytes);
+        }
+
+        /** The number of the row that is being set. */
+        public int row() {
+            return size;
+        }
+
+        public BatchColumn column(int index) {
+            return columns[index];
+        }
+
+        public void endRow(String originSource, int originLane, long originPosition, long position) {
+            originSources[size] = originSource;
+            originLanes[size] = originLane;
+            originPositions[size] = originPosition;
+            positions[size] = position;
+            bytes += BYTES_PER_ROW;
+            for (BatchColumn column : columns) {
+                bytes += BYTES_PER_VALUE + column.lengthAt(size);
+            }
+            size++;
+        }
+
+        /** @param row with a value, or null, for each column */
+        public void add(Row row) {
+            for (int i = 0; i < columns.length; i++) {
+                columns[i].set(size, row.get(i));
+            }
+            Origin origin = row.origin();
+            endRow(origin.source(), origin.lane(), origin.position(), row.position());
+        }
+
+        /** Counts a record's length, so that a narrow batch of long records does not keep its reader waiting. */
+        public void countRead(long recordBytes) {
+            bytesRead += recordBytes;
+        }
+
+        /** Ends the batch here, as when the next row must be waited for. */
+        public void finish() {
+            bytesRead = mostBytes;
+        }
+
+        boolean isFull() {
+            return size == positions.length || (size > 0 && Math.max(bytes, bytesRead) >= mostBytes);
+        }
+
+        /** The builder must not be used again. */
+        public Batch build() {
+            return new Batch(size, List.of(columns), originSources, originLanes, originPositions, positions);
+        }
+    }
+}

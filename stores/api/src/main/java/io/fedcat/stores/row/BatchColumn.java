@@ -1,0 +1,78 @@
+package io.fedcat.stores.row;
+
+import io.fedcat.model.schema.ScalarType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One column of a {@link Batch}. Whoever fills it sets its rows in order, and may set the last one again, so a record
+ * that fails halfway leaves nothing to undo. It does not change once its batch is built.
+ */
+public abstract sealed class BatchColumn permits NumberColumn, BytesColumn {
+    /** A decimal of up to this many digits fits a long. */
+    public static final int MAX_SHORT_DECIMAL = 18;
+
+    final ScalarType type;
+    final boolean[] nulls;
+
+    BatchColumn(ScalarType type, int capacity) {
+        this.type = type;
+        this.nulls = new boolean[capacity];
+    }
+
+    static BatchColumn of(ScalarType type, int capacity) {
+        return holdsNumbers(type) ? new NumberColumn(type, capacity) : new BytesColumn(type, capacity);
+    }
+
+    /** Whether a column of this type is a {@link NumberColumn}, and not a {@link BytesColumn}. */
+    public static boolean holdsNumbers(ScalarType type) {
+        return switch (type.kind()) {
+            case BOOLEAN, INT, LONG, FLOAT, DOUBLE, DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> true;
+            case DECIMAL -> type.precision() <= MAX_SHORT_DECIMAL;
+            case STRING, UUID, BINARY -> false;
+        };
+    }
+
+    public static BatchColumn ofNulls(ScalarType type, int rows) {
+        BatchColumn column = of(type, rows);
+        for (int row = 0; row < rows; row++) {
+            column.setNull(row);
+        }
+        return column;
+    }
+
+    public final ScalarType type() {
+        return type;
+    }
+
+    public final boolean isNull(int row) {
+        return nulls[row];
+    }
+
+    /** A row's value in its type's {@link Values class}. It shares no memory with the batch. */
+    public final @Nullable Object get(int row) {
+        return nulls[row] ? null : valueAt(row);
+    }
+
+    /** @param value of the type's {@link Values class} */
+    public final void set(int row, @Nullable Object value) {
+        if (value == null) {
+            setNull(row);
+        } else {
+            setValue(row, value);
+        }
+    }
+
+    public abstract void setNull(int row);
+
+    abstract Object valueAt(int row);
+
+    abstract void setValue(int row, Object value);
+
+    /** Sets a row to one of another column of the same type. */
+    abstract void copy(int row, BatchColumn from, int theirs);
+
+    /** The bytes that a row takes beyond its fixed place. */
+    abstract int lengthAt(int row);
+
+    abstract long heapBytes();
+}

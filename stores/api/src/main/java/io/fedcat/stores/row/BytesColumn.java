@@ -1,0 +1,143 @@
+package io.fedcat.stores.row;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fedcat.model.schema.ScalarType;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.UUID;
+
+/**
+ * A column whose values lie one after another in one array, as Parquet and the engines have their bytes.
+ *
+ * <pre>
+ * string                        UTF-8
+ * binary                        itself
+ * uuid                          16 bytes, the most significant first
+ * decimal of over 18 digits     its unscaled value in two's complement, likewise
+ * </pre>
+ */
+public final class BytesColumn extends BatchColumn {
+    private static final int FIXED_LENGTH = 16;
+    private static final int USUAL_LENGTH = 8;
+    private static final byte[] NONE = new byte[0];
+
+    /** Where each row begins, and then where the last one ends. */
+    private final int[] offsets;
+
+    private byte[] data = NONE;
+
+    BytesColumn(ScalarType type, int capacity) {
+        super(type, capacity);
+        this.offsets = new int[capacity + 1];
+    }
+
+    /** It must not be changed. */
+    public byte[] data() {
+        return data;
+    }
+
+    public int offset(int row) {
+        return offsets[row];
+    }
+
+    /** It is 0 for a null. */
+    public int length(int row) {
+        return offsets[row + 1] - offsets[row];
+    }
+
+    public byte[] copyOf(int row) {
+        return Arrays.copyOfRange(data, offsets[row], offsets[row + 1]);
+    }
+
+    public void setBytes(int row, byte[] bytes, int offset, int length) {
+        int start = reserve(row, length);
+        System.arraycopy(bytes, offset, data, start, length);
+    }
+
+    /** Sets a string without making one, if it is all ASCII. Otherwise the row is still to be set. */
+    boolean trySetAscii(int row, char[] text, int offset, int length) {
+        int start = reserve(row, length);
+        int all = 0;
+        for (int i = 0; i < length; i++) {
+            all |= text[offset + i];
+            data[start + i] = (byte) text[offset + i];
+        }
+        return all < 0x80;
+    }
+
+    @Override
+    public void setNull(int row) {
+        offsets[row + 1] = offsets[row];
+        nulls[row] = true;
+    }
+
+    @Override
+    Object valueAt(int row) {
+        return switch (type.kind()) {
+            case STRING -> new String(data, offsets[row], length(row), UTF_8);
+            case BINARY -> ByteBuffer.wrap(copyOf(row)).asReadOnlyBuffer();
+            case UUID -> {
+                ByteBuffer halves = ByteBuffer.wrap(data, offsets[row], FIXED_LENGTH);
+                yield new UUID(halves.getLong(), halves.getLong());
+            }
+            case DECIMAL -> new BigDecimal(new BigInteger(data, offsets[row], FIXED_LENGTH), type.scale());
+            case BOOLEAN, INT, LONG, FLOAT, DOUBLE, DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> throw notBytes();
+        };
+    }
+
+    @Override
+    void setValue(int row, Object value) {
+        ByteBuffer bytes = switch (type.kind()) {
+            case STRING -> ByteBuffer.wrap(((String) value).getBytes(UTF_8));
+            case BINARY -> (ByteBuffer) value;
+            case UUID -> halves(((UUID) value).getMostSignificantBits(), ((UUID) value).getLeastSignificantBits());
+            case DECIMAL -> {
+                BigInteger unscaled =
+                        ((BigDecimal) value).setScale(type.scale()).unscaledValue();
+                yield halves(unscaled.shiftRight(Long.SIZE).longValueExact(), unscaled.longValue());
+            }
+            case BOOLEAN, INT, LONG, FLOAT, DOUBLE, DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> throw notBytes();
+        };
+        int start = reserve(row, bytes.remaining());
+        bytes.get(bytes.position(), data, start, bytes.remaining());
+    }
+
+    @Override
+    void copy(int row, BatchColumn from, int theirs) {
+        BytesColumn other = (BytesColumn) from;
+        setBytes(row, other.data, other.offset(theirs), other.length(theirs));
+        nulls[row] = other.nulls[theirs];
+    }
+
+    @Override
+    int lengthAt(int row) {
+        return length(row);
+    }
+
+    @Override
+    long heapBytes() {
+        return (Integer.BYTES + 1L) * offsets.length + data.length;
+    }
+
+    /** Gives a row its length, and returns where it begins. It may replace {@link #data}. */
+    private int reserve(int row, int length) {
+        int end = Math.addExact(offsets[row], length);
+        if (end > data.length) {
+            data = Arrays.copyOf(data, Math.max(end, Math.max(2 * data.length, USUAL_LENGTH * nulls.length)));
+        }
+        offsets[row + 1] = end;
+        nulls[row] = false;
+        return offsets[row];
+    }
+
+    private static ByteBuffer halves(long high, long low) {
+        return ByteBuffer.allocate(FIXED_LENGTH).putLong(high).putLong(low).flip();
+    }
+
+    private AssertionError notBytes() {
+        return new AssertionError("expected a type of bytes; found " + type);
+    }
+}

@@ -1,0 +1,129 @@
+package io.fedcat.stores.row;
+
+import io.fedcat.model.schema.ScalarType;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+
+/**
+ * A column whose values each fit 64 bits, in the units of Parquet and of the engines.
+ *
+ * <pre>
+ * boolean                       0 or 1
+ * int, long                     the number
+ * float, double                 its raw bits
+ * decimal of up to 18 digits    its unscaled value
+ * date                          days since 1970
+ * time                          microseconds since midnight
+ * timestamp, timestamptz        microseconds since 1970
+ * </pre>
+ */
+public final class NumberColumn extends BatchColumn {
+    private static final long MICROS_PER_SECOND = 1_000_000;
+    private static final int NANOS_PER_MICRO = 1000;
+
+    private final long[] bits;
+
+    NumberColumn(ScalarType type, int capacity) {
+        super(type, capacity);
+        this.bits = new long[capacity];
+    }
+
+    /** It is 0 for a null. */
+    public long bits(int row) {
+        return bits[row];
+    }
+
+    public float getFloat(int row) {
+        return Float.intBitsToFloat((int) bits[row]);
+    }
+
+    public double getDouble(int row) {
+        return Double.longBitsToDouble(bits[row]);
+    }
+
+    public void setBits(int row, long value) {
+        bits[row] = value;
+        nulls[row] = false;
+    }
+
+    @Override
+    public void setNull(int row) {
+        bits[row] = 0;
+        nulls[row] = true;
+    }
+
+    @Override
+    Object valueAt(int row) {
+        long value = bits[row];
+        return switch (type.kind()) {
+            case BOOLEAN -> Boolean.valueOf(value != 0);
+            case INT -> Integer.valueOf((int) value);
+            case LONG -> Long.valueOf(value);
+            case FLOAT -> Float.valueOf(getFloat(row));
+            case DOUBLE -> Double.valueOf(getDouble(row));
+            case DECIMAL -> BigDecimal.valueOf(value, type.scale());
+            case DATE -> LocalDate.ofEpochDay(value);
+            case TIME -> LocalTime.ofNanoOfDay(value * NANOS_PER_MICRO);
+            case TIMESTAMP -> LocalDateTime.ofEpochSecond(secondsOf(value), nanosOf(value), ZoneOffset.UTC);
+            case TIMESTAMPTZ -> Instant.ofEpochSecond(secondsOf(value), nanosOf(value));
+            case STRING, UUID, BINARY -> throw notANumber();
+        };
+    }
+
+    @Override
+    void setValue(int row, Object value) {
+        setBits(row, bitsOf(value));
+    }
+
+    @Override
+    void copy(int row, BatchColumn from, int theirs) {
+        bits[row] = ((NumberColumn) from).bits[theirs];
+        nulls[row] = from.nulls[theirs];
+    }
+
+    @Override
+    int lengthAt(int row) {
+        return 0;
+    }
+
+    @Override
+    long heapBytes() {
+        return (Long.BYTES + 1L) * bits.length;
+    }
+
+    private long bitsOf(Object value) {
+        return switch (type.kind()) {
+            case BOOLEAN -> (Boolean) value ? 1 : 0;
+            case INT -> (Integer) value;
+            case LONG -> (Long) value;
+            case FLOAT -> Float.floatToRawIntBits((Float) value);
+            case DOUBLE -> Double.doubleToRawLongBits((Double) value);
+            case DECIMAL -> ((BigDecimal) value).scaleByPowerOfTen(type.scale()).longValueExact();
+            case DATE -> ((LocalDate) value).toEpochDay();
+            case TIME -> ((LocalTime) value).toNanoOfDay() / NANOS_PER_MICRO;
+            case TIMESTAMP -> microsOf(((LocalDateTime) value).toInstant(ZoneOffset.UTC));
+            case TIMESTAMPTZ -> microsOf((Instant) value);
+            case STRING, UUID, BINARY -> throw notANumber();
+        };
+    }
+
+    private static long microsOf(Instant time) {
+        return time.getEpochSecond() * MICROS_PER_SECOND + time.getNano() / NANOS_PER_MICRO;
+    }
+
+    private static long secondsOf(long micros) {
+        return Math.floorDiv(micros, MICROS_PER_SECOND);
+    }
+
+    private static int nanosOf(long micros) {
+        return (int) Math.floorMod(micros, MICROS_PER_SECOND) * NANOS_PER_MICRO;
+    }
+
+    private AssertionError notANumber() {
+        return new AssertionError("expected a type of numbers; found " + type);
+    }
+}
