@@ -1,23 +1,14 @@
 package io.fedcat.stores.kafka;
 
-import io.fedcat.model.codec.Utf8;
-import io.fedcat.model.schema.ColumnType;
 import io.fedcat.stores.row.Batch;
 import io.fedcat.stores.row.Projection;
-import io.fedcat.stores.row.Values;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
-import org.apache.avro.Conversions;
-import org.apache.avro.LogicalType;
+import java.util.stream.IntStream;
 import org.apache.avro.Schema;
-import org.apache.avro.data.TimeConversions;
-import org.apache.avro.generic.GenericData;
-import org.apache.avro.generic.GenericDatumReader;
-import org.apache.avro.generic.GenericEnumSymbol;
-import org.apache.avro.generic.GenericFixed;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.Decoder;
@@ -25,14 +16,22 @@ import org.apache.avro.io.DecoderFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Records in Avro, whose fields are the mapping's. A field with dots is a path through records and maps. Each is read under its writer's schema.
- * One thread at a time may use it.
+ * Records in Avro, whose fields are the mapping's. A field with dots is a path through records and maps. Each writer's
+ * schema is turned into steps once, which pass over the fields that no column reads, so their values cannot fail a
+ * record. One thread at a time may use it.
  */
 final class AvroRecords {
-    private static final GenericData WITH_LOGICAL_TYPES = withLogicalTypes();
+    /** Reads one value, and sets those of the columns that lie in it, as {@link Projection#fit} takes them. */
+    private interface Step {
+        void read(Decoder in, @Nullable Object[] values) throws IOException;
+    }
+
+    /** @param path what is left of the column's field, or null if the column is the value at hand */
+    private record Wanted(int column, @Nullable String path) {}
 
     private final Projection columns;
-    private final IdentityHashMap<Schema, GenericDatumReader<GenericRecord>> readers = new IdentityHashMap<>();
+    private final IdentityHashMap<Schema, Step> steps = new IdentityHashMap<>();
+    private @Nullable BinaryDecoder bytes;
 
     AvroRecords(Projection columns) {
         this.columns = columns;
@@ -40,16 +39,13 @@ final class AvroRecords {
 
     /** Adds the record that takes the bytes from {@code start} on to a batch. */
     void decode(int lane, long position, Schema schema, byte[] value, int start, Batch.Builder batch) {
-        BinaryDecoder bytes = DecoderFactory.get().binaryDecoder(value, start, value.length - start, null);
+        BinaryDecoder in = DecoderFactory.get().binaryDecoder(value, start, value.length - start, bytes);
+        bytes = in;
         @Nullable Object[] values = new Object[columns.size()];
         try {
-            GenericRecord record =
-                    readers.computeIfAbsent(schema, StrictReader::new).read(null, bytes);
-            if (!bytes.isEnd()) {
+            steps.computeIfAbsent(schema, this::ofRoot).read(in, values);
+            if (!in.isEnd()) {
                 throw new IOException("more follows the record");
-            }
-            for (int i = 0; i < values.length; i++) {
-                values[i] = plain(find(record, columns.fields().get(i).name()));
             }
         } catch (IOException | RuntimeException e) {
             // Avro reports bad bytes by exceptions of many kinds.
@@ -57,6 +53,71 @@ final class AvroRecords {
         }
         columns.add(lane, position, values, batch);
         batch.countRead(value.length);
+    }
+
+    /** A bare string, say, would otherwise be a row of nulls. */
+    private Step ofRoot(Schema schema) {
+        if (schema.isUnion()) {
+            return oneOf(schema.getTypes().stream().map(this::ofRoot).toList());
+        }
+        if (schema.getType() != Schema.Type.RECORD && schema.getType() != Schema.Type.NULL) {
+            return (in, values) -> {
+                throw new IOException(
+                        "found a value of the type " + schema.getType().getName());
+            };
+        }
+        return stepFor(
+                schema,
+                IntStream.range(0, columns.size())
+                        .mapToObj(i -> new Wanted(i, columns.fields().get(i).name()))
+                        .toList());
+    }
+
+    /** It ends for a recursive schema too, since each record takes a name off every path. */
+    private static Step stepFor(Schema schema, List<Wanted> wanted) {
+        if (wanted.isEmpty()) {
+            return (in, values) -> AvroValues.skip(schema, in);
+        }
+        if (schema.isUnion()) {
+            return oneOf(schema.getTypes().stream()
+                    .map(branch -> stepFor(branch, wanted))
+                    .toList());
+        }
+        if (schema.getType() == Schema.Type.RECORD && wanted.stream().allMatch(one -> one.path() != null)) {
+            Step[] fields = schema.getFields().stream()
+                    .map(field -> stepFor(field.schema(), within(field.name(), wanted)))
+                    .toArray(Step[]::new);
+            return (in, values) -> {
+                for (Step field : fields) {
+                    field.read(in, values);
+                }
+            };
+        }
+        AvroValues.Reader reader = AvroValues.readerOf(schema);
+        Wanted[] all = wanted.toArray(Wanted[]::new);
+        return (in, values) -> {
+            Object value = reader.read(in);
+            for (Wanted one : all) {
+                values[one.column()] = AvroValues.plain(one.path() == null ? value : find(value, one.path()));
+            }
+        };
+    }
+
+    private static Step oneOf(List<Step> branches) {
+        return (in, values) -> branches.get(in.readIndex()).read(in, values);
+    }
+
+    private static List<Wanted> within(String field, List<Wanted> wanted) {
+        List<Wanted> inside = new ArrayList<>();
+        for (Wanted one : wanted) {
+            String path = one.path();
+            if (field.equals(path)) {
+                inside.add(new Wanted(one.column(), null));
+            } else if (path != null && path.startsWith(field) && path.charAt(field.length()) == '.') {
+                inside.add(new Wanted(one.column(), path.substring(field.length() + 1)));
+            }
+        }
+        return inside;
     }
 
     /** A map's keys may hold dots themselves, so the whole path is tried first, and then each way to split it. */
@@ -75,53 +136,5 @@ final class AvroRecords {
             return field == null ? null : record.get(field.pos());
         }
         return parent instanceof Map<?, ?> map ? map.get(name) : null;
-    }
-
-    private static @Nullable Object plain(@Nullable Object value) {
-        if (value instanceof CharSequence || value instanceof GenericEnumSymbol) {
-            return value.toString();
-        }
-        return value instanceof GenericFixed fixed ? fixed.bytes() : value;
-    }
-
-    private static GenericData withLogicalTypes() {
-        GenericData data = new GenericData();
-        // The fast reader would bypass StrictReader.readString.
-        data.setFastReaderEnabled(false);
-        List.of(
-                        new Conversions.DecimalConversion(),
-                        new StrictUuids(),
-                        new TimeConversions.DateConversion(),
-                        new TimeConversions.TimeMillisConversion(),
-                        new TimeConversions.TimeMicrosConversion(),
-                        new TimeConversions.TimestampMillisConversion(),
-                        new TimeConversions.TimestampMicrosConversion(),
-                        new TimeConversions.LocalTimestampMillisConversion(),
-                        new TimeConversions.LocalTimestampMicrosConversion(),
-                        new TimeConversions.TimestampNanosConversion(),
-                        new TimeConversions.LocalTimestampNanosConversion())
-                .forEach(data::addLogicalTypeConversion);
-        return data;
-    }
-
-    /** Refuses a string that is not UTF-8, where Avro's own reader would put U+FFFD. */
-    private static final class StrictReader extends GenericDatumReader<GenericRecord> {
-        StrictReader(Schema written) {
-            super(written, written, WITH_LOGICAL_TYPES);
-        }
-
-        @Override
-        protected Object readString(Object old, Schema expected, Decoder in) throws IOException {
-            var text = in.readString(null);
-            return Utf8.decode(text.getBytes(), 0, text.getByteLength());
-        }
-    }
-
-    /** Avro's own conversion would turn a malformed UUID into some other UUID. */
-    private static final class StrictUuids extends Conversions.UUIDConversion {
-        @Override
-        public UUID fromCharSequence(CharSequence text, Schema schema, LogicalType type) {
-            return (UUID) Values.fit(text.toString(), ColumnType.of(ColumnType.Kind.UUID));
-        }
     }
 }

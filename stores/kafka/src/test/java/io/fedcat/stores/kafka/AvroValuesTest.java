@@ -83,6 +83,43 @@ class AvroValuesTest {
         assertThat(read(ROUTE, "00", "long", "v.origin.a.b")).isNull();
     }
 
+    /** An empty UUID, the time 24:00, and Latin-1. */
+    @ParameterizedTest
+    @CsvSource({"string, uuid, 00", "long, time-micros, 8080bbdd8305", "string, none, 02e9"})
+    void aValueThatNoColumnReadsCannotFailARecord(String avro, String logical, String hex) throws IOException {
+        assertThat(read(unreadAndId(logical(avro, logical)), hex + "0e", "long", "v.id"))
+                .isEqualTo(7L);
+    }
+
+    /** The arrays have two blocks, of which the second gives its length in bytes. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {"type": "array", "items": "string"}                | 04 0261 00 01 04 0262 00
+            {"type": "map", "values": ["null", "double"]}       | 02 0261 00 01 16 0262 02 0000000000000000 00
+            {"type": "fixed", "name": "F", "size": 2}           | ffff
+            {"type": "enum", "name": "E", "symbols": ["A","B"]} | 02
+            ["null", "Two"]                                     | 02 00 02
+            "float"                                             | 00000000
+            "boolean"                                           | 01
+            """)
+    void aFieldOfAnyShapeIsPassedOver(String avro, String hex) throws IOException {
+        assertThat(read(unreadAndId(avro), hex.replace(" ", "") + "0e", "long", "v.id"))
+                .isEqualTo(7L);
+    }
+
+    /** A length of -1 would lead back to itself, and make the id -1. */
+    @ParameterizedTest
+    @CsvSource({"01", "7e0e", "80808080200e"})
+    void aLengthThatLeavesTheRecordIsRefusedThoughNoColumnReadsIt(String hex) {
+        assertThatExceptionOfType(MisfitException.class)
+                .isThrownBy(() -> read(unreadAndId("\"string\""), hex, "long", "v.id"));
+    }
+
+    private static String unreadAndId(String unread) {
+        return """
+                {"type": "record", "name": "Two", "fields": [{"name": "unread", "type": %s}, {"name": "id", "type": "long"}]}""".formatted(unread);
+    }
+
     private static String logical(String avro, String logical) {
         return "{\"type\": \"%s\", \"logicalType\": \"%s\"}".formatted(avro, logical);
     }

@@ -56,6 +56,7 @@ class RecordDecoderTest {
         register("/schemas/ids/3", Map.of("schema", OTHER));
         register("/schemas/ids/4", Map.of("schema", "{\"type\": \"object\"}", "schemaType", "JSON"));
         register("/schemas/ids/5", Map.of("schema", "syntax = \"proto3\";", "schemaType", "PROTOBUF"));
+        register("/schemas/ids/6", Map.of("schema", "\"long\""));
         registry.start();
     }
 
@@ -89,6 +90,13 @@ class RecordDecoderTest {
         assertThatExceptionOfType(UnreadableRecordException.class)
                 .isThrownBy(() -> read(NULLS_FIRST, join(id(5), new byte[] {0})))
                 .withMessageContaining("PROTOBUF");
+    }
+
+    @Test
+    void aValueThatIsNoRecordIsNoRowOfNulls() {
+        assertThatExceptionOfType(MisfitException.class)
+                .isThrownBy(() -> read(new byte[] {2}, id(6)))
+                .withMessageContaining("found a value of the type long");
     }
 
     @Test

@@ -1,0 +1,152 @@
+package io.fedcat.stores.kafka;
+
+import io.fedcat.model.codec.Utf8;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.stores.row.Values;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import org.apache.avro.Conversion;
+import org.apache.avro.Conversions;
+import org.apache.avro.LogicalType;
+import org.apache.avro.Schema;
+import org.apache.avro.data.TimeConversions;
+import org.apache.avro.generic.GenericData;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.generic.GenericEnumSymbol;
+import org.apache.avro.generic.GenericFixed;
+import org.apache.avro.io.Decoder;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one value of Avro's, with its logical type, or passes over it. */
+final class AvroValues {
+    private static final GenericData WITH_LOGICAL_TYPES = withLogicalTypes();
+
+    interface Reader {
+        @Nullable
+        Object read(Decoder in) throws IOException;
+    }
+
+    private AvroValues() {}
+
+    static Reader readerOf(Schema schema) {
+        return switch (schema.getType()) {
+            case NULL -> in -> null;
+            case BOOLEAN -> Decoder::readBoolean;
+            case INT -> converted(Decoder::readInt, schema);
+            case LONG -> converted(Decoder::readLong, schema);
+            case FLOAT -> Decoder::readFloat;
+            case DOUBLE -> Decoder::readDouble;
+            case STRING -> converted(AvroValues::readText, schema);
+            case BYTES -> converted(in -> in.readBytes(null), schema);
+            case ENUM -> in -> schema.getEnumSymbols().get(in.readEnum());
+            case FIXED, ARRAY, MAP, RECORD, UNION -> {
+                StrictReader whole = new StrictReader(schema);
+                yield in -> whole.read(null, in);
+            }
+        };
+    }
+
+    /** A value without Avro's own wrappers. */
+    static @Nullable Object plain(@Nullable Object value) {
+        if (value instanceof CharSequence || value instanceof GenericEnumSymbol) {
+            return value.toString();
+        }
+        return value instanceof GenericFixed fixed ? fixed.bytes() : value;
+    }
+
+    /** Avro's own skipping believes a negative length, and then reads earlier bytes again. */
+    static void skip(Schema schema, Decoder in) throws IOException {
+        switch (schema.getType()) {
+            case NULL -> {}
+            case BOOLEAN -> in.readBoolean();
+            case INT -> in.readInt();
+            case LONG -> in.readLong();
+            case FLOAT -> in.readFloat();
+            case DOUBLE -> in.readDouble();
+            case STRING, BYTES -> skipBytes(in);
+            case ENUM ->
+                Objects.checkIndex(in.readEnum(), schema.getEnumSymbols().size());
+            case FIXED -> in.skipFixed(schema.getFixedSize());
+            case UNION -> skip(schema.getTypes().get(in.readIndex()), in);
+            case RECORD -> {
+                for (Schema.Field field : schema.getFields()) {
+                    skip(field.schema(), in);
+                }
+            }
+            case ARRAY -> {
+                for (long left = in.readArrayStart(); left > 0; left = left == 1 ? in.arrayNext() : left - 1) {
+                    skip(schema.getElementType(), in);
+                }
+            }
+            case MAP -> {
+                for (long left = in.readMapStart(); left > 0; left = left == 1 ? in.mapNext() : left - 1) {
+                    skipBytes(in);
+                    skip(schema.getValueType(), in);
+                }
+            }
+        }
+    }
+
+    private static void skipBytes(Decoder in) throws IOException {
+        long length = in.readLong();
+        if (length < 0 || length > Integer.MAX_VALUE) {
+            throw new IOException("found a length of " + length);
+        }
+        in.skipFixed((int) length);
+    }
+
+    private static Reader converted(Reader raw, Schema schema) {
+        LogicalType meaning = schema.getLogicalType();
+        Conversion<?> conversion = meaning == null ? null : WITH_LOGICAL_TYPES.getConversionFor(meaning);
+        return conversion == null
+                ? raw
+                : in -> Conversions.convertToLogicalType(raw.read(in), schema, meaning, conversion);
+    }
+
+    /** Refuses a string that is not UTF-8, where Avro's own reader would put U+FFFD. */
+    private static String readText(Decoder in) throws IOException {
+        var text = in.readString(null);
+        return Utf8.decode(text.getBytes(), 0, text.getByteLength());
+    }
+
+    private static GenericData withLogicalTypes() {
+        GenericData data = new GenericData();
+        // The fast reader would bypass StrictReader.readString.
+        data.setFastReaderEnabled(false);
+        List.of(
+                        new Conversions.DecimalConversion(),
+                        new StrictUuids(),
+                        new TimeConversions.DateConversion(),
+                        new TimeConversions.TimeMillisConversion(),
+                        new TimeConversions.TimeMicrosConversion(),
+                        new TimeConversions.TimestampMillisConversion(),
+                        new TimeConversions.TimestampMicrosConversion(),
+                        new TimeConversions.LocalTimestampMillisConversion(),
+                        new TimeConversions.LocalTimestampMicrosConversion(),
+                        new TimeConversions.TimestampNanosConversion(),
+                        new TimeConversions.LocalTimestampNanosConversion())
+                .forEach(data::addLogicalTypeConversion);
+        return data;
+    }
+
+    private static final class StrictReader extends GenericDatumReader<Object> {
+        StrictReader(Schema written) {
+            super(written, written, WITH_LOGICAL_TYPES);
+        }
+
+        @Override
+        protected Object readString(Object old, Schema expected, Decoder in) throws IOException {
+            return readText(in);
+        }
+    }
+
+    /** Avro's own conversion would turn a malformed UUID into some other UUID. */
+    private static final class StrictUuids extends Conversions.UUIDConversion {
+        @Override
+        public UUID fromCharSequence(CharSequence text, Schema schema, LogicalType type) {
+            return (UUID) Values.fit(text.toString(), ColumnType.of(ColumnType.Kind.UUID));
+        }
+    }
+}
