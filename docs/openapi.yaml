@@ -1180,7 +1180,7 @@ components:
         source: {$ref: "#/components/schemas/Identifier", description: The source that the rows leave.}
         token: {$ref: "#/components/schemas/Token"}
         schema_id: {$ref: "#/components/schemas/SchemaId", description: What they were copied under.}
-        skipped: {$ref: "#/components/schemas/Number", description: "How many positions of a log's ranges held no record, as the offsets of Kafka's transactions do. Once the log is trimmed, `verify` takes all other positions without a row for lost."}
+        skipped: {$ref: "#/components/schemas/Number", description: "How many positions of the ranges held no row: the offsets of Kafka's transactions, or a row store's deleted rows. With the rows that arrive they must add up to the ranges, unless those go nowhere. Below format level 12, a row store's count must be 0."}
         ranges: {$ref: "#/components/schemas/LaneRanges"}
         into:
           oneOf:

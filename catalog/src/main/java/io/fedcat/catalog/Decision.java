@@ -106,7 +106,8 @@ record Decision(State state, Outcome<?> outcome, List<TableName> changed) {
                 state.clockMs(),
                 state.tables(),
                 state.claims(),
-                state.budgets().capacity());
+                state.budgets().capacity(),
+                new Committer.RuleSet(state.level(), state.backups().exist()));
         State next = state.with(result, sender);
         for (TableName name : result.changed()) {
             if (state.restores().quarantined().contains(name)) {

@@ -194,7 +194,10 @@ final class Fixture {
     }
 
     HandOff handOff(String source, long token, long schemaId, LaneRange... ranges) {
-        Destination files = new Destination.ToFiles("files", FileToken.prefix(token) + ++names, 1);
+        Destination files = new Destination.ToFiles(
+                "files",
+                FileToken.prefix(token) + ++names,
+                Arrays.stream(ranges).mapToLong(LaneRange::length).sum());
         return new HandOff(EVENTS, source, token, schemaId, List.of(ranges), files);
     }
 

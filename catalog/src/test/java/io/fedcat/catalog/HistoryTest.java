@@ -37,7 +37,7 @@ class HistoryTest {
                         null,
                         List.of(
                                 new History.Note("publish", publish.token(), "log lane 2 [0, 10)"),
-                                new History.Note("hand_off", handOff.token(), "log lane 2 [0, 7) to files, 1 row"),
+                                new History.Note("hand_off", handOff.token(), "log lane 2 [0, 7) to files, 7 rows"),
                                 new History.Note("alter", 0, "add note string"))));
     }
 

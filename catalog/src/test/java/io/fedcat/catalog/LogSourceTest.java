@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.fedcat.model.change.AddLanes;
 import io.fedcat.model.change.AttachSource;
+import io.fedcat.model.change.Destination;
 import io.fedcat.model.change.DetachSource;
 import io.fedcat.model.change.HandOff;
 import io.fedcat.model.change.LaneRange;
@@ -232,7 +233,11 @@ class LogSourceTest {
 
     private void handOffSkipping(long to, long skipped) {
         HandOff copy = f.copy("log", 0, to);
-        f.save(new HandOff(EVENTS, "log", copy.token(), copy.schemaId(), copy.ranges(), copy.into(), skipped));
+        Destination.ToFiles all = (Destination.ToFiles) copy.into();
+        Destination into = skipped == RowCounts.UNCOUNTED
+                ? new Destination.Nowhere()
+                : new Destination.ToFiles(all.source(), all.manifest(), all.rows() - skipped);
+        f.save(new HandOff(EVENTS, "log", copy.token(), copy.schemaId(), copy.ranges(), into, skipped));
     }
 
     @Test

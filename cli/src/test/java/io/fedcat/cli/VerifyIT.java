@@ -6,6 +6,8 @@ import static org.awaitility.Awaitility.await;
 import io.fedcat.cli.support.ExitCode;
 import io.fedcat.engines.splits.Split;
 import io.fedcat.engines.splits.TableScan;
+import io.fedcat.local.LocalCluster;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.ColumnSpec;
 import io.fedcat.model.change.CreateTable;
 import io.fedcat.model.change.Destination;
@@ -39,12 +41,13 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.Timeout;
 
-/** Each fault is planted as a faulty mover would make it: by a commit that the catalog has no way to refuse. */
+/** Each fault is planted as a faulty mover would make it: by a commit that the catalog does not refuse. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class VerifyIT extends OnOneNode {
 
@@ -53,6 +56,17 @@ class VerifyIT extends OnOneNode {
 
     private WorkerContext context;
     private Path home;
+
+    /** A later level refuses most of these faults, but a table may have them from this one. */
+    @BeforeAll
+    static void useALevelThatChecksNoCounts() {
+        stop();
+        cluster = LocalCluster.in(dir.resolve("earlier"))
+                .nodes(1)
+                .level(FormatLevel.LEVEL_11)
+                .start();
+        client = cluster.connect();
+    }
 
     @BeforeEach
     void createATableWithTenRowsInItsLog(TestInfo test) {

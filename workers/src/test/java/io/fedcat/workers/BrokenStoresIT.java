@@ -809,8 +809,14 @@ class BrokenStoresIT {
                     .write(turn.token(), Projection.all(table, table.source(FILES)), RowReader.of(rows))
                     .orElseThrow();
             Destination into = new Destination.ToFiles(FILES, copy.path(), copy.rows());
-            shipments.commit(
-                    new HandOff(table.name(), from, turn.token(), table.schema().id(), List.of(range), into));
+            shipments.commit(new HandOff(
+                    table.name(),
+                    from,
+                    turn.token(),
+                    table.schema().id(),
+                    List.of(range),
+                    into,
+                    range.length() - copy.rows()));
         }
     }
 

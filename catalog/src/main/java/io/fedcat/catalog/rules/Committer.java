@@ -4,6 +4,7 @@ import io.fedcat.catalog.budget.Capacity;
 import io.fedcat.catalog.claims.Claims;
 import io.fedcat.catalog.history.Note;
 import io.fedcat.catalog.tables.Tables;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.AddLanes;
 import io.fedcat.model.change.Alter;
 import io.fedcat.model.change.AttachSource;
@@ -33,6 +34,13 @@ public final class Committer {
     @SuppressWarnings("ArrayRecordComponent") // It is passed on once, and never compared.
     public record Result(Tables tables, Claims claims, byte[] entry, List<TableName> changed) {}
 
+    /**
+     * What decides which rules apply.
+     *
+     * @param backedUp whether a backup has ever been begun
+     */
+    public record RuleSet(FormatLevel level, boolean backedUp) {}
+
     private Committer() {}
 
     public static Result decide(
@@ -43,8 +51,9 @@ public final class Committer {
             long clockMs,
             Tables tables,
             Claims claims,
-            Capacity capacity) {
-        Draft draft = new Draft(version, id, tables, claims, capacity.definedBytesPerCommit());
+            Capacity capacity,
+            RuleSet rules) {
+        Draft draft = new Draft(version, id, tables, claims, capacity.definedBytesPerCommit(), rules);
         List<Change> changes = commit.changes();
         for (int i = 0; i < changes.size(); i++) {
             Change change = changes.get(i);

@@ -5,6 +5,7 @@ import io.fedcat.catalog.history.Note;
 import io.fedcat.catalog.history.VersionEntry;
 import io.fedcat.catalog.tables.TableState;
 import io.fedcat.catalog.tables.Tables;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Limits;
 import io.fedcat.model.claim.Claim;
 import io.fedcat.model.error.ErrorCode;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** The catalog as the changes of one commit have left it so far. It is the only mutable state, and nobody else sees it. */
 final class Draft {
     private final long version;
+    private final Committer.RuleSet rules;
     private final RequestId id;
     private final Tables base;
     private final long roomBytes;
@@ -44,7 +46,8 @@ final class Draft {
     }
 
     /** @param roomBytes how much of the voters' heaps the tables that the commit defines may take */
-    Draft(long version, RequestId id, Tables base, Claims claims, long roomBytes) {
+    Draft(long version, RequestId id, Tables base, Claims claims, long roomBytes, Committer.RuleSet rules) {
+        this.rules = rules;
         this.id = id;
         this.roomBytes = roomBytes;
         this.version = version;
@@ -61,6 +64,14 @@ final class Draft {
     /** A number on which all replicas agree, and which nobody could know before the commit was sent. */
     long salt() {
         return id.digestIn(catalogId().toString());
+    }
+
+    FormatLevel level() {
+        return rules.level();
+    }
+
+    boolean isBackedUp() {
+        return rules.backedUp();
     }
 
     Claims claims() {

@@ -4,6 +4,7 @@ import io.fedcat.catalog.claims.Claims;
 import io.fedcat.catalog.history.Note;
 import io.fedcat.catalog.tables.Marks;
 import io.fedcat.catalog.tables.TableState;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Limits;
 import io.fedcat.model.change.Destination;
 import io.fedcat.model.change.HandOff;
@@ -21,6 +22,8 @@ import io.fedcat.model.table.ManifestList;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
+import java.math.BigInteger;
+import java.util.List;
 import java.util.stream.LongStream;
 
 /** Moves rows between sources. They leave one and enter the other in the same version, so no cut shows them twice. */
@@ -33,7 +36,8 @@ final class HandOffs {
         Source source = table.source(handOff.source());
         SchemaFit.count(draft, table, source, handOff.schemaId());
         state = leave(draft.claims(), state, source, handOff);
-        if (handOff.skipped() > 0) {
+        boolean counted = draft.level().has(FormatLevel.LEVEL_12);
+        if (handOff.skipped() > 0 && !(counted && source.kind() == SourceKind.ROWS)) {
             Continuity.requireKind(source, SourceKind.LOG);
             state = state.with(
                     handOff.skipped() == RowCounts.UNCOUNTED
@@ -49,6 +53,9 @@ final class HandOffs {
         Note.Stretch left = Note.Stretch.of(source.name(), handOff.ranges());
         if (handOff.into() instanceof Destination.ToFiles files) {
             draft.put(state.with(addManifest(state, handOff, files)));
+            if (counted) {
+                requireCountsAddUp(handOff, source, BigInteger.valueOf(files.rows()));
+            }
             return new Note.Filed(handOff.token(), left, files.source(), files.rows());
         }
         String arrival = ", no rows";
@@ -60,11 +67,42 @@ final class HandOffs {
             state = Publishes.extend(draft.claims(), state, target, rows.token(), handOff.schemaId(), rows.ranges());
             state = state.with(state.tally()
                     .plusNotIngested(target.name(), rows.ranges().stream().mapToLong(LaneRange::length)));
+            if (counted) {
+                requireCountsAddUp(handOff, source, positionsOf(rows.ranges()));
+            }
             arrival = " to " + Note.Stretch.of(target.name(), rows.ranges());
             writeToken = rows.token();
         }
         draft.put(state);
         return new Note.Worded(new History.Note("hand_off", handOff.token(), writeToken, left + arrival));
+    }
+
+    /**
+     * The catalog cannot look into the copy, but readers check it against the count of rows. So a mover that loses or doubles rows
+     * is caught unless it also misreports. The error's code is one that earlier workers know, so that they show its message.
+     */
+    private static void requireCountsAddUp(HandOff handOff, Source source, BigInteger rows) {
+        BigInteger positions = positionsOf(handOff.ranges());
+        if (!rows.add(BigInteger.valueOf(handOff.skipped())).equals(positions)) {
+            throw ErrorCode.MALFORMED.exception(
+                    "expected the rows and the skipped positions of a hand-off from '%s' to add up to the %d of its ranges; found %d and %d.%s",
+                    source.name(),
+                    positions,
+                    rows,
+                    handOff.skipped(),
+                    source.kind() == SourceKind.ROWS
+                            ? " Deleted rows count as skipped. Workers from before format level 12 do not count them: upgrade those"
+                            : "");
+        }
+    }
+
+    /** A client may name positions near the largest number. */
+    private static BigInteger positionsOf(List<LaneRange> ranges) {
+        BigInteger sum = BigInteger.ZERO;
+        for (LaneRange range : ranges) {
+            sum = sum.add(BigInteger.valueOf(range.length()));
+        }
+        return sum;
     }
 
     private static TableState leave(Claims claims, TableState before, Source source, HandOff handOff) {

@@ -26,7 +26,9 @@ final class Movers {
     /** The half of a hand-off that leaves a source. */
     private record Departure(Table cut, Source source, long token, List<LaneRange> ranges, List<Row> rows) {
         HandOff into(Destination destination) {
-            return new HandOff(cut.name(), source.name(), token, cut.schema().id(), ranges, destination);
+            long skipped =
+                    Math.max(0, ranges.stream().mapToLong(LaneRange::length).sum() - rows.size());
+            return new HandOff(cut.name(), source.name(), token, cut.schema().id(), ranges, destination, skipped);
         }
 
         int[] lanes() {

@@ -13,8 +13,9 @@ import java.util.List;
  * @param token of a move claim on the lanes that they leave
  * @param schemaId the schema that they were copied under
  * @param ranges from a row store, each with the revision that was copied, which must have shown all of its positions
- * @param skipped how many positions of a log's ranges held no record, as the offsets of Kafka's transactions do. Once the log is
- *     trimmed, only this tells them from rows that were lost.
+ * @param skipped how many positions of the ranges held no row: the offsets of Kafka's transactions, or a row store's deleted rows. With
+ *     the rows that arrive they must add up to the ranges, unless the hand-off goes nowhere. Below format level 12 that is not checked,
+ *     and a row store's count must be 0.
  */
 public record HandOff(
         TableName table,

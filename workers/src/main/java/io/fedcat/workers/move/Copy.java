@@ -1,5 +1,6 @@
 package io.fedcat.workers.move;
 
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.Destination;
 import io.fedcat.model.change.HandOff;
 import io.fedcat.model.change.LaneRange;
@@ -160,9 +161,11 @@ final class Copy {
         if (copied.isEmpty()) {
             return Optional.empty();
         }
-        long skipped = columns.kind() == SourceKind.LOG
-                ? copied.stream().mapToLong(LaneRange::length).sum() - rows
-                : 0;
+        long skipped = copied.stream().mapToLong(LaneRange::length).sum() - rows;
+        if (skipped > 0 && columns.kind() == SourceKind.ROWS && !turn.level().has(FormatLevel.LEVEL_12)) {
+            // If the level rises before the commit, that is refused, and the next round counts them.
+            skipped = 0;
+        }
         String what = "%d rows to '%s'".formatted(rows, destination);
         turn.report(Step.COPIED, rows, what);
         HandOff handOff =

@@ -1,6 +1,7 @@
 package io.fedcat.workers.turn;
 
 import io.fedcat.client.Blocking;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.Change;
 import io.fedcat.model.claim.Claim;
 import io.fedcat.model.claim.ClaimKind;
@@ -50,6 +51,10 @@ public final class TableClient {
     /** The catalog's newest version. */
     public long version() {
         return await(context.client().clock()).version();
+    }
+
+    public FormatLevel level() {
+        return await(context.client().clock()).level();
     }
 
     public List<Claim> claims(String source, ClaimKind kind) {

@@ -1,6 +1,7 @@
 package io.fedcat.workers.turn;
 
 import io.fedcat.client.HeldClaim;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.change.Change;
 import io.fedcat.model.claim.Claim;
 import io.fedcat.model.claim.ClaimKind;
@@ -140,6 +141,11 @@ public final class Turn implements AutoCloseable {
     /** Ends a rest. The work goes on on the calling thread. */
     public void resume() {
         watch.watch(Activity.ofThisThread());
+    }
+
+    /** The catalog's, as of now. */
+    public FormatLevel level() {
+        return catalog.level();
     }
 
     /** The table as of now. Only bounds read after the claim was granted are sure to include its last holder's work. */
