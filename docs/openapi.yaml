@@ -1232,6 +1232,11 @@ components:
         type: {const: alter}
         table: {$ref: "#/components/schemas/TableName"}
         schema_id: &currentSchema {$ref: "#/components/schemas/SchemaId", description: The current schema.}
+        noticed: &noticed
+          type: boolean
+          description: >-
+            Says that a notice for the earlier backups was left in the stores, or that the sender takes the risk. Once the catalog
+            has had a backup, it is needed to relocate a source, and to give a log's key to another column than had it before.
         edits:
           type: array
           minItems: 1
@@ -1347,6 +1352,7 @@ components:
       required: [type, table, schema_id, source]
       properties:
         type: {const: attach_source}
+        noticed: *noticed
         table: {$ref: "#/components/schemas/TableName"}
         schema_id: *currentSchema
         source: {$ref: "#/components/schemas/SourceSpec"}
@@ -1373,6 +1379,7 @@ components:
       required: [type, table, schema_id, source, location]
       properties:
         type: {const: relocate_source}
+        noticed: *noticed
         table: {$ref: "#/components/schemas/TableName"}
         schema_id: *currentSchema
         source: {$ref: "#/components/schemas/Identifier"}
@@ -1880,6 +1887,7 @@ components:
       type: object
       required: [restores, quarantined, more]
       properties:
+        unnoticed: {type: boolean, description: The quarantined tables come from a catalog that required no notices when it was backed up.}
         restores:
           type: array
           items:
@@ -2021,3 +2029,4 @@ components:
         - {const: overloaded, description: 503. The node has too much waiting. Retry after a pause of `retry_after_ms` if that is given.}
         - {const: internal, description: 500. A bug in fedcat. Nothing was changed.}
         - {const: level_too_low, description: "422. The request needs `fedcat cluster upgrade` first. Nothing was changed."}
+        - {const: notice_needed, description: "409. The change would make earlier backups misleading. Make it with the `fedcat` command, or set `noticed`."}

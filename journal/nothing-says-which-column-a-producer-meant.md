@@ -1,6 +1,6 @@
 # Nothing says which column a producer meant
 
-Bug B48, which stays open. Found by an independent test of restores. It is what [N104](a-restored-column-read-its-successors-values.md) left.
+Bug B48, since fixed by [notices](decisions/notices.md). Found by an independent test of restores. It is what [N104](a-restored-column-read-its-successors-values.md) left.
 
 **How it shows.** After a backup, `size` is dropped and added again, and a producer sends `{"id": 1, "size": 7}`. The restored table shows 7 in its old column.
 

@@ -356,7 +356,7 @@ public final class Catalog implements CatalogView {
 
     /** A page of the quarantined tables follows {@code after}. */
     public RestoreList restores(@Nullable TableName after, int limit) {
-        return state.restores().report(after, pageSize(limit));
+        return state.restores().report(after, pageSize(limit), state.backups().unnoticed());
     }
 
     @Override

@@ -43,6 +43,9 @@ public final class Limits {
     public static final long DEPARTED_FOR_MS = Duration.ofDays(7).toMillis();
     public static final long TTL_MS = Duration.ofDays(1).toMillis();
 
+    /** A table remembers this many keys that have left its logs' mappings. Beyond that, it takes any key for one of them. */
+    public static final int RETIRED_KEYS = 4096;
+
     private Limits() {}
 
     /** Checks a name of a namespace, table, source or column. These are safe in paths, URLs and SQL. */

@@ -57,9 +57,10 @@ public record Restores(List<Restore> past, TreePSet<TableName> quarantined) {
         }
     }
 
-    public RestoreList report(@Nullable TableName after, int limit) {
+    public RestoreList report(@Nullable TableName after, int limit, boolean unnoticed) {
         TreePSet<TableName> rest = after == null ? quarantined : quarantined.tailSet(after, false);
-        return new RestoreList(past, rest.stream().limit(limit).toList(), rest.size() > limit);
+        return new RestoreList(
+                past, rest.stream().limit(limit).toList(), rest.size() > limit, unnoticed && !quarantined.isEmpty());
     }
 
     public void write(FrameWriter out) throws IOException {

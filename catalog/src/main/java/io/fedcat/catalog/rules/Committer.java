@@ -24,6 +24,7 @@ import io.fedcat.model.error.CatalogException;
 import io.fedcat.model.report.History;
 import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.RequestId;
+import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -79,7 +80,14 @@ public final class Committer {
         } else if (change instanceof SetProgress set) {
             return new Note.Worded(ProgressNotes.set(draft, set, clockMs));
         }
-        return new Note.Worded(applyRare(draft, change));
+        Table before = draft.isBackedUp() && NoticeRules.concern(change)
+                ? draft.get(change.table()).table()
+                : null;
+        Note note = new Note.Worded(applyRare(draft, change));
+        if (before != null) {
+            NoticeRules.apply(draft, before, change);
+        }
+        return note;
     }
 
     private static History.Note applyRare(Draft draft, Change change) {

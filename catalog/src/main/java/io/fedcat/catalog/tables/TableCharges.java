@@ -55,7 +55,8 @@ record TableCharges(Shares definitions, Shares workingState) {
                         TableState::detachedRowStores,
                         names ->
                                 names.stream().mapToLong(TableCharges::itemWith).sum())
-                + change.in(TableState::intake, LogIntake::estimatedBytes);
+                + change.in(TableState::intake, LogIntake::estimatedBytes)
+                + change.in(TableState::retiredKeys, RetiredKeys::bytes);
         long working = change.inSources(TableCharges::workingStateOf)
                 + change.in(
                         TableState::rowLanes,

@@ -2,6 +2,7 @@ package io.fedcat.catalog.tables;
 
 import io.fedcat.catalog.error.BrokenInvariant;
 import io.fedcat.catalog.snapshot.Values;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.delta.TableDelta;
@@ -41,7 +42,8 @@ public record TableState(
         LogIntake intake,
         Progress progress,
         Tally tally,
-        TreePMap<String, Long> attachedAt) {
+        TreePMap<String, Long> attachedAt,
+        RetiredKeys retiredKeys) {
     private static final long LANE_BYTES = 3L * Long.BYTES;
 
     public record LaneId(String source, int lane) {}
@@ -56,7 +58,8 @@ public record TableState(
                 LogIntake.NONE,
                 Progress.NONE,
                 Tally.NONE,
-                TreePMap.empty());
+                TreePMap.empty(),
+                RetiredKeys.NONE);
     }
 
     public TableState with(Table changed) {
@@ -65,7 +68,16 @@ public record TableState(
 
     public TableState with(Table changed, int newLastColumnId) {
         return new TableState(
-                changed, newLastColumnId, rowLanes, detachedRowStores, marks, intake, progress, tally, attachedAt);
+                changed,
+                newLastColumnId,
+                rowLanes,
+                detachedRowStores,
+                marks,
+                intake,
+                progress,
+                tally,
+                attachedAt,
+                retiredKeys);
     }
 
     public TableState with(Source changed) {
@@ -74,12 +86,30 @@ public record TableState(
 
     public TableState with(LogIntake changed) {
         return new TableState(
-                table, lastColumnId, rowLanes, detachedRowStores, marks, changed, progress, tally, attachedAt);
+                table,
+                lastColumnId,
+                rowLanes,
+                detachedRowStores,
+                marks,
+                changed,
+                progress,
+                tally,
+                attachedAt,
+                retiredKeys);
     }
 
     public TableState with(Progress changed) {
         return new TableState(
-                table, lastColumnId, rowLanes, detachedRowStores, marks, intake, changed, tally, attachedAt);
+                table,
+                lastColumnId,
+                rowLanes,
+                detachedRowStores,
+                marks,
+                intake,
+                changed,
+                tally,
+                attachedAt,
+                retiredKeys);
     }
 
     /** See {@link io.fedcat.model.report.RowCounts#formerSources}. */
@@ -95,7 +125,21 @@ public record TableState(
 
     public TableState with(Tally changed) {
         return new TableState(
-                table, lastColumnId, rowLanes, detachedRowStores, marks, intake, progress, changed, attachedAt);
+                table,
+                lastColumnId,
+                rowLanes,
+                detachedRowStores,
+                marks,
+                intake,
+                progress,
+                changed,
+                attachedAt,
+                retiredKeys);
+    }
+
+    public TableState with(RetiredKeys changed) {
+        return new TableState(
+                table, lastColumnId, rowLanes, detachedRowStores, marks, intake, progress, tally, attachedAt, changed);
     }
 
     public long attachedAt(Source source) {
@@ -113,7 +157,7 @@ public record TableState(
 
     private TableState withAttachedAt(TreePMap<String, Long> changed) {
         return new TableState(
-                table, lastColumnId, rowLanes, detachedRowStores, marks, intake, progress, tally, changed);
+                table, lastColumnId, rowLanes, detachedRowStores, marks, intake, progress, tally, changed, retiredKeys);
     }
 
     public RowLane rowLane(String source, int lane) {
@@ -131,7 +175,8 @@ public record TableState(
                 intake,
                 progress,
                 tally,
-                attachedAt);
+                attachedAt,
+                retiredKeys);
     }
 
     public Marks marks(String source) {
@@ -148,7 +193,8 @@ public record TableState(
                 intake,
                 progress,
                 tally,
-                attachedAt);
+                attachedAt,
+                retiredKeys);
     }
 
     public TableState withoutRowStore(String source) {
@@ -161,7 +207,8 @@ public record TableState(
                 intake,
                 progress,
                 tally.without(source),
-                attachedAt);
+                attachedAt,
+                retiredKeys);
     }
 
     /** Roughly the memory that its mappings, marks and lanes take, when they share nothing. */
@@ -223,6 +270,9 @@ public record TableState(
         progress.write(out);
         tally.write(out);
         table.sources().forEach(source -> out.number(attachedAt(source)));
+        if (out.level().has(FormatLevel.LEVEL_12)) {
+            retiredKeys.write(out);
+        }
     }
 
     static TableState read(ByteReader in) {
@@ -235,7 +285,8 @@ public record TableState(
                 LogIntake.NONE,
                 Progress.NONE,
                 Tally.NONE,
-                TreePMap.empty());
+                TreePMap.empty(),
+                RetiredKeys.NONE);
         for (long left = in.number(); left > 0; left--) {
             state = state.withRowLane(in.text(), Values.readLane(in), RowLane.read(in));
         }
@@ -254,6 +305,6 @@ public record TableState(
             long schemaId = in.isFormat8() ? Fields.oldest(source.mapping()) : in.number();
             state = state.withAttached(source.name(), schemaId);
         }
-        return state;
+        return in.level().has(FormatLevel.LEVEL_12) ? state.with(RetiredKeys.read(in)) : state;
     }
 }

@@ -46,7 +46,12 @@ public final class BackupCommand extends CatalogCommand {
 
     private static final String WAYS_ON = " Restore a later backup, or bring back the stores as they were."
             + " To go on without what is missing: fedcat backup accept TABLE --yes, and then, before any write: fedcat salvage TABLE."
-            + " If a store has moved: accept the table, run fedcat table relocate, and then: fedcat backup check TABLE";
+            + " If a store has moved: accept the table, run fedcat table relocate --no-notice, and then: fedcat backup check TABLE";
+
+    private static final String AFTER_A_NOTICE =
+            " For a notice, restore a later backup. Or, before you start the workers: fedcat backup accept TABLE --yes."
+                    + " Then repeat a relocation that you know to be right. For a key that was used again: drop the column that has it here, run"
+                    + " fedcat publisher TABLE --once, and add the column again";
 
     @Command(description = "Write the newest version of the catalog to a file. The stores are not in it.")
     void create(
@@ -146,7 +151,8 @@ public final class BackupCommand extends CatalogCommand {
                     : Text.count(failed.size(), "table") + " did not pass.";
             boolean lacksData =
                     failed.stream().anyMatch(check -> !check.missing().isEmpty());
-            throw ExitCode.FAILED.failure(lacksData ? count + WAYS_ON : count);
+            boolean noticed = failed.stream().anyMatch(check -> !check.notices().isEmpty());
+            throw ExitCode.FAILED.failure(count + (noticed ? AFTER_A_NOTICE + "." : "") + (lacksData ? WAYS_ON : ""));
         }
     }
 
@@ -218,7 +224,8 @@ public final class BackupCommand extends CatalogCommand {
         }
         return check.table()
                 + (check.missing().isEmpty() ? ": not taken over" : ": missing data")
-                + Stream.concat(check.conflicts().stream(), check.missing().stream())
+                + Stream.of(check.notices(), check.conflicts(), check.missing())
+                        .flatMap(List::stream)
                         .collect(joining("\n  ", "\n  ", ""));
     }
 

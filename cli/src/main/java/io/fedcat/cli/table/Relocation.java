@@ -1,6 +1,5 @@
 package io.fedcat.cli.table;
 
-import io.fedcat.client.FedcatClient;
 import io.fedcat.client.HeldClaim;
 import io.fedcat.model.change.Change;
 import io.fedcat.model.change.RelocateSource;
@@ -22,7 +21,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /** Gives a source another location, so that no write which is saved meanwhile stays behind at the old one. */
-record Relocation(FedcatClient catalog, String author, TableName name, String source, String location) {
+record Relocation(TableEditor editor, TableName name, String source, String location) {
     /** With its workers shut out, only somebody who takes claims by force can change the source again. */
     private static final int MAX_ATTEMPTS = 3;
 
@@ -44,8 +43,12 @@ record Relocation(FedcatClient catalog, String author, TableName name, String so
             List<HeldClaim> held = new ArrayList<>();
             try {
                 claimsOfWorkers()
-                        .forEach(request -> held.add(catalog.keepRenewed(
-                                catalog.submit(request).join().orThrow().claim())));
+                        .forEach(request -> held.add(editor.catalog()
+                                .keepRenewed(editor.catalog()
+                                        .submit(request)
+                                        .join()
+                                        .orThrow()
+                                        .claim())));
                 outcome = edit(change);
             } finally {
                 held.forEach(claim -> claim.release().join());
@@ -55,7 +58,7 @@ record Relocation(FedcatClient catalog, String author, TableName name, String so
     }
 
     private Outcome<Receipt.Committed> edit(Function<Table, Change> change) {
-        return new TableEditor(catalog, author).edit(name, table -> {
+        return editor.edit(name, table -> {
             try (Stores stores = new Stores()) {
                 stores.ownLocations().require(table, table.source(source).at(location));
             }
@@ -87,7 +90,7 @@ record Relocation(FedcatClient catalog, String author, TableName name, String so
 
     /** Every claim under which the source's bounds can change. A mover writes to a file store under a claim on another source. */
     private List<AcquireClaim> claimsOfWorkers() {
-        Table table = catalog.cut(name).join().table();
+        Table table = editor.catalog().cut(name).join().table();
         boolean files = table.source(source).kind() == SourceKind.FILES;
         List<AcquireClaim> claims = new ArrayList<>(List.of(forced(source, ClaimKind.WRITE)));
         for (Source each : table.sources()) {
@@ -99,6 +102,6 @@ record Relocation(FedcatClient catalog, String author, TableName name, String so
     }
 
     private AcquireClaim forced(String claimed, ClaimKind kind) {
-        return new AcquireClaim(name, claimed, kind, LaneSet.NONE, author, CLAIM_TTL.toMillis(), true);
+        return new AcquireClaim(name, claimed, kind, LaneSet.NONE, editor.author(), CLAIM_TTL.toMillis(), true);
     }
 }

@@ -12,6 +12,7 @@ import io.fedcat.model.table.TableName;
 import java.util.List;
 import java.util.function.Function;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -39,8 +40,9 @@ public final class SchemaCommand extends CatalogCommand {
                             names = "--unique-field",
                             description =
                                     "Give it a key in logs that no record has, which keeps cuts small. Producers must look it up.")
-                    boolean uniqueField) {
-        alter(table, new SchemaEdit.Add(column, type, uniqueField), "Added " + column);
+                    boolean uniqueField,
+            @Mixin NoticeOption notice) {
+        alter(table, notice, new SchemaEdit.Add(column, type, uniqueField), "Added " + column);
         warn(table, altered -> MappingWarnings.ofName(altered, column));
     }
 
@@ -76,17 +78,24 @@ public final class SchemaCommand extends CatalogCommand {
             @Parameters(
                             paramLabel = "FIELD",
                             description = "A log's key or dotted path, a row store's column, or a file's field id.")
-                    String field) {
+                    String field,
+            @Mixin NoticeOption notice) {
         alter(
                 table,
+                notice,
                 new SchemaEdit.Remap(column, source, field),
                 "Mapped %s to %s of %s".formatted(column, field, source));
         warn(table, altered -> MappingWarnings.ofValues(altered, column, source));
     }
 
     private void alter(TableName name, SchemaEdit edit, String done) {
-        Outcome.Saved<Receipt.Committed> saved = saved(new TableEditor(catalog(), user())
-                .edit(name, table -> new Alter(name, table.schema().id(), List.of(edit))));
+        alter(name, new NoticeOption(), edit, done);
+    }
+
+    private void alter(TableName name, NoticeOption notice, SchemaEdit edit, String done) {
+        Outcome.Saved<Receipt.Committed> saved =
+                saved(new TableEditor(catalog(), user(), personalStoreSettings(), notice)
+                        .edit(name, table -> new Alter(name, table.schema().id(), List.of(edit))));
         print(saved, done + " at version " + saved.receipt().version() + ".");
     }
 

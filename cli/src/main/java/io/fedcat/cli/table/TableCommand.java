@@ -172,7 +172,8 @@ public final class TableCommand extends CatalogCommand {
                                     "The lanes that were truncated, as in 0,3-5. They begin anew at their start, even below what"
                                             + " the table took from them before. A log of one lane need name none.")
                     @Nullable
-                    LaneSet truncated)
+                    LaneSet truncated,
+            @Mixin NoticeOption notice)
             throws IOException {
         SourceSpec given = file.read(SourceSpec.class);
         if (stores.isUsedLog(given, this::clusterId)) {
@@ -182,6 +183,7 @@ public final class TableCommand extends CatalogCommand {
                 checked(List.of(stores.resolve(given, this::clusterId)), probe).get(0);
         edit(
                 name,
+                notice,
                 table -> {
                     requireOwnLocation(source, locations -> locations.maintainedByOwners(table));
                     return new AttachSource(
@@ -248,11 +250,12 @@ public final class TableCommand extends CatalogCommand {
             // is off because a wrong location or an unsafe store then shows only later, in a worker or a query. Turn it
             // on only on a machine that cannot reach the stores. See journal/checking-a-log.md.
             @Option(names = "--no-check", description = "Do not look for the source's data there first.")
-                    boolean unchecked) {
+                    boolean unchecked,
+            @Mixin NoticeOption notice) {
         String location = StoreDirectory.isAbsolute(given)
                 ? given
                 : Path.of(given).toAbsolutePath().normalize().toString();
-        Relocation relocation = new Relocation(catalog(), user(), name, source, location);
+        Relocation relocation = new Relocation(editor(notice), name, source, location);
         report(
                 saved(unchecked ? relocation.unchecked() : relocation.checked(RelocationCheck::require)),
                 "Relocated " + source);
@@ -424,7 +427,16 @@ public final class TableCommand extends CatalogCommand {
     }
 
     private Outcome.Saved<Receipt.Committed> edit(TableName name, Function<Table, Change> change, String done) {
-        Outcome.Saved<Receipt.Committed> saved = saved(new TableEditor(catalog(), user()).edit(name, change));
+        return edit(name, new NoticeOption(), change, done);
+    }
+
+    private TableEditor editor(NoticeOption notice) {
+        return new TableEditor(catalog(), user(), personalStoreSettings(), notice);
+    }
+
+    private Outcome.Saved<Receipt.Committed> edit(
+            TableName name, NoticeOption notice, Function<Table, Change> change, String done) {
+        Outcome.Saved<Receipt.Committed> saved = saved(editor(notice).edit(name, change));
         report(saved, done);
         return saved;
     }

@@ -3,23 +3,22 @@ package io.fedcat.cli.table;
 import io.fedcat.client.FedcatClient;
 import io.fedcat.model.change.Change;
 import io.fedcat.model.error.ErrorCode;
-import io.fedcat.model.request.Commit;
 import io.fedcat.model.request.Outcome;
 import io.fedcat.model.request.Receipt;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
+import io.fedcat.stores.StoreSettings;
 import java.util.function.Function;
 
 /** Commits a change that must name the current schema, and makes it afresh if someone else changed that first. */
-record TableEditor(FedcatClient catalog, String author) {
+record TableEditor(FedcatClient catalog, String author, StoreSettings settings, NoticeOption notice) {
     /** Each lost attempt is one that another editor won, so this many editors can start at once. */
     private static final int MAX_ATTEMPTS = 100;
 
     Outcome<Receipt.Committed> edit(TableName name, Function<Table, Change> change) {
         Table table = newest(name);
         for (int attempt = 1; ; attempt++) {
-            Outcome<Receipt.Committed> outcome =
-                    catalog.submit(Commit.of(author, change.apply(table))).join();
+            Outcome<Receipt.Committed> outcome = notice.commit(catalog, settings, author, table, change.apply(table));
             if (attempt == MAX_ATTEMPTS
                     || !(outcome instanceof Outcome.Refused<?> refused && refused.code() == ErrorCode.SCHEMA_CHANGED)) {
                 return outcome;

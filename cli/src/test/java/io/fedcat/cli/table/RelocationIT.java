@@ -13,6 +13,7 @@ import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.Table;
 import io.fedcat.model.table.TableName;
+import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Projection;
@@ -100,7 +101,11 @@ class RelocationIT {
     /** Returns how many claims were live during each check. */
     private static List<Integer> relocateBesideAnIngest(FedcatClient client, Path to, long id) {
         List<Integer> claims = new ArrayList<>();
-        new Relocation(client, "operator", NAME, "rows", to.toString())
+        new Relocation(
+                        new TableEditor(client, "operator", StoreSettings.ofThisProcess(), new NoticeOption()),
+                        NAME,
+                        "rows",
+                        to.toString())
                 .checked((table, relocated) -> {
                     RelocationCheck.require(table, relocated);
                     claims.add(client.claims(NAME).join().claims().size());

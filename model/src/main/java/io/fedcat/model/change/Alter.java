@@ -1,6 +1,8 @@
 package io.fedcat.model.change;
 
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Limits;
+import io.fedcat.model.codec.Omittable;
 import io.fedcat.model.table.TableName;
 import java.util.List;
 
@@ -9,10 +11,28 @@ import java.util.List;
  *
  * @param schemaId the current schema
  */
-public record Alter(TableName table, long schemaId, List<SchemaEdit> edits) implements Change {
+public record Alter(
+        TableName table,
+        long schemaId,
+        List<SchemaEdit> edits,
+        @Omittable boolean noticed) implements Change, Noticeable {
     private static final int MAX_EDITS = 256;
 
     public Alter {
         edits = Limits.some("edits", edits, MAX_EDITS);
+    }
+
+    public Alter(TableName table, long schemaId, List<SchemaEdit> edits) {
+        this(table, schemaId, edits, false);
+    }
+
+    @Override
+    public Alter asNoticed() {
+        return new Alter(table, schemaId, edits, true);
+    }
+
+    @Override
+    public FormatLevel level() {
+        return noticed ? FormatLevel.LEVEL_12 : FormatLevel.OLDEST;
     }
 }

@@ -1,5 +1,6 @@
 package io.fedcat.model.change;
 
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.claim.LaneSet;
 import io.fedcat.model.codec.Omittable;
 import io.fedcat.model.table.TableName;
@@ -20,8 +21,19 @@ public record AttachSource(
         SourceSpec source,
         @Omittable boolean allowOverlap,
         @Omittable LaneSet overlapLanes,
-        @Omittable boolean replace)
-        implements Change {
+        @Omittable boolean replace,
+        @Omittable boolean noticed)
+        implements Change, Noticeable {
+    public AttachSource(
+            TableName table,
+            long schemaId,
+            SourceSpec source,
+            boolean allowOverlap,
+            LaneSet overlapLanes,
+            boolean replace) {
+        this(table, schemaId, source, allowOverlap, overlapLanes, replace, false);
+    }
+
     public AttachSource(TableName table, long schemaId, SourceSpec source) {
         this(table, schemaId, source, LaneSet.NONE);
     }
@@ -33,5 +45,15 @@ public record AttachSource(
     /** Attaches a source in place of the attached Iceberg table of the same name. */
     public static AttachSource replacing(TableName table, long schemaId, SourceSpec source) {
         return new AttachSource(table, schemaId, source, false, LaneSet.NONE, true);
+    }
+
+    @Override
+    public AttachSource asNoticed() {
+        return new AttachSource(table, schemaId, source, allowOverlap, overlapLanes, replace, true);
+    }
+
+    @Override
+    public FormatLevel level() {
+        return noticed ? FormatLevel.LEVEL_12 : FormatLevel.OLDEST;
     }
 }

@@ -1,5 +1,6 @@
 package io.fedcat.model.change;
 
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.Limits;
 import io.fedcat.model.codec.Omittable;
 import io.fedcat.model.table.Bounds;
@@ -23,8 +24,9 @@ public record RelocateSource(
         String source,
         String location,
         @Omittable @Nullable Bounds bounds,
-        @Omittable @Nullable String identity)
-        implements Change {
+        @Omittable @Nullable String identity,
+        @Omittable boolean noticed)
+        implements Change, Noticeable {
     public RelocateSource {
         Limits.identifier("a source name", source);
         SourceSpec.requireLocation(source, location);
@@ -33,5 +35,25 @@ public record RelocateSource(
     /** A relocation that nobody has checked. */
     public RelocateSource(TableName table, long schemaId, String source, String location) {
         this(table, schemaId, source, location, null, null);
+    }
+
+    public RelocateSource(
+            TableName table,
+            long schemaId,
+            String source,
+            String location,
+            @Nullable Bounds bounds,
+            @Nullable String identity) {
+        this(table, schemaId, source, location, bounds, identity, false);
+    }
+
+    @Override
+    public RelocateSource asNoticed() {
+        return new RelocateSource(table, schemaId, source, location, bounds, identity, true);
+    }
+
+    @Override
+    public FormatLevel level() {
+        return noticed ? FormatLevel.LEVEL_12 : FormatLevel.OLDEST;
     }
 }

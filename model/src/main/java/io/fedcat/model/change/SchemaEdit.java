@@ -6,6 +6,8 @@ import io.fedcat.model.Limits;
 import io.fedcat.model.codec.Omittable;
 import io.fedcat.model.schema.ColumnType;
 import io.fedcat.model.table.Source;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** One step of an {@link Alter}. It names its column as the steps before it have left the schema. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "op")
@@ -36,6 +38,8 @@ public sealed interface SchemaEdit {
             ColumnType type,
             @Omittable boolean uniqueField,
             @Omittable long salt) implements SchemaEdit {
+        private static final Pattern UNIQUE = Pattern.compile("__v(\\d{1,19})_\\p{XDigit}{1,16}$");
+
         public Add {
             Limits.identifier("a column name", column);
         }
@@ -46,6 +50,17 @@ public sealed interface SchemaEdit {
 
         public Add(String column, ColumnType type, boolean uniqueField) {
             this(column, type, uniqueField, 0);
+        }
+
+        /** Whether a key has the form of a unique field's. */
+        public static boolean isUnique(String key) {
+            return UNIQUE.matcher(key).find();
+        }
+
+        /** Whether a key is that of a unique field which the schema with this id added. */
+        public static boolean isUniqueOf(String key, long schemaId) {
+            Matcher ending = UNIQUE.matcher(key);
+            return ending.find() && ending.group(1).equals(Long.toString(schemaId));
         }
 
         /** What the key of a unique field ends in. */

@@ -98,7 +98,10 @@ public enum ErrorCode {
     /** A bug in fedcat. Nothing was changed. */
     INTERNAL(500),
     /** The request needs a format level that the catalog has not been raised to. Nothing was changed. */
-    LEVEL_TOO_LOW(422);
+    LEVEL_TOO_LOW(422),
+
+    /** The change would make earlier backups misleading, and does not say that a notice was left in the stores. */
+    NOTICE_NEEDED(409);
 
     private final int httpStatus;
 

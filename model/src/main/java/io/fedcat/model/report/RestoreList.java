@@ -1,5 +1,6 @@
 package io.fedcat.model.report;
 
+import io.fedcat.model.codec.Omittable;
 import io.fedcat.model.table.TableName;
 import java.time.Duration;
 import java.time.Instant;
@@ -10,8 +11,13 @@ import java.util.List;
  * The restores that this catalog has been through, oldest first, and a page of the tables that are still in quarantine.
  *
  * @param more whether further tables follow that page
+ * @param unnoticed whether the quarantined tables come from a catalog that required no notices when it was backed up
  */
-public record RestoreList(List<Restore> restores, List<TableName> quarantined, boolean more) {
+public record RestoreList(
+        List<Restore> restores,
+        List<TableName> quarantined,
+        boolean more,
+        @Omittable boolean unnoticed) {
     public RestoreList {
         restores = List.copyOf(restores);
         quarantined = List.copyOf(quarantined);

@@ -3,6 +3,7 @@ package io.fedcat.stores;
 import io.fedcat.model.change.LaneRange;
 import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.LaneBounds;
+import io.fedcat.stores.hold.Board;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
 import java.time.Duration;
@@ -50,6 +51,11 @@ record MarkedLanes(LogStore log, Tenancy tenancy, LaneBounds published) implemen
     @Override
     public long vacate(Retention.Departed source) {
         return log.vacate(source);
+    }
+
+    @Override
+    public Board noticeBoard() {
+        return log.noticeBoard();
     }
 
     /** The log stays open, since it belongs to {@link Stores}. */

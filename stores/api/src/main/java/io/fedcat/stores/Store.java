@@ -1,6 +1,7 @@
 package io.fedcat.stores;
 
 import io.fedcat.model.retention.Retention;
+import io.fedcat.stores.hold.Board;
 import java.util.List;
 
 /**
@@ -51,6 +52,9 @@ public interface Store extends AutoCloseable {
     default Traces traces(long restoredAt) {
         return Traces.NONE;
     }
+
+    /** Where {@link Notices} are kept at this location. It may have other notes too, and reading it creates nothing. */
+    Board noticeBoard();
 
     @Override
     void close();

@@ -31,12 +31,15 @@ public final class Quarantine {
 
     private final long backupVersion;
 
+    private final boolean unnoticed;
+
     private Quarantine(FedcatClient catalog, StoreSettings settings, RestoreList first) {
         this.settings = settings;
         this.catalog = catalog;
         RestoreList.Restore last = first.restores().get(first.restores().size() - 1);
         restoredAt = last.version();
         backupVersion = last.backupVersion();
+        unnoticed = first.unnoticed();
         RestoreList page = first;
         tables.addAll(page.quarantined());
         while (page.more()) {
@@ -71,14 +74,14 @@ public final class Quarantine {
     public StoreCheck checkAndLift(TableName name) {
         Table table = Cuts.tableUnlessDropped(catalog, name).orElse(null);
         if (table == null) {
-            return new StoreCheck(name, List.of("there is no such table any more"), List.of());
+            return new StoreCheck(name, List.of("there is no such table any more"));
         }
         try (Stores stores = new Stores(settings)) {
             if (!holds(name)) {
                 List<String> unreached = table.restoredAt() > 0 ? takeOver(stores, table, table.sources()) : List.of();
                 return StoreCheck.ofRows(stores, table).lacking(unreached);
             }
-            StoreCheck check = StoreCheck.beforeTakeover(stores, table, restoredAt);
+            StoreCheck check = StoreCheck.beforeTakeover(stores, table, restoredAt, unnoticed);
             if (check.passed()) {
                 check = check.lacking(takeOver(stores, table, table.sources()));
             }

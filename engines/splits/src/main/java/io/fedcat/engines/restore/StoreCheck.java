@@ -19,23 +19,39 @@ import java.util.stream.Stream;
  * What stands between a restored table and its stores. Finding it out writes nothing, since the stores may be a living catalog's.
  *
  * @param missing what the table names that its stores no longer hold
- * @param conflicts see {@link Rivals}
+ * @param conflicts see {@link Rivals} and {@link LaterChanges#unstamped}
+ * @param notices of changes that came after the backup, and that make it misleading
  */
-public record StoreCheck(TableName table, List<String> missing, List<String> conflicts) {
-    /** Reads every row. The version is the restored catalog's first. */
-    public static StoreCheck beforeTakeover(Stores stores, Table table, long version) {
+public record StoreCheck(TableName table, List<String> missing, List<String> conflicts, List<String> notices) {
+    StoreCheck(TableName table, List<String> missing) {
+        this(table, missing, List.of(), List.of());
+    }
+
+    /**
+     * Reads every row.
+     *
+     * @param version the restored catalog's first
+     * @param unnoticed see {@link io.fedcat.model.report.RestoreList#unnoticed}
+     */
+    public static StoreCheck beforeTakeover(Stores stores, Table table, long version, boolean unnoticed) {
         List<String> missing = new ArrayList<>(ofRows(stores, table).missing());
         List<String> conflicts = new ArrayList<>();
+        List<String> notices = new ArrayList<>();
         // Last, so that the old catalog has had as long as possible to show itself.
         for (Source source : table.sources()) {
             try {
+                LaterChanges later = new LaterChanges(stores, table, source);
+                notices.addAll(later.noticed());
+                if (unnoticed && source.kind() == SourceKind.LOG && missing.isEmpty()) {
+                    later.unstamped().ifPresent(conflicts::add);
+                }
                 Rivals rivals = Rivals.of(stores, table, source, version);
                 rivals.withHigherNumbers().or(rivals::stillAtWork).ifPresent(conflicts::add);
             } catch (StoreException e) {
                 missing.add("'%s' cannot be listed: %s".formatted(source.name(), e.getMessage()));
             }
         }
-        return new StoreCheck(table.name(), missing, conflicts);
+        return new StoreCheck(table.name(), missing, conflicts, notices);
     }
 
     /** Reads every row. */
@@ -60,16 +76,16 @@ public record StoreCheck(TableName table, List<String> missing, List<String> con
                 missing.add("'%s' is not sound: %s".formatted(source.name(), e.getMessage()));
             }
         }
-        return new StoreCheck(table.name(), missing, List.of());
+        return new StoreCheck(table.name(), missing);
     }
 
     StoreCheck lacking(List<String> more) {
         return new StoreCheck(
-                table, Stream.concat(missing.stream(), more.stream()).distinct().toList(), conflicts);
+                table, Stream.concat(missing.stream(), more.stream()).distinct().toList(), conflicts, notices);
     }
 
     public boolean passed() {
-        return missing.isEmpty() && conflicts.isEmpty();
+        return missing.isEmpty() && conflicts.isEmpty() && notices.isEmpty();
     }
 
     /**

@@ -1,5 +1,6 @@
 package io.fedcat.stores.hold;
 
+import io.fedcat.stores.Notices;
 import java.util.Collection;
 import java.util.Map;
 
@@ -16,6 +17,9 @@ public interface Board {
 
     /** Begins the names of the notes that say to which stores records were moved. They hold none back either. */
     String PLACES_PREFIX = "places-";
+
+    /** Begins the names of {@link Notices}. The release that has none passes over a note only if it knows how its name begins. */
+    String NOTICE_PREFIX = "places-notice-";
 
     /** The notes by name, as they all were at one moment during this call. They are durable. */
     Map<String, byte[]> read();

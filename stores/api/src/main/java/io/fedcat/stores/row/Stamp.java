@@ -46,6 +46,11 @@ public record Stamp(String text) {
         return text.endsWith("/" + batch);
     }
 
+    /** Whether it tells which of this table's columns the record was written for. */
+    public boolean isOf(Table table) {
+        return schemaId(prefix(table.catalogId(), table.id())) != Long.MAX_VALUE;
+    }
+
     static String prefix(CatalogId catalogId, long tableId) {
         return catalogId + "-" + tableId + "/";
     }

@@ -413,4 +413,9 @@ public abstract class FileStoreContract extends StoreContract {
     private void assertMissing(FileBounds bounds) {
         assertThatExceptionOfType(MissingDataException.class).isThrownBy(() -> scan(bounds, events.all()));
     }
+
+    @Override
+    final SourceKind kind() {
+        return SourceKind.FILES;
+    }
 }

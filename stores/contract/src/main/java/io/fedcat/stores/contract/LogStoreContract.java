@@ -490,4 +490,9 @@ public abstract class LogStoreContract extends StoreContract {
         assertThatExceptionOfType(MissingDataException.class)
                 .isThrownBy(() -> log.read(range, events.all()).toList());
     }
+
+    @Override
+    final SourceKind kind() {
+        return SourceKind.LOG;
+    }
 }

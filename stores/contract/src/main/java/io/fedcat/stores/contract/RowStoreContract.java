@@ -681,4 +681,9 @@ public abstract class RowStoreContract extends StoreContract {
     private static void assertMissing(ThrowingCallable use) {
         assertThatExceptionOfType(MissingDataException.class).isThrownBy(use);
     }
+
+    @Override
+    final SourceKind kind() {
+        return SourceKind.ROWS;
+    }
 }

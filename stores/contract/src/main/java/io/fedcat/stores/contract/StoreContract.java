@@ -3,7 +3,9 @@ package io.fedcat.stores.contract;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import io.fedcat.model.table.SourceKind;
 import io.fedcat.stores.Location;
+import io.fedcat.stores.Notices;
 import io.fedcat.stores.StoreMarker;
 import io.fedcat.stores.StoreProvider;
 import io.fedcat.stores.StoreSettings;
@@ -22,6 +24,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 
 /** What the three contracts share. A store's test extends one of them, and says where the store is. */
 abstract class StoreContract {
@@ -29,6 +32,28 @@ abstract class StoreContract {
 
     /** A location at which there is no store yet. It stays the same throughout a test. */
     protected abstract String location();
+
+    abstract SourceKind kind();
+
+    @Test
+    void aNoticeOutlivesItsWriterAndConcernsOneTable() {
+        Fixture events = Fixture.of(kind(), location());
+        assertThat(noticesOf(events).read()).isEmpty();
+
+        Notices.Notice later = noticesOf(events).post(20, "relocate 'log' to /m\u00f6ved");
+        Notices.Notice earlier = noticesOf(events).post(9, "one\nline");
+
+        assertThat(noticesOf(events).read()).containsExactly(earlier, later);
+        assertThat(earlier.text()).isEqualTo("one line");
+        assertThat(noticesOf(events.as("test.other", 11)).read()).isEmpty();
+        assertThat(noticesOf(events.inAnotherCatalog()).read()).isEmpty();
+        noticesOf(events).withdraw(later);
+        assertThat(noticesOf(events).read()).containsExactly(earlier);
+    }
+
+    private Notices noticesOf(Fixture fixture) {
+        return new Notices(anotherProcess(), fixture.table(), fixture.source());
+    }
 
     protected StoreSettings settings() {
         return StoreSettings.NONE;

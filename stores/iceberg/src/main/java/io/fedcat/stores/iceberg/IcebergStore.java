@@ -17,6 +17,7 @@ import io.fedcat.stores.disk.Reserve;
 import io.fedcat.stores.error.FencedException;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.hold.Board;
 import io.fedcat.stores.iceberg.parquet.CheckedFile;
 import io.fedcat.stores.iceberg.parquet.FileField;
 import io.fedcat.stores.iceberg.parquet.LocalCopies;
@@ -320,6 +321,11 @@ final class IcebergStore implements FileStore {
             return new Orphans(io, layout).delete(source.version(), token -> token <= source.lastToken(), List.of())
                     + cache.deleteBelow(source.version());
         });
+    }
+
+    @Override
+    public Board noticeBoard() {
+        return new FileBoard(io, layout);
     }
 
     @Override

@@ -124,6 +124,17 @@ final class Layout {
         return backupNotes() + newName(token, "-" + backupVersion);
     }
 
+    String board() {
+        return home + "/notices/";
+    }
+
+    String newNote(String name) {
+        if (isLocal) {
+            create(List.of(board()));
+        }
+        return board() + name;
+    }
+
     String confirmations() {
         return home + "/confirmed/";
     }

@@ -13,6 +13,7 @@ import io.fedcat.stores.Traces;
 import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.error.NoRoomException;
 import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.hold.Board;
 import io.fedcat.stores.jdbc.sql.Database;
 import io.fedcat.stores.jdbc.sql.Dialect;
 import io.fedcat.stores.row.BatchReader;
@@ -412,6 +413,11 @@ final class JdbcRowStore implements RowStore {
             LaneState state = lane(lane, connection);
             return state.restored() <= source.version() && !state.isPending() && state.keptVersions() == 0;
         });
+    }
+
+    @Override
+    public Board noticeBoard() {
+        return new SqlBoard(database, dialect);
     }
 
     @Override

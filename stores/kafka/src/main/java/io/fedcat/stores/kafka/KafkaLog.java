@@ -22,6 +22,7 @@ import io.fedcat.stores.row.Projection;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -149,6 +150,30 @@ final class KafkaLog implements LogStore {
     @Override
     public int writableLanes(int lanes) {
         return Math.min(lanes, checks.requireSameTopic().partitions().size());
+    }
+
+    /** A topic that no table has joined has no board yet. */
+    @Override
+    public Board noticeBoard() {
+        TopicDescription description = checks.requireSameTopic();
+        TopicBoard board = boardOf(description);
+        return new Board() {
+            @Override
+            public Map<String, byte[]> read() {
+                return board.exists() ? board.read() : Map.of();
+            }
+
+            @Override
+            public void post(String name, byte[] note) {
+                board.createIfAbsent(description);
+                board.post(name, note);
+            }
+
+            @Override
+            public void remove(Collection<String> names) {
+                board.remove(names);
+            }
+        };
     }
 
     @Override

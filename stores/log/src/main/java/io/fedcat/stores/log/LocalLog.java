@@ -175,6 +175,13 @@ final class LocalLog implements LogStore {
     }
 
     @Override
+    public Board noticeBoard() {
+        // A post would succeed on any disk.
+        requireSameLog();
+        return board;
+    }
+
+    @Override
     public Board board() {
         return board;
     }

@@ -1,0 +1,70 @@
+package io.fedcat.catalog.tables;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fedcat.model.Limits;
+import io.fedcat.model.codec.ByteReader;
+import io.fedcat.model.codec.ByteWriter;
+import io.fedcat.model.table.Field;
+import java.util.zip.CRC32C;
+import org.pcollections.TreePMap;
+
+/**
+ * The keys that have left the mappings of a table's logs, and which a backup may therefore still read. Two keys
+ * with one hash only cost a needless notice.
+ *
+ * @param columns by the hash of a key, the id of the column that had it
+ * @param overflowed whether there were too many to keep, so that any key may be one of them
+ * @param cleared whether a notice has ever ended an overflow. That notice is only beside the logs that it had then.
+ */
+public record RetiredKeys(TreePMap<Integer, Integer> columns, boolean overflowed, boolean cleared) {
+    public static final RetiredKeys NONE = new RetiredKeys(TreePMap.empty(), false, false);
+    public static final RetiredKeys AFTER_A_NOTICE = new RetiredKeys(TreePMap.empty(), false, true);
+
+    /** No column has this id. */
+    private static final int SEVERAL = 0;
+
+    private static final long KEY_BYTES = 72;
+
+    public RetiredKeys plus(Field left) {
+        if (overflowed) {
+            return this;
+        }
+        int hash = hashOf(left.name());
+        TreePMap<Integer, Integer> more = columns.plus(hash, wasAnothers(left) ? SEVERAL : left.column());
+        return more.size() > Limits.RETIRED_KEYS
+                ? new RetiredKeys(TreePMap.empty(), true, cleared)
+                : new RetiredKeys(more, false, cleared);
+    }
+
+    /** Whether another column may have had this field's key. */
+    public boolean wasAnothers(Field field) {
+        return overflowed || columns.getOrDefault(hashOf(field.name()), field.column()) != field.column();
+    }
+
+    long bytes() {
+        return KEY_BYTES * columns.size();
+    }
+
+    private static int hashOf(String key) {
+        CRC32C crc = new CRC32C();
+        crc.update(key.getBytes(UTF_8));
+        return (int) crc.getValue();
+    }
+
+    void write(ByteWriter out) {
+        out.flag(overflowed).flag(cleared).number(columns.size());
+        columns.forEach(
+                (hash, column) -> out.number(Integer.toUnsignedLong(hash)).number(column));
+    }
+
+    static RetiredKeys read(ByteReader in) {
+        boolean overflowed = in.flag();
+        boolean cleared = in.flag();
+        TreePMap<Integer, Integer> columns = TreePMap.empty();
+        for (int left = in.upTo(Limits.RETIRED_KEYS); left > 0; left--) {
+            columns = columns.plus((int) in.number(), in.upTo(Integer.MAX_VALUE));
+        }
+        return columns.isEmpty() && !overflowed && !cleared ? NONE : new RetiredKeys(columns, overflowed, cleared);
+    }
+}

@@ -1,0 +1,85 @@
+package io.fedcat.stores;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.hold.Board;
+import java.util.Comparator;
+import java.util.List;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * One table's notices in one store. Each says that the table was about to be changed in a way that makes the backups up to some version
+ * misleading. A notice is shown to the operator and never followed, since whoever can write the store can have left it.
+ */
+public final class Notices {
+    /** A longer text is cut short. */
+    public static final int MAX_CHARACTERS = 2000;
+
+    /** The newest alone would fail every backup that the others do. They only tell the operator more. */
+    private static final int KEPT = 100;
+
+    private final Board board;
+    private final String prefix;
+    private final Pattern names;
+
+    /** @param version the catalog's newest, when the notice was written */
+    public record Notice(String name, long version, String text) {
+        /** Whether the change, if it was saved, is one that this value of the table lacks. */
+        public boolean outdates(Table table) {
+            return table.schema().id() <= version;
+        }
+    }
+
+    public Notices(Stores stores, Table table, Source source) {
+        this.board = stores.open(table, source).noticeBoard();
+        this.prefix = Board.NOTICE_PREFIX + table.catalogId() + "-" + table.id() + "-";
+        this.names = Pattern.compile(Pattern.quote(prefix) + "(\\d{1,18})-.*");
+    }
+
+    public Notice post(long version, String text) {
+        Notice notice = new Notice(prefix + version + "-" + UUID.randomUUID(), version, printable(text));
+        board.post(notice.name(), notice.text().getBytes(UTF_8));
+        return notice;
+    }
+
+    /** Oldest first. */
+    public List<Notice> read() {
+        return board.read().entrySet().stream()
+                .flatMap(note -> {
+                    Matcher name = names.matcher(note.getKey());
+                    return name.matches()
+                            ? Stream.of(new Notice(
+                                    note.getKey(),
+                                    Long.parseLong(name.group(1)),
+                                    printable(new String(note.getValue(), UTF_8))))
+                            : Stream.empty();
+                })
+                .sorted(Comparator.comparingLong(Notice::version))
+                .toList();
+    }
+
+    /** For a change that was refused. */
+    public void withdraw(Notice notice) {
+        board.remove(List.of(notice.name()));
+    }
+
+    /** Keeps the board small. Only a notice whose change was saved may stand in for older ones, since any other may be withdrawn. */
+    public void removeSupersededBy(Notice saved) {
+        List<String> older = read().stream()
+                .filter(notice -> notice.version() < saved.version())
+                .map(Notice::name)
+                .toList();
+        if (older.size() >= KEPT) {
+            board.remove(older.subList(0, older.size() - KEPT + 1));
+        }
+    }
+
+    private static String printable(String text) {
+        return text.substring(0, Math.min(text.length(), MAX_CHARACTERS)).replaceAll("\\p{Cc}", " ");
+    }
+}

@@ -1,0 +1,142 @@
+package io.fedcat.workers.turn;
+
+import static io.fedcat.client.Blocking.await;
+
+import io.fedcat.client.FedcatClient;
+import io.fedcat.model.change.Alter;
+import io.fedcat.model.change.AttachSource;
+import io.fedcat.model.change.Change;
+import io.fedcat.model.change.Noticeable;
+import io.fedcat.model.change.RelocateSource;
+import io.fedcat.model.change.SchemaEdit;
+import io.fedcat.model.change.SourceSpec;
+import io.fedcat.model.error.ErrorCode;
+import io.fedcat.model.request.Commit;
+import io.fedcat.model.request.Outcome;
+import io.fedcat.model.request.Receipt;
+import io.fedcat.model.table.LaneBounds;
+import io.fedcat.model.table.LaneVector;
+import io.fedcat.model.table.Source;
+import io.fedcat.model.table.SourceKind;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.Notices;
+import io.fedcat.stores.Stores;
+import io.fedcat.stores.error.StoreException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Commits changes of a table's definition, and first leaves {@link Notices} for those that the catalog says need them. */
+public record NoticedChanges(FedcatClient catalog, Stores stores, String author) {
+    private static final Logger LOG = LoggerFactory.getLogger(NoticedChanges.class);
+
+    /** A store could not take its notice, so nothing was changed. */
+    public static final class NoticeException extends StoreException {
+        NoticeException(Source source, StoreException cause) {
+            super("nothing was changed, because a notice for the earlier backups could not be left in '%s': %s"
+                    .formatted(source.name(), cause.getMessage()));
+            initCause(cause);
+        }
+    }
+
+    public static boolean lacksNotice(Outcome<?> outcome) {
+        return outcome instanceof Outcome.Refused<?> refused && refused.code() == ErrorCode.NOTICE_NEEDED;
+    }
+
+    /**
+     * Opens no store unless a notice is needed.
+     *
+     * @param table as of the schema that the change names
+     */
+    public Outcome<Receipt.Committed> commit(Table table, Change change) {
+        Outcome<Receipt.Committed> plain = submit(change);
+        if (!lacksNotice(plain) || !(change instanceof Noticeable noticeable)) {
+            return plain;
+        }
+        // Not the schema's id: after a restore, that is below the ids in the backups of the history that was given up.
+        long version = await(catalog.clock()).version();
+        Map<Notices, Notices.Notice> posted = new LinkedHashMap<>();
+        for (Source source : placesFor(table, change)) {
+            try {
+                if (source.kind() != SourceKind.LOG) {
+                    // A post would succeed on any disk.
+                    stores.requireMarker(table, source);
+                    stores.requireSound(table, source);
+                }
+                Notices notices = new Notices(stores, table, source);
+                posted.put(notices, notices.post(version, textOf(change)));
+            } catch (StoreException e) {
+                tidy(posted, Notices::withdraw);
+                throw new NoticeException(source, e);
+            }
+        }
+        Outcome<Receipt.Committed> outcome = submit(noticeable.asNoticed());
+        if (outcome instanceof Outcome.Refused) {
+            tidy(posted, Notices::withdraw);
+        } else if (outcome instanceof Outcome.Saved) {
+            tidy(posted, Notices::removeSupersededBy);
+        }
+        return outcome;
+    }
+
+    private Outcome<Receipt.Committed> submit(Change change) {
+        return await(catalog.submit(Commit.of(author, change)));
+    }
+
+    private static List<Source> placesFor(Table table, Change change) {
+        if (change instanceof RelocateSource relocation) {
+            return List.of(table.source(relocation.source()));
+        }
+        List<Source> logs = new ArrayList<>(table.sources());
+        logs.removeIf(source -> source.kind() != SourceKind.LOG);
+        if (change instanceof AttachSource attach) {
+            // A backup may have it from before it was detached.
+            SourceSpec log = attach.source();
+            LaneBounds unread = new LaneBounds(LaneVector.EMPTY, LaneVector.EMPTY, LaneVector.EMPTY);
+            Source attached = new Source(log.name(), SourceKind.LOG, log.location(), 0, List.of(), unread);
+            logs.add(log.identity() == null ? attached : attached.identifiedAs(log.identity()));
+        }
+        return logs;
+    }
+
+    private static String textOf(Change change) {
+        if (change instanceof RelocateSource relocation) {
+            return "relocate '%s' to %s".formatted(relocation.source(), withoutOptions(relocation.location()));
+        }
+        if (change instanceof AttachSource attach) {
+            return "attach the log '%s', whose keys other columns may have had"
+                    .formatted(attach.source().name());
+        }
+        return "give a log's key to another column: "
+                + ((Alter) change).edits().stream().map(NoticedChanges::textOf).collect(Collectors.joining(", "));
+    }
+
+    private static String textOf(SchemaEdit edit) {
+        if (edit instanceof SchemaEdit.Remap remap) {
+            return "remap %s in '%s' to the key '%s'".formatted(remap.column(), remap.source(), remap.field());
+        }
+        return edit.getClass().getSimpleName().toLowerCase(Locale.ROOT) + " " + edit.column();
+    }
+
+    /** Other tenants of the old location can read the notice. */
+    private static String withoutOptions(String location) {
+        return location.replaceFirst("\\?.*", "");
+    }
+
+    /** A notice too many only makes a check fail that could have passed. */
+    private static void tidy(Map<Notices, Notices.Notice> posted, BiConsumer<Notices, Notices.Notice> step) {
+        posted.forEach((notices, notice) -> {
+            try {
+                step.accept(notices, notice);
+            } catch (StoreException e) {
+                LOG.warn("could not remove a notice: {}", e.getMessage());
+            }
+        });
+    }
+}
