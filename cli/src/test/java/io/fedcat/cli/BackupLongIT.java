@@ -192,7 +192,7 @@ class BackupLongIT {
 
             run("backup check").assertFailed(ExitCode.FAILED, "fedcat table relocate");
             run("backup accept t.events --yes").text();
-            run("table relocate t.events rows", moved).text();
+            run("table relocate t.events rows --no-notice", moved).text();
             run("ingest t.events --source rows", csv(3, "new")).text();
 
             assertThat(count("true")).isEqualTo(2);

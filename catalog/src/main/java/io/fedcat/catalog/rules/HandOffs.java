@@ -22,7 +22,6 @@ import io.fedcat.model.table.ManifestList;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
-import java.math.BigInteger;
 import java.util.List;
 import java.util.stream.LongStream;
 
@@ -54,7 +53,7 @@ final class HandOffs {
         if (handOff.into() instanceof Destination.ToFiles files) {
             draft.put(state.with(addManifest(state, handOff, files)));
             if (counted) {
-                requireCountsAddUp(handOff, source, BigInteger.valueOf(files.rows()));
+                requireCountsAddUp(handOff, source, files.rows());
             }
             return new Note.Filed(handOff.token(), left, files.source(), files.rows());
         }
@@ -81,9 +80,9 @@ final class HandOffs {
      * The catalog cannot look into the copy, but readers check it against the count of rows. So a mover that loses or doubles rows
      * is caught unless it also misreports. The error's code is one that earlier workers know, so that they show its message.
      */
-    private static void requireCountsAddUp(HandOff handOff, Source source, BigInteger rows) {
-        BigInteger positions = positionsOf(handOff.ranges());
-        if (!rows.add(BigInteger.valueOf(handOff.skipped())).equals(positions)) {
+    private static void requireCountsAddUp(HandOff handOff, Source source, long rows) {
+        long positions = positionsOf(handOff.ranges());
+        if (rows != positions - handOff.skipped()) {
             throw ErrorCode.MALFORMED.exception(
                     "expected the rows and the skipped positions of a hand-off from '%s' to add up to the %d of its ranges; found %d and %d.%s",
                     source.name(),
@@ -97,10 +96,14 @@ final class HandOffs {
     }
 
     /** A client may name positions near the largest number. */
-    private static BigInteger positionsOf(List<LaneRange> ranges) {
-        BigInteger sum = BigInteger.ZERO;
+    private static long positionsOf(List<LaneRange> ranges) {
+        long sum = 0;
         for (LaneRange range : ranges) {
-            sum = sum.add(BigInteger.valueOf(range.length()));
+            sum += range.length();
+            if (sum < 0) {
+                throw ErrorCode.MALFORMED.exception(
+                        "expected a hand-off of at most %d positions; found more", Long.MAX_VALUE);
+            }
         }
         return sum;
     }
