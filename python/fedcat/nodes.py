@@ -209,7 +209,7 @@ class Nodes:
             else http.client.HTTPConnection(address, timeout=timeout)
         )
         try:
-            connection.request("GET" if body is None else "POST", path, body, headers)
+            connection.request("GET" if body is None else "POST", path, body, {**headers, **catalog.LEVEL})
             response = connection.getresponse()
             content = response.read()
             if response.getheader("Content-Encoding") == "gzip":

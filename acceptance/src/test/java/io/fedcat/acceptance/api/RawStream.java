@@ -31,9 +31,14 @@ final class RawStream implements AutoCloseable {
 
     /** @param credential not looked at by a node without security */
     static RawStream open(LocalNode node, String credential) throws IOException {
+        return openWith(node, credential.isEmpty() ? "" : "Authorization: Bearer " + credential + "\r\n");
+    }
+
+    /** @param headers whole lines */
+    static RawStream openWith(LocalNode node, String headers) throws IOException {
         RawStream stream = new RawStream(connect(node));
         stream.send(("GET /v1/stream HTTP/1.1\r\nHost: x\r\nConnection: upgrade\r\nUpgrade: fedcat-stream-2\r\n"
-                        + (credential.isEmpty() ? "" : "Authorization: Bearer " + credential + "\r\n") + "\r\n")
+                        + headers + "\r\n")
                 .getBytes(UTF_8));
         StringBuilder head = new StringBuilder();
         while (head.indexOf("\r\n\r\n") < 0) {

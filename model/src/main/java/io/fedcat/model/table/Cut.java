@@ -1,5 +1,6 @@
 package io.fedcat.model.table;
 
+import io.fedcat.model.FormatLevel;
 import java.util.List;
 
 /**
@@ -25,5 +26,11 @@ public record Cut(long version, long pinnedForMs, List<Table> tables) {
                 .filter(table -> table.name().equals(name))
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException("This cut was not taken of " + name));
+    }
+
+    /** This cut, unless a client that supports only that level would misread one of its tables. */
+    public Cut readableBy(FormatLevel client) {
+        tables.forEach(table -> table.requireReadableBy(client));
+        return this;
     }
 }

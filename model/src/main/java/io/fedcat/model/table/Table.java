@@ -1,5 +1,6 @@
 package io.fedcat.model.table;
 
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.codec.Omittable;
 import io.fedcat.model.error.ErrorCode;
 import io.fedcat.model.schema.Schema;
@@ -36,6 +37,18 @@ public record Table(
     /** A table of no catalog, as a test or a checker's model builds it. No store can be opened for it. */
     public Table(TableName name, long id, long changedAt, Schema schema, List<Source> sources) {
         this(name, id, changedAt, schema, sources, CatalogId.NONE);
+    }
+
+    /** The level that a client must support, or it would misread this table. So far every client reads every table. */
+    public FormatLevel level() {
+        return FormatLevel.OLDEST;
+    }
+
+    /** Every kind of cut passes through this. */
+    public void requireReadableBy(FormatLevel client) {
+        if (!client.has(level())) {
+            client.requireOfClient(level(), "the table " + name);
+        }
     }
 
     /** Another version of this table. */

@@ -2,6 +2,7 @@ package io.fedcat.server.http;
 
 import io.fedcat.catalog.CatalogView;
 import io.fedcat.catalog.access.Rights;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.access.Privilege;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.delta.Lineage;
@@ -26,6 +27,7 @@ abstract class BinaryCut implements Read {
     private static final long MAX_TABLE_BYTES_IN_ONE_STEP = 128 << 10;
 
     private final List<Wanted> wanted;
+    private final FormatLevel client;
     private final EncodedTables encoded;
     private final IntConsumer served;
 
@@ -40,8 +42,9 @@ abstract class BinaryCut implements Read {
     private long bytes;
 
     /** @param served is told the size of the cut */
-    BinaryCut(List<Wanted> wanted, EncodedTables encoded, IntConsumer served) {
+    BinaryCut(List<Wanted> wanted, FormatLevel client, EncodedTables encoded, IntConsumer served) {
         this.wanted = wanted;
+        this.client = client;
         this.encoded = encoded;
         this.served = served;
     }
@@ -119,6 +122,14 @@ abstract class BinaryCut implements Read {
         }
         for (int i = 0; i < wanted.size(); i++) {
             fresh.requireNotLost(wanted.get(i).held());
+        }
+        if (!client.has(fresh.level())) {
+            for (Wanted each : wanted) {
+                Table table = fresh.find(each.table());
+                if (table != null) {
+                    table.requireReadableBy(client);
+                }
+            }
         }
     }
 

@@ -2,6 +2,7 @@ package io.fedcat.server.http;
 
 import io.fedcat.catalog.CatalogView;
 import io.fedcat.catalog.access.Rights;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.codec.ByteReader;
 import io.fedcat.model.codec.ByteWriter;
 import io.fedcat.model.codec.Json;
@@ -51,6 +52,7 @@ final class CallStream extends ChannelInboundHandlerAdapter {
     private final ChannelHandlerContext end;
     private final Channel channel;
     private final Requester requester;
+    private final FormatLevel clientLevel;
     private final Endpoints endpoints;
     private final Outbox outbox;
     private final Frames frames = new Frames(StreamRequest.MAX_BYTES);
@@ -83,6 +85,7 @@ final class CallStream extends ChannelInboundHandlerAdapter {
         this.pause = new RejectionPause(channel.eventLoop(), this::regulate);
         this.writes = new StreamWrites(endpoints.writes, requester, pause);
         this.outbox = new Outbox(endpoints.loop, this::transmit);
+        this.clientLevel = upgraded.clientLevel();
         this.encoding = upgraded.newReservation();
         this.unsent = upgraded.newReservation();
     }
@@ -102,6 +105,8 @@ final class CallStream extends ChannelInboundHandlerAdapter {
             throw ErrorCode.MALFORMED.exception(
                     "expected the headers Connection: upgrade and Upgrade: %s; found others", Frames.PROTOCOL);
         }
+        // A malformed level must be refused while this is still HTTP.
+        var unused = exchange.clientLevel();
         request.response()
                 .putHeader(HttpHeaders.CONNECTION, HttpHeaders.UPGRADE)
                 .putHeader(HttpHeaders.UPGRADE, Frames.PROTOCOL);
@@ -203,7 +208,7 @@ final class CallStream extends ChannelInboundHandlerAdapter {
         private final StreamRequest request;
 
         StreamCut(StreamRequest request, List<Wanted> tables) {
-            super(tables, endpoints.cuts.encodedTables(), endpoints.metrics::cutServed);
+            super(tables, clientLevel, endpoints.cuts.encodedTables(), endpoints.metrics::cutServed);
             this.request = request;
         }
 

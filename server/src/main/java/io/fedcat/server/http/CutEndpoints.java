@@ -82,7 +82,7 @@ final class CutEndpoints {
         private final HttpExchange exchange;
 
         HttpCut(HttpExchange exchange, List<Wanted> wanted) {
-            super(wanted, encoded, metrics::cutServed);
+            super(wanted, exchange.clientLevel(), encoded, metrics::cutServed);
             this.exchange = exchange;
         }
 

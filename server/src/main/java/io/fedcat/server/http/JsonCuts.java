@@ -74,7 +74,7 @@ final class JsonCuts {
     }
 
     void send(HttpExchange exchange, CatalogView catalog, List<TableName> names, Shape shape) {
-        Cut cut = catalog.cut(names);
+        Cut cut = catalog.cut(names).readableBy(exchange.clientLevel());
         HttpServerRequest request = exchange.request();
         String tag = entityTag(cut);
         String held = request.getHeader(HttpHeaders.IF_NONE_MATCH);

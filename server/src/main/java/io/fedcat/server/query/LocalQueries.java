@@ -10,6 +10,7 @@ import io.fedcat.model.access.Privilege;
 import io.fedcat.model.access.Scope;
 import io.fedcat.model.codec.Json;
 import io.fedcat.model.report.PinList;
+import io.fedcat.model.table.Cut;
 import io.fedcat.server.monitor.TableMonitor;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -52,10 +53,14 @@ public record LocalQueries(String cluster, Supplier<Catalog> confirmed, TableMon
             case ACTIVITY -> json(monitor.activity(catalog, query.table(), asker));
             case HISTORY -> json(catalog.history(query.table(), query.version(), query.limit()));
             case CHANGES -> json(catalog.changesAfter(query.table(), query.version(), query.limit()));
-            case CUT_AT_PIN -> json(catalog.cutAtPin(requireNonNull(query.name()), query.tables()));
-            case FLAT_CUT_AT_PIN -> json(FlatCut.of(catalog.cutAtPin(requireNonNull(query.name()), query.tables())));
+            case CUT_AT_PIN -> json(cutAtPin(catalog, query));
+            case FLAT_CUT_AT_PIN -> json(FlatCut.of(cutAtPin(catalog, query)));
             case BACKUP -> Backup.of(catalog, cluster, System.currentTimeMillis())::write;
         };
+    }
+
+    private static Cut cutAtPin(Catalog catalog, Query query) {
+        return catalog.cutAtPin(requireNonNull(query.name()), query.tables()).readableBy(query.client());
     }
 
     private static PinList visibleTo(Rights asker, PinList all) {

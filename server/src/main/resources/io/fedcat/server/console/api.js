@@ -2,6 +2,8 @@
 
 const CREDENTIAL = 'fedcat-credential';
 const TIMEOUT_MS = 5000;
+// The newest format level whose tables these pages understand.
+const FORMAT_LEVEL = '12';
 
 /** It lasts as long as the tab, and goes to no other origin. */
 export const credential = {
@@ -12,7 +14,7 @@ export const credential = {
 
 /** Resolves to the reply, or rejects with an error whose `status` is the reply's, if there was one. */
 export async function get(path) {
-  const headers = credential.get() ? {authorization: `Bearer ${credential.get()}`} : {};
+  const headers = {'fedcat-level': FORMAT_LEVEL, ...(credential.get() && {authorization: `Bearer ${credential.get()}`})};
   const response = await fetch(`v1/${path}`, {headers, signal: AbortSignal.timeout(TIMEOUT_MS)});
   const body = JSON.parse(await response.text(), keepLongDigits);
   if (!response.ok) throw Object.assign(new Error(body.message), {status: response.status});

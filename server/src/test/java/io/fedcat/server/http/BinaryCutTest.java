@@ -8,6 +8,7 @@ import io.fedcat.catalog.Catalog;
 import io.fedcat.catalog.CatalogView;
 import io.fedcat.catalog.Command;
 import io.fedcat.catalog.access.Rights;
+import io.fedcat.model.FormatLevel;
 import io.fedcat.model.access.Identity;
 import io.fedcat.model.change.Alter;
 import io.fedcat.model.change.Change;
@@ -126,7 +127,7 @@ class BinaryCutTest {
         }
 
         Recorded(List<Wanted> wanted) {
-            super(wanted, cache, bytes -> {});
+            super(wanted, FormatLevel.NEWEST, cache, bytes -> {});
         }
 
         byte[] finish() {
