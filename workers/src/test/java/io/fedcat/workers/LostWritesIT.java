@@ -70,7 +70,7 @@ class LostWritesIT extends OnOneTable {
     @ParameterizedTest
     @ValueSource(strings = {LOG, ROWS})
     void aSalvageKeepsTheLastWriteIfTheHistoryShowsThatItWasSaved(String firstSource) throws IOException {
-        shipments.pin("history");
+        shipments.pin("history-" + firstSource);
         shipments.ingest(firstSource, 20);
         shipments.move(LOG, ROWS);
         Map<Long, Map<String, Object>> saved = shipments.scan(shipments.table());
@@ -80,7 +80,11 @@ class LostWritesIT extends OnOneTable {
 
         assertThat(salvage()).isOne();
         assertThat(shipments.scan(shipments.table())).isEqualTo(saved);
-        shipments.client().submit(new ReleasePin("history")).join().orThrow();
+        shipments
+                .client()
+                .submit(new ReleasePin("history-" + firstSource))
+                .join()
+                .orThrow();
     }
 
     @Test
