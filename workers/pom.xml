@@ -28,6 +28,11 @@
       <artifactId>jackson-dataformat-csv</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.fasterxml.util</groupId>
+      <artifactId>java-merge-sort</artifactId>
+      <version>1.1.0</version>
+    </dependency>
+    <dependency>
       <groupId>io.fedcat</groupId>
       <artifactId>fedcat-local</artifactId>
       <version>${project.version}</version>
@@ -37,7 +42,6 @@
       <groupId>io.fedcat</groupId>
       <artifactId>fedcat-engines-splits</artifactId>
       <version>${project.version}</version>
-      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.fedcat</groupId>

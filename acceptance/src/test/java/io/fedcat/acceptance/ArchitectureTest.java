@@ -46,7 +46,7 @@ class ArchitectureTest {
             Map.entry("client", List.of("model")),
             Map.entry("local", List.of("model", "catalog", "client", "server")),
             Map.entry("stores", List.of("model")),
-            Map.entry("workers", List.of("model", "client", "stores")),
+            Map.entry("workers", List.of("model", "client", "stores", "engines")),
             Map.entry("engines", List.of("model", "client", "stores")),
             Map.entry("demo", List.of("model", "client", "local", "workers", "engines", "stores")),
             Map.entry("harness", List.of("model", "client", "local", "workers", "engines", "stores")),
@@ -77,6 +77,16 @@ class ArchitectureTest {
     @Test
     void everyClassIsInAModuleThatHasArrows() {
         classes().should(be(inModules(modules().stream()))).check(CLASSES);
+    }
+
+    /** It compares kept rows with a scan of the table. */
+    @Test
+    void amongTheWorkersOnlyRecoveryUsesAnEngine() {
+        noClasses()
+                .that(inModules(Stream.of("workers")).and(not(inModules(Stream.of("workers.recovery")))))
+                .should()
+                .dependOnClassesThat(inModules(Stream.of("engines")))
+                .check(CLASSES);
     }
 
     @ParameterizedTest

@@ -157,7 +157,8 @@ class BackupLongIT {
             assertThat(storeFiles())
                     .filteredOn(file -> file.toString().endsWith(".avro"))
                     .hasSize(2);
-            run("backup discard t.events --yes").text();
+            run("backup discard t.events --yes").assertFailed(ExitCode.REFUSED, "--give-up 1");
+            run("backup discard t.events --yes --give-up 1").text();
             run("collector t.events --once").text();
             assertThat(storeFiles()).noneMatch(file -> file.toString().endsWith(".avro"));
             assertThat(run("backup discard t.events").text()).contains("Nothing is kept");

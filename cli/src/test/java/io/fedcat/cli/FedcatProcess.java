@@ -42,6 +42,12 @@ public final class FedcatProcess implements AutoCloseable {
         Exits.await(process);
     }
 
+    /** Returns the exit code of a command that ends by itself. */
+    public int awaitExit() {
+        Exits.await(process);
+        return process.exitValue();
+    }
+
     @Override
     public void close() {
         Exits.kill(process);

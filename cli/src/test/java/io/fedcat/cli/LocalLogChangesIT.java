@@ -79,7 +79,9 @@ class LocalLogChangesIT extends OnALog {
             awaitHorizon();
             assertThat(run("collector @ --once --json").text()).contains("backup discard " + forgotten);
 
-            run("backup discard " + forgotten + " --yes").text();
+            run("backup discard " + forgotten + " --yes").assertFailed(ExitCode.REFUSED, "--give-up-unreadable");
+            run("backup discard " + forgotten + " --yes --give-up-unreadable", log)
+                    .text();
 
             run("collector @ --once").text();
             assertThat(shared.firstPositions(1).get(0)).isEqualTo(10);

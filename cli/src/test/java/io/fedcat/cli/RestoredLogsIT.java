@@ -3,9 +3,7 @@ package io.fedcat.cli;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fedcat.cli.support.ExitCode;
 import io.fedcat.local.LocalCluster;
-import io.fedcat.stores.hold.Board;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -71,15 +69,12 @@ class RestoredLogsIT {
 
     @ParameterizedTest
     @ValueSource(strings = {"to_files", "to_rows"})
-    void rowsOfADetachedLogComeBackAndNoWriteComesFirst(String table) throws IOException {
+    void rowsOfADetachedLogComeBackThoughAWriteCameFirst(String table) throws IOException {
         loseAndDetachTheLog(table);
-
-        run("ingest t.%s --source rows".formatted(table), csv(7, 8)).assertFailed(ExitCode.FAILED, "fedcat salvage");
-        run("salvage t." + table).assertFailed(ExitCode.REFUSED, "--accept-loss");
-        run("salvage t.%s --accept-loss".formatted(table)).text();
-
-        assertRows(table, 7);
         run("ingest t.%s --source rows".formatted(table), csv(7, 8)).text();
+
+        exportAndIngest(table);
+
         assertRows(table, 8);
     }
 
@@ -90,52 +85,43 @@ class RestoredLogsIT {
         run("table attach t.again -f", Files.writeString(dir.resolve("source.yaml"), source))
                 .text();
 
-        run("salvage t.again --accept-loss").text();
+        exportAndIngest("again");
 
         assertRows("again", 7);
     }
 
     @Test
-    void noWriteComesFirstThoughAnotherLogHasTheLostOnesName() throws IOException {
+    void rowsOfADetachedLogComeBackThoughAnotherHasItsNameAndPositions() throws IOException {
         loseAndDetachTheLog("same_name");
         String source = "{name: log, kind: log, lanes: 1, location: '%s'}".formatted(place("same_name", "fresh"));
         run("table attach t.same_name -f", Files.writeString(dir.resolve("source.yaml"), source))
                 .text();
 
-        run("ingest t.same_name --source rows", csv(7, 8)).assertFailed(ExitCode.FAILED, "fedcat salvage");
+        run("ingest t.same_name --source log", csv(7, 8)).text();
+        exportAndIngest("same_name");
 
-        run("salvage t.same_name --accept-loss").assertFailed(ExitCode.FAILED, "table detach t.same_name log");
-        run("table detach t.same_name log --discard").text();
-        run("salvage t.same_name --accept-loss").text();
-        run("ingest t.same_name --source rows", csv(7, 8)).text();
         assertRows("same_name", 8);
     }
 
     @Test
-    void noWriteComesFirstAtALogsFormerLocation() throws IOException {
+    void recordsThatAreStillToBePublishedAreNotMissing() throws IOException {
         run("backup accept t.former --yes").text();
-
-        run("ingest t.former --source rows", csv(7, 8)).assertFailed(ExitCode.FAILED, "fedcat salvage");
+        run("ingest t.former --source rows", csv(7, 8)).text();
 
         run("table relocate t.former log --no-check", place("former", "new")).text();
-        run("ingest t.former --source rows", csv(7, 8)).text();
+        exportAndIngest("former");
+
         run("publisher t.former --once").text();
         assertRows("former", 8);
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"noted", "unnoted"})
-    void theOperatorIsLedToARelocatedLog(String table) {
+    void rowsThatMovedOutOfARelocatedLogComeBack(String table) {
         run("backup accept t.%s --yes".formatted(table)).text();
-        String location = table.equals("noted") ? "'" + place(table, "new") + "'" : "LOCATION";
 
-        run("salvage t.%s --accept-loss".formatted(table))
-                .assertFailed(ExitCode.FAILED, "table relocate t.%s log %s".formatted(table, location));
+        exportAndIngest(table);
 
-        run("table relocate t.%s log --no-check".formatted(table), place(table, "new"))
-                .text();
-        run("salvage t.%s --accept-loss".formatted(table)).text();
-        run("publisher t.%s --once".formatted(table)).text();
         assertRows(table, 7);
     }
 
@@ -152,7 +138,7 @@ class RestoredLogsIT {
     }
 
     @Test
-    void rowsOfALaterRowStoreThatWereSentAgainForceNoSalvage() throws IOException {
+    void rowsOfALaterRowStoreThatWereSentAgainAreNotMissing() throws IOException {
         run("backup accept t.resent --yes").text();
         ingest("resent", 3, 7).text();
         run("schema add-column t.resent note string").text();
@@ -162,20 +148,8 @@ class RestoredLogsIT {
 
         run("mover t.resent --once --from log --to files --leave 0s").text();
 
+        exportAndIngest("resent");
         assertRows("resent", 7);
-    }
-
-    /** Such a log has no board on Kafka, where a post would fail. */
-    @Test
-    void aLogThatWasNeverPublishedGetsNoNote() throws IOException {
-        create("idle");
-        run("schema add-column t.idle note string").text();
-
-        run("collector t.idle --once").text();
-
-        try (Stream<Path> paths = Files.walk(place("idle", "log"))) {
-            assertThat(paths).noneMatch(path -> path.getFileName().toString().startsWith(Board.PLACES_PREFIX));
-        }
     }
 
     private static void moveRowsOutOfANewRowStore(String table) throws IOException {
@@ -186,6 +160,12 @@ class RestoredLogsIT {
         run("mover t.%s --once --from later --to files --leave 0s".formatted(table))
                 .text();
         run("folder t.%s --once".formatted(table)).text();
+    }
+
+    private static void exportAndIngest(String table) {
+        run("backup export t." + table, place(table, "export")).text();
+        run("ingest t.%s --source rows".formatted(table), place(table, "export").resolve("missing"))
+                .text();
     }
 
     private static void loseAndDetachTheLog(String table) throws IOException {

@@ -521,6 +521,7 @@ class SqlServerIT {
                 "salvage port.moves",
                 "backup check",
                 "backup accept port.moves --yes",
+                "backup export port.moves unused",
                 "backup discard port.moves")) {
             run(command).assertFailed(ExitCode.USAGE, "expected a list of locations for a secured catalog");
         }

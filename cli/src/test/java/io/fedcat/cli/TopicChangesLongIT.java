@@ -323,7 +323,8 @@ class TopicChangesLongIT extends OnALog {
         assertThat(firstOffset())
                 .as("the records that were not copied are kept")
                 .isEqualTo(11);
-        assertThat(run("backup discard @ --yes").text()).contains("handed off");
+        run("backup discard @ --yes").assertFailed(ExitCode.REFUSED, "--give-up 4");
+        assertThat(run("backup discard @ --yes --give-up 4").text()).contains("handed off");
         run("collector @ --once").text();
 
         assertThat(run("verify @").assertFailed(ExitCode.FAILED, "faults").out())

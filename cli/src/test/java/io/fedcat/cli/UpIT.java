@@ -29,10 +29,7 @@ class UpIT {
             String catalog = "--catalog " + up.at("/nodes/0/url").asText();
             Run.of(catalog + " table create -f ../examples/shipment_events.yaml --store-dir", dir.resolve("stores"))
                     .text();
-            Run.of(
-                            catalog
-                                    + " ingest tidewater.shipment_events ../examples/shipment_events.jsonl --checkpoints",
-                            dir.resolve("checkpoints"))
+            Run.of(catalog + " ingest tidewater.shipment_events ../examples/shipment_events.jsonl")
                     .text();
             long rows = Files.readAllLines(Path.of("../examples/shipment_events.jsonl"))
                     .size();

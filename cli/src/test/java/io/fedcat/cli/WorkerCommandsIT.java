@@ -107,8 +107,7 @@ class WorkerCommandsIT extends OnOneNode {
         run("ingest t.again", input).assertFailed(ExitCode.PARTLY_DONE, "doubles no row");
         run("ingest t.again", input).assertFailed(ExitCode.USAGE, "doubles no row");
         Files.writeString(input, good);
-        // As on another machine.
-        run("ingest t.again", input, "--checkpoints", dir.resolve("elsewhere")).text();
+        run("ingest t.again", input).text();
         assertThat(scan("t.again")).hasSize(50_001);
 
         run("ingest t.again --skip 49999", input).text();

@@ -278,7 +278,7 @@ class BrokenStoresIT {
         TableSalvager salvager = new TableSalvager(shipments.context("operator"), null);
         assertThat(salvager.findLosses().describe()).singleElement().asString().contains(lost.toString(), "3 rows");
 
-        salvager.salvage(false);
+        salvager.salvage();
 
         shipments.expectLost(20, 23);
         shipments.assertExact();
@@ -300,7 +300,7 @@ class BrokenStoresIT {
         Table beforeTheMove = shipments.table();
         shipments.move(source, FILES);
         Files.delete(filesIn(FILES, ".parquet").get(0));
-        new TableSalvager(shipments.context("operator"), null).salvage(false);
+        new TableSalvager(shipments.context("operator"), null).salvage();
         awaitHorizon();
 
         assertThat(shipments.collect()).doesNotContain(source);
@@ -346,7 +346,7 @@ class BrokenStoresIT {
         Table beforeTheMove = shipments.table();
         shipments.move(ROWS, FILES);
         Files.delete(filesIn(FILES, ".parquet").get(0));
-        new TableSalvager(shipments.context("operator"), null).salvage(false);
+        new TableSalvager(shipments.context("operator"), null).salvage();
         shipments.drop();
         awaitHorizonAt(shipments.client().clock().join().version());
 
@@ -842,7 +842,7 @@ class BrokenStoresIT {
         Files.write(filesIn(FILES, ".avro").get(0), new byte[1]);
         Table before = shipments.table();
 
-        assertThatThrownBy(() -> new TableSalvager(shipments.context("operator"), null).salvage(false))
+        assertThatThrownBy(() -> new TableSalvager(shipments.context("operator"), null).salvage())
                 .hasMessageContaining("move it out of the store");
         assertThat(shipments.table()).isEqualTo(before);
     }

@@ -22,11 +22,12 @@ import io.fedcat.model.table.Table;
 import io.fedcat.stores.DataFile;
 import io.fedcat.stores.FileStore;
 import io.fedcat.workers.correct.Correction;
+import io.fedcat.workers.fixture.Exported;
 import io.fedcat.workers.fixture.Shipments;
 import io.fedcat.workers.fold.Folder;
 import io.fedcat.workers.ingest.Ingester;
 import io.fedcat.workers.publish.Publisher;
-import io.fedcat.workers.salvage.Salvager;
+import io.fedcat.workers.recovery.TableRecovery;
 import io.fedcat.workers.salvage.TableSalvager;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -137,7 +138,7 @@ class ChangedStoresSalvageIT {
         List<DataFile> files = store.remains(table.source(FILES).files()).files();
         assertThat(files).hasSize(1);
         Files.delete(Path.of(files.get(0).path()));
-        salvage(shipments);
+        Exported.recovery(shipments).salvage(null).run(false);
     }
 
     private static void beforeTheBackup(Case each, Shipments shipments) throws IOException {
@@ -159,7 +160,6 @@ class ChangedStoresSalvageIT {
                 shipments.handOff(10);
                 shipments.handOff(10);
                 loseACompactedFile(each);
-                shipments.expectLost(0, 20);
                 shipments.handOff(5);
                 shipments.fold();
             }
@@ -205,9 +205,6 @@ class ChangedStoresSalvageIT {
             case LOST_COLUMN, LOST_COLUMN_WANTED, LOST_COLUMN_IN_DOUBT -> {
                 shipments.alter(new SchemaEdit.Add("port", ColumnType.parse("string"), false));
                 shipments.correct(Correction.update(Map.of("id", 3L), Map.of("port", "Oslo")));
-                if (each != Case.LOST_COLUMN_WANTED) {
-                    shipments.expectNoValuesOf("port");
-                }
                 shipments.moveEverythingToFiles();
             }
             case RELOCATED_ROWS -> {
@@ -218,7 +215,6 @@ class ChangedStoresSalvageIT {
                 attach(each, SourceSpec.files(LATER, place(each, LATER).toString()));
                 shipments.alter(new SchemaEdit.Add("port", ColumnType.parse("string"), false));
                 shipments.correct(Correction.update(Map.of("id", 3L), Map.of("port", "Oslo")));
-                shipments.expectNoValuesOf("port");
                 shipments.move(ROWS, LATER);
                 new Folder(shipments.context("folder"), LATER, Duration.ZERO, Folder.DEFAULT_TARGET_BYTES).drain();
             }
@@ -263,9 +259,8 @@ class ChangedStoresSalvageIT {
     }
 
     @Test
-    void theOperatorIsLedToAFileStoreThatWasRelocated() {
+    void rowsComeBackFromAFileStoreThatWasRelocated() {
         Shipments shipments = accepted(Case.RELOCATED_FILES);
-        assertStopsFor(Case.RELOCATED_FILES, "table relocate");
 
         relocate(Case.RELOCATED_FILES, FILES, LATER);
 
@@ -273,9 +268,8 @@ class ChangedStoresSalvageIT {
     }
 
     @Test
-    void theOperatorIsLedToARowStoreThatWasRelocated() {
+    void rowsComeBackFromARowStoreThatWasRelocated() {
         Shipments shipments = accepted(Case.RELOCATED_ROWS);
-        assertStopsFor(Case.RELOCATED_ROWS, "table relocate");
 
         relocate(Case.RELOCATED_ROWS, ROWS, LATER);
 
@@ -283,12 +277,12 @@ class ChangedStoresSalvageIT {
     }
 
     @Test
-    void theOperatorIsLedToAFileStoreThatWasAttached() {
+    void rowsComeBackFromAFileStoreThatWasAttached() {
         Shipments shipments = accepted(Case.ATTACHED_FILES);
-        assertStopsFor(Case.ATTACHED_FILES, "{name: later, kind: files, ");
         // It gets the id, and so the field, of the column that was lost.
         shipments.alter(new SchemaEdit.Add("berth", ColumnType.parse("string"), false));
 
+        shipments.alter(new SchemaEdit.Add("port", ColumnType.parse("string"), false));
         attach(
                 Case.ATTACHED_FILES,
                 SourceSpec.files(LATER, place(Case.ATTACHED_FILES, LATER).toString()));
@@ -297,9 +291,8 @@ class ChangedStoresSalvageIT {
     }
 
     @Test
-    void theOperatorIsLedToARowStoreThatWasAttached() {
+    void rowsComeBackFromARowStoreThatWasAttached() {
         Shipments shipments = accepted(Case.ATTACHED_ROWS);
-        assertStopsFor(Case.ATTACHED_ROWS, "{name: later, kind: rows, lanes: 2, ");
 
         attach(
                 Case.ATTACHED_ROWS,
@@ -310,35 +303,47 @@ class ChangedStoresSalvageIT {
 
     @ParameterizedTest
     @EnumSource(names = {"DETACHED_ROWS", "DETACHED_LOG"})
-    void theOperatorIsLedOnByAStoreThatWasDetachedAndFreed(Case each) {
+    void rowsComeBackWhoseStoreWasDetachedAndFreed(Case each) {
         Shipments shipments = accepted(each);
-        TableSalvager salvager = new TableSalvager(shipments.context("operator"), null);
-        assertThat(salvager.otherStores(shipments.table()))
-                .singleElement()
-                .asString()
-                .contains("table relocate", place(each, LATER).toString());
-
         relocate(each, FILES, LATER);
-        salvager.salvage(false);
 
-        assertThat(shipments.scan(shipments.table())).hasSize(10);
+        Exported.afterSalvage(shipments, dir).ingestInto(each == Case.DETACHED_ROWS ? ROWS : LOG);
+
+        shipments.assertExact();
     }
 
     @Test
-    void theOperatorIsLedToTheFieldThatAColumnWasRemappedTo() {
+    void rowsComeBackFromAStoreThatIsFoundOnlyAfterWritesAndADiscard() throws IOException {
+        Shipments shipments = accepted(Case.GONE_STORE);
+        Exported without = Exported.afterSalvage(shipments, dir);
+        assertThat(shipments.scan(shipments.table())).isEmpty();
+        shipments.ingest(ROWS, 4);
+        Exported.recovery(shipments).discard(TableRecovery.GiveUp.allOf(without.counts()));
+
+        relocate(Case.GONE_STORE, FILES, LATER);
+
+        assertSalvagedWhole(shipments);
+    }
+
+    @Test
+    void theValuesOfAFieldThatAColumnWasRemappedToAreExported() {
         Shipments shipments = accepted(Case.REMAPPED);
-        assertThatThrownBy(() -> salvage(shipments))
-                .hasMessageContaining("remap-column %s status %s 'state'", shipments.name(), ROWS);
+        assertThat(Exported.afterSalvage(shipments, dir).rows("missing"))
+                .hasSize(10)
+                .allSatisfy(row -> assertThat(row).containsEntry("state", "loaded " + row.get("id")));
 
         shipments.alter(new SchemaEdit.Remap("status", ROWS, "state"));
 
         assertSalvagedWhole(shipments);
     }
 
-    @Test
-    void aNewColumnThatWasRemappedShowsNoValueOfALostOne() {
-        Shipments shipments = accepted(Case.LOST_COLUMN);
-        addAndRemap(shipments, "berth", FILES);
+    @ParameterizedTest
+    @EnumSource(names = {"LOST_COLUMN", "LOST_COLUMN_IN_DOUBT"})
+    void aNewColumnThatWasRemappedShowsNoValueOfALostOne(Case each) {
+        Shipments shipments = accepted(each);
+        addAndRemap(
+                shipments, "berth", each == Case.LOST_COLUMN ? new String[] {FILES} : new String[] {LOG, ROWS, FILES});
+        shipments.alter(new SchemaEdit.Add("port", ColumnType.parse("string"), false));
 
         assertSalvagedWhole(shipments);
     }
@@ -349,26 +354,6 @@ class ChangedStoresSalvageIT {
         addAndRemap(shipments, "port", FILES);
 
         assertSalvagedWhole(shipments);
-    }
-
-    @Test
-    void aSalvageStopsAtAColumnWhoseAgeNoFieldTells() {
-        Shipments shipments = accepted(Case.LOST_COLUMN_IN_DOUBT);
-        addAndRemap(shipments, "berth", LOG, ROWS, FILES);
-        assertThatThrownBy(() -> salvage(shipments)).hasMessageContainingAll("nothing was changed", "[berth]");
-
-        shipments.alter(new SchemaEdit.Drop("berth"));
-
-        assertSalvagedWhole(shipments);
-    }
-
-    @Test
-    void theOperatorMayGoOnWithoutSuchAStore() {
-        Shipments shipments = accepted(Case.GONE_STORE);
-
-        new TableSalvager(shipments.context("operator"), null, true).salvage(false);
-
-        assertThat(shipments.scan(shipments.table())).isEmpty();
     }
 
     @Test
@@ -387,13 +372,14 @@ class ChangedStoresSalvageIT {
     }
 
     @Test
-    void rowsThatCameBackShowOnceIfTheirRowStoreIsPutBackBeforeItsLanesAreSalvaged() {
+    void rowsShowOnceIfTheirRowStoreIsPutBackBeforeItsLanesAreSalvaged() {
         Shipments shipments = accepted(Case.GONE_BACK_MIDWAY);
-        new TableSalvager(shipments.context("operator"), null).salvage(false);
+        new TableSalvager(shipments.context("operator"), null).salvage();
 
         putTheCopyBack(Case.GONE_BACK_MIDWAY);
 
         shipments.assertExact();
+        assertSalvagedWhole(shipments);
     }
 
     @Test
@@ -410,9 +396,9 @@ class ChangedStoresSalvageIT {
     }
 
     @Test
-    void aSalvageRoundsNoValueOfAFloatThatWasWidenedAfterTheBackup() {
+    void anExportRoundsNoValueOfAFloatThatWasWidenedAfterTheBackup() {
         Shipments shipments = accepted(Case.WIDENED);
-        assertThatThrownBy(() -> salvage(shipments)).hasMessageContainingAll("'volume'", "widen-column");
+        assertThatThrownBy(() -> salvage(shipments)).hasMessageContainingAll("'volume'", "cannot hold exactly");
 
         shipments.alter(new SchemaEdit.Widen("volume", ColumnType.parse("double")));
 
@@ -420,8 +406,15 @@ class ChangedStoresSalvageIT {
     }
 
     @Test
-    void aColumnThatWasCollectedFromTheBackupsRowsStopsNoSalvageAndKeepsItsOtherValues() {
-        assertSalvagedWhole(accepted(Case.NARROWED));
+    void aColumnThatWasCollectedFromTheBackupsRowsMustBeDroppedAgain() {
+        Shipments shipments = accepted(Case.NARROWED);
+        assertThatThrownBy(() -> salvage(shipments)).hasMessageContaining("drop-column");
+
+        shipments.alter(new SchemaEdit.Drop("weight"));
+
+        salvage(shipments);
+        shipments.expectNoValuesOf("weight");
+        shipments.assertExact();
     }
 
     @Test
@@ -446,8 +439,14 @@ class ChangedStoresSalvageIT {
     }
 
     @Test
-    void rowsThatWereGivenUpBeforeTheBackupStayOut() {
-        assertSalvagedWhole(accepted(Case.SALVAGED_EARLIER));
+    void rowsThatWereGivenUpBeforeTheBackupStayOutUntilTheyAreIngested() {
+        Shipments shipments = accepted(Case.SALVAGED_EARLIER);
+
+        Exported exported = Exported.afterSalvage(shipments, dir);
+
+        assertThat(shipments.scan(shipments.table()).keySet()).allMatch(id -> id >= 20);
+        exported.ingestInto(LOG);
+        shipments.assertExact();
     }
 
     @Test
@@ -486,12 +485,6 @@ class ChangedStoresSalvageIT {
         }
     }
 
-    private static void assertStopsFor(Case each, String advice) {
-        assertThatThrownBy(() -> salvage(table(each)))
-                .hasMessageContainingAll(
-                        "nothing was changed", advice, place(each, LATER).toString());
-    }
-
     private static void assertSalvagedWhole(Shipments shipments) {
         salvage(shipments);
         publish(shipments);
@@ -500,10 +493,9 @@ class ChangedStoresSalvageIT {
         shipments.assertExact();
     }
 
+    /** Then ingests the missing rows of an export. They go to the log, so that a copy of the row store can be put back. */
     private static void salvage(Shipments shipments) {
-        new TableSalvager(shipments.context("operator"), null).salvage(false);
-        Salvager lanes = new Salvager(shipments.context("operator"), ROWS);
-        lanes.findBrokenLanes().keySet().forEach(lane -> lanes.salvage(lane, false));
+        Exported.afterSalvage(shipments, dir).ingestInto(LOG);
     }
 
     private static Shipments accepted(Case each) {

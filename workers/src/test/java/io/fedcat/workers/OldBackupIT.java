@@ -27,20 +27,22 @@ import io.fedcat.stores.Stores;
 import io.fedcat.stores.disk.Disk;
 import io.fedcat.stores.row.Stamp;
 import io.fedcat.workers.correct.Correction;
+import io.fedcat.workers.fixture.Exported;
 import io.fedcat.workers.fixture.Shipments;
 import io.fedcat.workers.fold.Folder;
 import io.fedcat.workers.ingest.Ingester;
 import io.fedcat.workers.move.Mover;
 import io.fedcat.workers.publish.Publisher;
-import io.fedcat.workers.salvage.Salvager;
-import io.fedcat.workers.salvage.TableSalvager;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -197,7 +199,6 @@ class OldBackupIT {
             withLostColumn.put("port", "Oslo");
             new Ingester(toFiles.context("ingest"), LOG).write(List.of(withLostColumn));
             toFiles.ingest(ROWS, 4);
-            toFiles.expectLost(41, 45);
             toFiles.moveEverythingToFiles();
             toRows.ingest(LOG, 10);
             toRows.move(LOG, ROWS);
@@ -261,17 +262,20 @@ class OldBackupIT {
     }
 
     @Test
-    void rowsComeBackOnceFromALaterSnapshotAndNoWriteMayComeFirst() {
+    void rowsOfLaterFilesComeBackOnceThoughAWriteCameFirst() {
         accept(movedToFiles);
         // It gets the id, and so the field, of the column that was lost.
         movedToFiles.alter(new SchemaEdit.Add("berth", ColumnType.parse("string"), false));
-        assertThatThrownBy(() -> new Ingester(movedToFiles.context("ingest"), ROWS).write(List.of(Map.of("id", 99L))))
-                .hasMessageContainingAll("nothing was written", "fedcat salvage");
+        Exported.afterSalvage(movedToFiles, dir);
+        movedToFiles.ingest(ROWS, 3);
 
-        TableSalvager.Result result = salvage(movedToFiles);
+        Exported exported = Exported.of(movedToFiles, dir);
 
-        assertThat(result.recovered()).isEqualTo(40);
-        assertThat(result.remarks()).singleElement().asString().contains("Send them again");
+        assertThat(exported.counts().missing()).isEqualTo(44);
+        assertThatThrownBy(() -> exported.ingestInto(ROWS)).hasMessageContaining("'port'");
+        movedToFiles.alter(new SchemaEdit.Add("port", ColumnType.parse("string"), false));
+        movedToFiles.expectApplied(Correction.update(Map.of("id", 40L), Map.of("port", "Oslo")));
+        exported.ingestInto(ROWS);
         assertGoesOn(movedToFiles);
     }
 
@@ -279,7 +283,7 @@ class OldBackupIT {
     void rowsComeBackFromTheLaterPositionsOfARowStore() {
         accept(movedToRows);
 
-        assertThat(salvage(movedToRows).recovered()).isEqualTo(20);
+        assertThat(salvage(movedToRows).counts().missing()).isEqualTo(20);
         assertGoesOn(movedToRows);
     }
 
@@ -297,40 +301,36 @@ class OldBackupIT {
     void recordsThatMovedUnderAnotherNameOfTheLogShowOnce() {
         accept(renamed);
 
-        List<String> remarks = salvage(renamed).remarks();
+        Exported exported = salvage(renamed);
 
         publish(renamed);
         renamed.assertExact();
-        assertThat(remarks).anyMatch(remark -> remark.contains("another name"));
+        assertThat(exported.counts().other()).isEqualTo(20);
     }
 
     @Test
     void recordsWithoutAKeyThatMovedUnderAnotherNameAndLostAColumnShowOnce() {
         accept(renamedWithoutKey);
 
-        salvage(renamedWithoutKey);
-
-        publish(renamedWithoutKey);
-        assertThat(renamedWithoutKey.scan(renamedWithoutKey.table())).hasSize(60);
+        assertEachShowsOnceOrIsExported(renamedWithoutKey);
     }
 
     @Test
     void recordsWithoutAKeyThatMovedUnderAnotherNameAndMappingShowOnce() {
         accept(renamedAndRemapped);
 
-        salvage(renamedAndRemapped);
-
-        publish(renamedAndRemapped);
-        renamedAndRemapped.assertExact();
+        assertEachShowsOnceOrIsExported(renamedAndRemapped);
     }
 
     @Test
-    void aCorrectedRowInTheSecondFileStoreWinsOverTheLogsRecord() {
+    void aCorrectionThatIsOnlyInTheSecondFileStoreIsExported() {
         accept(withTwoFileStores);
 
-        salvage(withTwoFileStores);
+        Exported exported = salvage(withTwoFileStores);
 
-        publish(withTwoFileStores);
+        assertThat(exported.rows("other")).containsExactly(Map.of("id", 3L, "status", "corrected", "weight", 3));
+        withTwoFileStores.move(LOG, ROWS);
+        withTwoFileStores.correct(Shipments.setStatus(3, "corrected"));
         withTwoFileStores.assertExact();
     }
 
@@ -345,41 +345,30 @@ class OldBackupIT {
                 Shipments shipments = new Shipments(again, restoredTwice)) {
             accept(shipments);
 
-            salvage(shipments);
+            Exported exported = Exported.afterSalvage(shipments, dir);
 
-            publish(shipments);
+            shipments.alter(new SchemaEdit.Add("port", ColumnType.parse("string"), false));
+            shipments.expectApplied(Correction.update(Map.of("id", 20L), Map.of("port", "Oslo")));
+            exported.ingestInto(ROWS);
             shipments.assertExact();
         }
     }
 
     @Test
-    void aSalvageStopsAtMovedRowsThatItsLogDoesNotReach() {
+    void movedRowsThatTheLogDoesNotReachComeBackOnce() {
         accept(relocatedItsLog);
-        assertThatThrownBy(() -> salvage(relocatedItsLog)).hasMessageContainingAll("found that it ends at", "relocate");
 
-        relocateTheLog(relocatedItsLog);
         salvage(relocatedItsLog);
 
-        publish(relocatedItsLog);
         relocatedItsLog.assertExact();
     }
 
     @Test
-    void aSalvageStopsAtMovedRowsWhosePositionsTheLogHasGivenToOthers() {
+    void movedRowsWhosePositionsTheLogHasGivenToOthersComeBack() {
         Quarantine.of(regrewItsLog.client()).orElseThrow().accept(regrewItsLog.name());
-        assertThatThrownBy(() -> salvage(regrewItsLog)).hasMessageContainingAll("found another record", "detach");
 
-        Source log = regrewItsLog.table().source(LOG);
-        regrewItsLog.commit(new DetachSource(
-                regrewItsLog.name(), regrewItsLog.table().schema().id(), LOG));
-        salvage(regrewItsLog);
+        assertThat(salvage(regrewItsLog).counts().missing()).isEqualTo(10);
 
-        SourceSpec regrown = SourceSpec.log(
-                        "regrown", log.location(), log.lanes().count())
-                .startingAt(log.lanes().end());
-        regrewItsLog.commit(new AttachSource(
-                regrewItsLog.name(), regrewItsLog.table().schema().id(), regrown));
-        regrewItsLog.ingest("regrown", 1);
         regrewItsLog.assertExact();
     }
 
@@ -394,10 +383,9 @@ class OldBackupIT {
     }
 
     @Test
-    void noWriteComesBeforeTheSalvageOfALaneThatTheLogGainedAfterTheBackup() {
+    void aRowOfALaneThatTheLogGainedAfterTheBackupComesBackThoughAWriteCameFirst() {
         accept(gainedALane);
-        assertThatThrownBy(() -> new Ingester(gainedALane.context("ingest"), ROWS).write(List.of(Map.of("id", 99L))))
-                .hasMessageContainingAll("nothing was written", "fedcat salvage");
+        gainedALane.ingest(ROWS, 1);
 
         salvage(gainedALane);
 
@@ -408,7 +396,7 @@ class OldBackupIT {
     void rowsComeBackFromLanesThatTheRowStoreWasGivenAfterTheBackup() {
         accept(widened);
 
-        assertThat(salvage(widened).recovered()).isEqualTo(40);
+        assertThat(salvage(widened).counts().missing()).isEqualTo(40);
         assertGoesOn(widened);
     }
 
@@ -426,7 +414,8 @@ class OldBackupIT {
     void aFormerLogsRowIsNotTakenForARecordOfThePresentOne() {
         accept(changedItsLog);
 
-        assertThat(salvage(changedItsLog).recovered()).isOne();
+        assertThat(Exported.afterSalvage(changedItsLog, dir).rows("other"))
+                .containsExactly(Map.of("id", 0L, "status", "loaded 0", "weight", 0));
     }
 
     @Test
@@ -435,7 +424,6 @@ class OldBackupIT {
         salvage(salvagedTwice);
         // This erases the rows from the lanes.
         salvagedTwice.ingest(ROWS, 20);
-        salvagedTwice.expectLost(20, 40);
         try (LocalCluster cluster =
                         oneNode("same-backup").restoring(dir.resolve("backup")).start();
                 Shipments shipments = new Shipments(cluster, salvagedTwice)) {
@@ -466,26 +454,33 @@ class OldBackupIT {
     }
 
     @Test
-    void twoLostCatalogsThatEachDroppedAColumnMakeUpForEachOther() {
+    void theValuesOfTwoLostCatalogsThatEachDroppedAColumnAreAllExported() {
         Quarantine quarantine = Quarantine.of(narrowedTwice.client()).orElseThrow();
         assertThat(quarantine.checkAndLift(narrowedTwice.name()).passed()).isTrue();
+        Collection<Map<String, Object>> whole =
+                narrowedTwice.scan(narrowedTwice.table()).values();
         narrowedTwice.alter(new SchemaEdit.Drop("status"));
         narrowedTwice.move(ROWS, FILES);
         narrowedTwice.fold();
         // The lanes are collected only once they have been written to.
-        new Ingester(narrowedTwice.context("ingest"), ROWS)
-                .write(LongStream.range(100, 120)
-                        .mapToObj(id -> Map.<String, Object>of("id", id))
-                        .toList());
+        List<Map<String, Object>> later = LongStream.range(100, 120)
+                .mapToObj(id -> Map.<String, Object>of("id", id))
+                .toList();
+        new Ingester(narrowedTwice.context("ingest"), ROWS).write(later);
         collect(narrowedTwice);
         try (LocalCluster cluster =
                         oneNode("after-both").restoring(dir.resolve("backup")).start();
                 Shipments shipments = new Shipments(cluster, narrowedTwice)) {
             accept(shipments);
 
-            salvage(shipments);
+            Exported exported = Exported.afterSalvage(shipments, dir);
 
-            shipments.assertExact();
+            Map<Object, Map<String, Object>> joined = new HashMap<>();
+            Stream.concat(exported.rows("missing").stream(), exported.rows("other").stream())
+                    .forEach(row -> joined.computeIfAbsent(row.get("id"), id -> new HashMap<>())
+                            .putAll(row));
+            assertThat(joined.values()).hasSize(40).containsAll(whole).containsAll(later);
+            assertThat(exported.counts().missing()).isEqualTo(40);
         }
     }
 
@@ -567,7 +562,6 @@ class OldBackupIT {
         collect(shipments);
     }
 
-    /** The restores lose the column, so the row is expected without it. */
     private static void handOffWithANewColumn(Shipments shipments) {
         shipments.alter(new SchemaEdit.Add("port", ColumnType.parse("string"), false));
         Map<String, Object> row = new HashMap<>(shipments.expectNew(1).get(0));
@@ -651,11 +645,19 @@ class OldBackupIT {
         assertThat(quarantine.accept(shipments.name())).isEmpty();
     }
 
-    private static TableSalvager.Result salvage(Shipments shipments) {
-        TableSalvager.Result result = new TableSalvager(shipments.context("operator"), null).salvage(false);
-        Salvager lanes = new Salvager(shipments.context("operator"), ROWS);
-        lanes.findBrokenLanes().keySet().forEach(lane -> lanes.salvage(lane, false));
-        return result;
+    /** Then ingests the missing rows of an export. */
+    private static Exported salvage(Shipments shipments) {
+        return Exported.afterSalvage(shipments, dir).ingestInto(ROWS);
+    }
+
+    /** Without a key, nothing says whether a row of an unknown source is a record of the log. So it is not called missing. */
+    private static void assertEachShowsOnceOrIsExported(Shipments shipments) {
+        Exported exported = salvage(shipments);
+
+        Set<Object> ids = new HashSet<>(shipments.scan(shipments.table()).keySet());
+        assertThat(ids).hasSize(40);
+        exported.rows("other").forEach(row -> ids.add(row.get("id")));
+        assertThat(ids).hasSize(60);
     }
 
     private static void assertGoesOn(Shipments shipments) {

@@ -14,9 +14,9 @@ import io.fedcat.model.change.AddLanes;
 import io.fedcat.model.table.LaneVector;
 import io.fedcat.stores.disk.Disk;
 import io.fedcat.workers.correct.Correction;
+import io.fedcat.workers.fixture.Exported;
 import io.fedcat.workers.fixture.Shipments;
 import io.fedcat.workers.salvage.Salvager;
-import io.fedcat.workers.salvage.TableSalvager;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -89,7 +89,7 @@ class RestoredLanesIT {
         putTheCopyBack();
         salvageLanes();
 
-        shipments.expectLost(10, 30);
+        shipments.expectLost(20, 30);
         shipments.assertExact();
     }
 
@@ -127,8 +127,7 @@ class RestoredLanesIT {
     }
 
     private void salvage() {
-        new TableSalvager(shipments.context("operator"), null).salvage(false);
-        salvageLanes();
+        Exported.afterSalvage(shipments, dir).ingestInto(LOG);
     }
 
     private void salvageLanes() {

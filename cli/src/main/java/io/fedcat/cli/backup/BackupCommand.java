@@ -3,7 +3,6 @@ package io.fedcat.cli.backup;
 import static java.util.stream.Collectors.joining;
 
 import io.fedcat.catalog.Backup;
-import io.fedcat.cli.support.CatalogCommand;
 import io.fedcat.cli.support.ExitCode;
 import io.fedcat.cli.support.LocationsOption;
 import io.fedcat.cli.support.Text;
@@ -19,7 +18,6 @@ import io.fedcat.model.table.TableName;
 import io.fedcat.server.raft.RestoreChoices;
 import io.fedcat.server.raft.Restoring;
 import io.fedcat.server.runtime.ConfigFile;
-import io.fedcat.stores.Stores;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -35,17 +33,14 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "backup", description = "Back the catalog up while it serves, and found a new cluster from that.")
-public final class BackupCommand extends CatalogCommand {
+public final class BackupCommand extends KeptRowsCommands {
     /** What {@code --json} prints of a backup. */
     record Summary(String cluster, String takenAt, long version, int tables, int keys, List<Grant> grants) {}
-
-    /** What {@code --json} prints of a discard. */
-    record Kept(TableName table, List<String> kept, boolean discarded) {}
 
     private static final String FILE_OR_DIRECTORY = "A backup, or a backup_dir for its newest.";
 
     private static final String WAYS_ON = " Restore a later backup, or bring back the stores as they were."
-            + " To go on without what is missing: fedcat backup accept TABLE --yes, and then, before any write: fedcat salvage TABLE."
+            + " To go on without what is missing: fedcat backup accept TABLE --yes, then fedcat salvage TABLE, and then fedcat backup export TABLE DIR."
             + " If a store has moved: accept the table, run fedcat table relocate --no-notice, and then: fedcat backup check TABLE";
 
     private static final String AFTER_A_NOTICE =
@@ -170,30 +165,6 @@ public final class BackupCommand extends CatalogCommand {
         print(Map.of("table", table), "Lifted the quarantine of " + table + ". " + whatIsKept(table));
     }
 
-    @Command(description = "List what restores and salvages have kept in a table's stores, or give it up.")
-    void discard(
-            @Parameters(paramLabel = "TABLE") TableName table,
-            @Option(names = "--yes", description = "Give it up for good. Without this, nothing is changed.")
-                    boolean yes,
-            @Mixin LocationsOption locations) {
-        try (Stores stores = new Stores(locations.storeSettings(clientOptions()))) {
-            KeptData data = new KeptData(catalog(), stores, table);
-            List<String> kept = data.list();
-            if (yes) {
-                data.discard();
-            }
-            if (data.awaitsHorizon()) {
-                note("the stores of a dropped table are listed only once no cut of it is pinned. Run this again then");
-            }
-            String next = yes
-                    ? "All of this was discarded. The collector frees what the table does not use."
-                    : "It may be the only copy of rows that were saved. To give it up for good, add --yes.";
-            print(
-                    new Kept(table, kept, yes),
-                    kept.isEmpty() ? "Nothing is kept for " + table + "." : String.join("\n", kept) + "\n" + next);
-        }
-    }
-
     private Path fileAt(Path given) {
         Path file = RestoreOptions.fileAt(given);
         if (!file.equals(given)) {
@@ -230,7 +201,8 @@ public final class BackupCommand extends CatalogCommand {
     }
 
     private static String whatIsKept(TableName table) {
-        return "What was in its stores is kept until: fedcat backup discard %s --yes".formatted(table);
+        return "To see the rows that came after the backup: fedcat backup export %1$s DIR. They are kept until: fedcat backup discard %1$s --yes"
+                .formatted(table);
     }
 
     private void describe(Backup backup, boolean listsGrants) {

@@ -7,26 +7,32 @@ import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.StoreSettings;
+import io.fedcat.stores.disk.Disk;
+import io.fedcat.stores.disk.TemporaryDirectories;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.ingest.Batches;
 import io.fedcat.workers.ingest.ResumableIngest;
 import io.fedcat.workers.input.InputFormat;
+import io.fedcat.workers.input.ParquetInput;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "ingest", description = "Add rows from JSON lines or CSV. They are visible when it ends.")
+@Command(name = "ingest", description = "Add rows from JSON lines, CSV or Parquet. They are visible when it ends.")
 public final class IngestCommand extends StoreCommand {
     enum Format {
         JSON,
-        CSV
+        CSV,
+        PARQUET
     }
 
     record Ingested(String source, long rows) {}
@@ -35,10 +41,14 @@ public final class IngestCommand extends StoreCommand {
             index = "1",
             arity = "0..1",
             paramLabel = "FILE",
-            description = "Values go by column name, which CSV gives in its first line. Default: standard input.")
+            description =
+                    "Values go by column name, which CSV gives in its first line. Parquet may be a directory of files. Default: standard input.")
     Path file = Path.of("-");
 
-    @Option(names = "--format", paramLabel = "json|csv", description = "Default: csv for *.csv, and otherwise json.")
+    @Option(
+            names = "--format",
+            paramLabel = "json|csv|parquet",
+            description = "Default: csv for *.csv, parquet for *.parquet and directories, and otherwise json.")
     @Nullable
     Format format;
 
@@ -67,11 +77,6 @@ public final class IngestCommand extends StoreCommand {
     @Nullable
     String forget;
 
-    /** Progress was once kept in this directory. It is accepted so that existing jobs go on working. */
-    @Option(names = "--checkpoints", hidden = true)
-    @Nullable
-    Path ignoredCheckpoints;
-
     private final long startedAtNanos = RunStart.nanos();
 
     @Override
@@ -81,12 +86,42 @@ public final class IngestCommand extends StoreCommand {
 
     @Override
     void run(WorkerContext context) throws IOException {
+        Format chosen = format == null ? formatByName() : format;
+        if (chosen != Format.PARQUET) {
+            try (InputStream input = open(file)) {
+                ingest(
+                        context,
+                        () -> (chosen == Format.CSV ? InputFormat.CSV : InputFormat.JSON_LINES)
+                                .rows(input)
+                                .iterator());
+            }
+        } else if (Files.isRegularFile(file) || Files.isDirectory(file)) {
+            ingestParquet(context, file);
+        } else {
+            // Parquet is read from its end, which a pipe cannot give.
+            Path directory = TemporaryDirectories.create("ingest");
+            try (InputStream input = open(file)) {
+                Files.copy(input, directory.resolve("input"));
+                ingestParquet(context, directory.resolve("input"));
+            } finally {
+                Disk.deleteTree(directory);
+            }
+        }
+    }
+
+    private void ingestParquet(WorkerContext context, Path path) throws IOException {
+        try (ParquetInput rows = new ParquetInput(path)) {
+            ingest(context, () -> rows);
+        }
+    }
+
+    private void ingest(WorkerContext context, Supplier<Iterator<Map<String, ?>>> input) {
         Table now = now();
         String into = source == null ? firstWithLanes(now) : now.source(source).name();
         ResumableIngest ingest =
                 new ResumableIngest(context, into, new ResumableIngest.Options(id, forget), startedAtNanos);
-        try (InputStream input = open(file)) {
-            Iterator<Map<String, ?>> rows = inputFormat().rows(input).iterator();
+        try {
+            Iterator<Map<String, ?>> rows = input.get();
             long skipped = 0;
             for (; skipped < skip && rows.hasNext(); skipped++) {
                 rows.next();
@@ -123,9 +158,12 @@ public final class IngestCommand extends StoreCommand {
         return !out().checkError();
     }
 
-    private InputFormat inputFormat() {
-        boolean csv = format == null ? file.toString().toLowerCase(Locale.ROOT).endsWith(".csv") : format == Format.CSV;
-        return csv ? InputFormat.CSV : InputFormat.JSON_LINES;
+    private Format formatByName() {
+        String name = file.toString().toLowerCase(Locale.ROOT);
+        if (name.endsWith(".parquet") || Files.isDirectory(file)) {
+            return Format.PARQUET;
+        }
+        return name.endsWith(".csv") ? Format.CSV : Format.JSON;
     }
 
     private static String firstWithLanes(Table table) {

@@ -8,19 +8,14 @@ import io.fedcat.cli.support.Text;
 import io.fedcat.model.table.Source;
 import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
-import io.fedcat.stores.RowStore;
 import io.fedcat.stores.StoreSettings;
 import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.recovery.Salvage;
+import io.fedcat.workers.recovery.TableRecovery;
 import io.fedcat.workers.salvage.Losses;
-import io.fedcat.workers.salvage.Salvager;
-import io.fedcat.workers.salvage.TableSalvager;
-import io.fedcat.workers.turn.Untouched;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
-import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -32,10 +27,7 @@ public final class SalvageCommand extends StoreCommand {
      * @param source the row store that {@code lanes} are of, or several between commas
      * @param lost the files and log records that were left out
      */
-    record Salvaged(
-            String source, List<Integer> lanes, long positionsGivenUp, List<String> lost, long rowsBroughtBack) {}
-
-    private record BrokenStore(String source, Salvager salvager, SortedMap<Integer, String> lanes) {}
+    record Salvaged(String source, List<Integer> lanes, long positionsGivenUp, List<String> lost) {}
 
     @Option(names = "--source", paramLabel = "NAME", description = "Mend only this source. Default: all.")
     @Nullable
@@ -60,14 +52,6 @@ public final class SalvageCommand extends StoreCommand {
     @Option(names = "--drop-last-write", description = "Set such a write aside, although it may have been saved.")
     boolean dropLastWrite;
 
-    // It lets a salvage go on without a store that the lost catalog had; there is no gain to measure. It is off because
-    // that store may have the rows. Turn it on once it is gone for good. See
-    // journal/a-salvage-missed-a-store-that-came-after-its-backup.md.
-    @Option(
-            names = "--ignore-other-stores",
-            description = "Go on without the stores and fields that the table was given after the backup.")
-    boolean ignoreOtherStores;
-
     @Mixin
     LocationsOption locations = new LocationsOption();
 
@@ -86,35 +70,19 @@ public final class SalvageCommand extends StoreCommand {
             Table named = now();
             source(named, named.source(source).kind(), source);
         }
-        TableSalvager whole = new TableSalvager(context, source, ignoreOtherStores);
-        Losses losses = whole.findLosses();
-        List<Source> sources = losses.table().sources().stream()
-                .filter(whole.scopeIn(losses.table()).and(some -> !some.showsAttachedTable()))
-                .toList();
-        List<BrokenStore> broken = findBrokenStores(context, sources);
-        if (losses.isEmpty() && broken.isEmpty()) {
-            if (!whole.findsRowsToBringBack(losses)) {
-                print(
-                        new Salvaged(rowStoresIn(sources), List.of(), 0, List.of(), 0),
-                        sources.stream().map(SalvageCommand::soundness).collect(joining(" ")));
-                return;
-            }
-            note("the table lacks rows that moved after the backup. A salvage brings them back");
+        Salvage salvage = new TableRecovery(context).salvage(source);
+        Losses losses = salvage.losses();
+        List<Source> sources = salvage.sources();
+        List<Salvage.BrokenStore> broken = salvage.brokenStores();
+        if (!salvage.isNeeded()) {
+            print(
+                    new Salvaged(rowStoresIn(sources), List.of(), 0, List.of()),
+                    sources.stream().map(SalvageCommand::soundness).collect(joining(" ")));
+            return;
         }
-        losses.describe().forEach(this::note);
-        whole.spareSnapshots(losses).forEach(this::note);
-        whole.snapshotsOfOlderRestores(losses).forEach(this::note);
-        if (!acceptLoss || ignoreOtherStores) {
-            // Otherwise the salvage stops, and says the same.
-            whole.otherStores(losses.table()).forEach(this::note);
-        }
-        requireConsent(broken);
-
-        // A lane's salvage is a write, after which no rows can be brought back.
-        TableSalvager.Result result = losses.isEmpty() && !Untouched.is(losses.table())
-                ? new TableSalvager.Result(0, List.of(), Map.of())
-                : whole.salvage(keepLastWrite);
-        result.remarks().forEach(this::note);
+        salvage.describe().forEach(this::note);
+        requireConsent(broken, !salvage.lastWritesInDoubt().isEmpty());
+        Map<String, Long> positionsBySource = salvage.run(keepLastWrite);
         List<String> done = new ArrayList<>();
         if (!losses.isEmpty()) {
             done.add("Left out the files and records that are lost.");
@@ -124,16 +92,9 @@ public final class SalvageCommand extends StoreCommand {
                     "The table's logs and row stores may still have rows of those files, so the collector frees nothing of them"
                             + " until the discard below.");
         }
-        if (result.recovered() > 0) {
-            done.add("Brought %s back from where they had moved after the backup."
-                    .formatted(Text.count(result.recovered(), "row")));
-        }
         long givenUp = 0;
-        for (BrokenStore store : broken) {
-            long positions = store.lanes().keySet().stream()
-                            .mapToLong(lane -> store.salvager().salvage(lane, keepLastWrite))
-                            .sum()
-                    + result.positionsLeftOut().getOrDefault(store.source(), 0L);
+        for (Salvage.BrokenStore store : broken) {
+            long positions = positionsBySource.getOrDefault(store.source(), 0L);
             givenUp += positions;
             done.add("Salvaged %s of '%s', and gave up %s. Corrections that the store lost must be made again."
                     .formatted(
@@ -146,41 +107,17 @@ public final class SalvageCommand extends StoreCommand {
                     "The table's logs may still have those rows, so the collector trims none until the discard below.");
         }
         done.add(
-                ("To see which rows the table lacks now: fedcat verify %1$s. What was set aside, and every file that is no longer"
+                ("To see which rows the table lacks now: fedcat verify %1$s. To get those that other stores still have: fedcat backup export %1$s DIR. What was set aside, and every file that is no longer"
                                 + " used, is kept until: fedcat backup discard %1$s --yes")
                         .formatted(table));
         List<Integer> lanes = broken.stream()
                 .flatMap(store -> store.lanes().keySet().stream())
                 .toList();
-        print(
-                new Salvaged(rowStoresIn(sources), lanes, givenUp, losses.describe(), result.recovered()),
-                String.join("\n", done));
+        print(new Salvaged(rowStoresIn(sources), lanes, givenUp, losses.describe()), String.join("\n", done));
     }
 
-    private static List<BrokenStore> findBrokenStores(WorkerContext context, List<Source> sources) {
-        return sources.stream()
-                .filter(some -> some.kind() == SourceKind.ROWS)
-                .map(rows -> {
-                    Salvager salvager = new Salvager(context, rows.name());
-                    return new BrokenStore(rows.name(), salvager, salvager.findBrokenLanes());
-                })
-                .filter(store -> !store.lanes().isEmpty())
-                .toList();
-    }
-
-    /** Says what the row stores would lose, and fails unless the operator has accepted the losses. */
-    private void requireConsent(List<BrokenStore> broken) {
-        boolean inDoubt = false;
-        for (BrokenStore store : broken) {
-            store.lanes().forEach((lane, reason) -> {
-                note(reason);
-                store.salvager().unwantedRows(lane).forEach(this::note);
-            });
-            inDoubt |= noteLastWrites(store.salvager(), store.lanes().keySet());
-        }
-        broken.stream()
-                .limit(1)
-                .forEach(store -> store.salvager().movedRecords().forEach(this::note));
+    /** Fails unless the operator has accepted the losses. */
+    private void requireConsent(List<Salvage.BrokenStore> broken, boolean inDoubt) {
         boolean needsChoice = inDoubt && !keepLastWrite && !dropLastWrite;
         String choice = "--keep-last-write or --drop-last-write";
         if (!acceptLoss) {
@@ -209,20 +146,5 @@ public final class SalvageCommand extends StoreCommand {
                 .filter(some -> some.kind() == SourceKind.ROWS)
                 .map(Source::name)
                 .collect(joining(","));
-    }
-
-    /** Returns whether any lane has a last write that is in doubt. */
-    private boolean noteLastWrites(Salvager salvager, Set<Integer> lanes) {
-        boolean any = false;
-        for (int lane : lanes) {
-            Optional<RowStore.LastWrite> write = salvager.lastWriteInDoubt(lane);
-            if (write.isPresent()) {
-                any = true;
-                note(
-                        "the last write that reached lane %d changed %s. The history does not show whether it was saved or refused"
-                                .formatted(lane, Text.count(write.get().changes(), "row")));
-            }
-        }
-        return any;
     }
 }

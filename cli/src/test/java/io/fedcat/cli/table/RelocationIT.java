@@ -17,7 +17,6 @@ import io.fedcat.stores.StoreSettings;
 import io.fedcat.stores.Stores;
 import io.fedcat.stores.error.StoreException;
 import io.fedcat.stores.row.Projection;
-import io.fedcat.stores.row.RowReader;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.ingest.Ingester;
 import java.io.IOException;
@@ -85,7 +84,7 @@ class RelocationIT {
             Table table = client.cut(NAME).join().table();
             Source files = table.source("files");
             Source withoutTheMark = files.at(dir.resolve("new").toString());
-            stores.files(table, files).salvage(1, Projection.all(table, files), files.files(), RowReader.of(List.of()));
+            stores.files(table, files).salvage(1, Projection.all(table, files), files.files());
 
             assertThatExceptionOfType(StoreException.class)
                     .isThrownBy(() -> RelocationCheck.require(table, withoutTheMark))

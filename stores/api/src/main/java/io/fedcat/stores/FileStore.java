@@ -11,8 +11,6 @@ import io.fedcat.stores.row.RowReader;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -139,35 +137,16 @@ public interface FileStore extends Store {
      */
     FileRemains remains(FileBounds bounds);
 
-    /**
-     * Of the snapshots that were written under such a token, the one with the most rows in files that are left.
-     *
-     * @param columns those that are to be read from it
-     */
-    Optional<SpareSnapshot> fullestSnapshot(LongPredicate token, Projection columns);
-
     /** The rows that are left of the snapshot that was written under this token, or 0 if it is gone. */
     long rowsLeftOfSnapshot(long token);
 
-    /** Tells the tokens of the catalog that had this token or version from those of the catalogs that took the store over before or after it. */
-    LongPredicate tokensOfCatalogAt(long number);
-
     /**
-     * Writes a snapshot that has the {@link #remains} of the bounds and some more rows, and needs nothing that is lost. Every file
+     * Writes a snapshot that has the {@link #remains} of the bounds, and needs nothing that is lost. Every file
      * that was there before is {@linkplain #kept kept}.
      *
      * @param token of the write claim on the file store, and above that of every claim under which a file may still be written
      */
-    Snapshot salvage(long token, Projection columns, FileBounds bounds, RowReader added);
-
-    /** The token of the last salvage or takeover up to this token, of those whose files are still {@linkplain #kept kept}, or 0. */
-    long lastKeptUpTo(long token);
-
-    /** Notes which backup a restored catalog began from, for the salvage of a later restore. Doing it again does no harm. */
-    void noteRestore(long restoredAt, long backupVersion);
-
-    /** The version of the backup of each restore that was {@linkplain #noteRestore noted}, by that restore's first version. */
-    SortedMap<Long, Long> restores();
+    Snapshot salvage(long token, Projection columns, FileBounds bounds);
 
     /**
      * Makes the store a restored catalog's. From then on, writers and collectors of the catalog that was backed up get a
@@ -176,6 +155,14 @@ public interface FileStore extends Store {
      * @param token above all tokens and versions of the old catalog, and not above any of the new one
      */
     void fenceBelow(long token);
+
+    /**
+     * Reads the data files that are {@linkplain #kept kept}, or will be once a restored table takes the store over, but for those
+     * that the bounds list. It changes nothing.
+     *
+     * @param alsoBelow a token below which files are wanted although they are not kept, or 0
+     */
+    void readKept(FileBounds shown, long alsoBelow, KeptRows into);
 
     /**
      * Lets the collector delete those of the {@linkplain #kept kept} files that the table does not use.

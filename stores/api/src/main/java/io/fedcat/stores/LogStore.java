@@ -86,6 +86,13 @@ public interface LogStore extends LaneStore {
     void keepUncopied(long version, LaneVector from);
 
     /**
+     * For each lane, the first position that the table's keep marks hold back, or the largest number.
+     *
+     * @param ofRestoresToo whether a restore's marks count, or only those of {@link #keepUncopied}
+     */
+    LaneVector keptFrom(int lanes, boolean ofRestoresToo);
+
+    /**
      * Lets the collectors trim what is {@linkplain #kept kept}, once it has moved.
      *
      * @param version of the catalog that asks

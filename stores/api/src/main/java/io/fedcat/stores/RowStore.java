@@ -1,7 +1,6 @@
 package io.fedcat.stores;
 
 import io.fedcat.model.change.LaneRange;
-import io.fedcat.model.retention.Retention;
 import io.fedcat.model.table.Field;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.stores.row.Projection;
@@ -88,6 +87,15 @@ public interface RowStore extends LaneStore {
     void discardKept(long version, LaneBounds shown, List<Field> mapping);
 
     /**
+     * Reads the versions of rows that are {@linkplain #kept kept}, or will be once a restored table takes the store over, and the
+     * deletions that the store still knows of. It changes nothing, and may give a version twice.
+     *
+     * @param shown the table's bounds. They have no lanes if the source has departed, and then every version is read.
+     * @param movedToo whether to read the rows that have been handed off too
+     */
+    void readKept(LaneBounds shown, boolean movedToo, KeptRows into);
+
+    /**
      * Checks that the store has a committed revision, without reading its rows.
      *
      * @throws io.fedcat.stores.error.MissingDataException if it does not, as after a failover to a standby that lagged
@@ -148,15 +156,6 @@ public interface RowStore extends LaneStore {
     RowReader readSurvivors(LaneRange shown, boolean keepLastWrite, Projection columns);
 
     /**
-     * The positions that each lane was given after the backup, at the newest revision that is known to have been saved. It includes
-     * the lanes that were added since, but only those that are still as a restore found them.
-     */
-    List<LaneRange> writtenAfterBackup(LaneBounds shown);
-
-    /** The names of the fields whose values a collector has freed in a lane that exists. Reading one fails. */
-    Set<String> collectedFields(int lane);
-
-    /**
      * The last staging that reached a lane which has lost its committed revision, if only the catalog can tell whether that
      * staging was committed. It is what {@link #salvage} keeps or erases, as it is told.
      */
@@ -167,23 +166,6 @@ public interface RowStore extends LaneStore {
      * @param changes how many rows it added, corrected or deleted
      */
     record LastWrite(long token, long changes) {}
-
-    /**
-     * Keeps a collector's note of the table's stores in place of any older one, for the salvage of a backup that does not know them. A
-     * store that has no lane yet keeps none.
-     *
-     * @param since the version of the catalog from which the note holds
-     */
-    void notePlaces(long since, String note);
-
-    /**
-     * Like {@link #vacate}, for a store whose table lives on. Such a {@linkplain #notePlaces note} stays in place of the lanes, since a
-     * backup may know no other store. A later {@link #vacate} deletes it.
-     */
-    long vacateLeavingPlaces(Retention.Departed source, long since, String note);
-
-    /** The {@linkplain #notePlaces notes} that the lanes have, or that were left in their place. */
-    List<String> notedPlaces();
 
     /** The directory or schema that holds a lane, for an operator who must put it back from another copy. */
     String placeOf(int lane);

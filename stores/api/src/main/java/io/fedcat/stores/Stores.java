@@ -65,6 +65,10 @@ public final class Stores implements AutoCloseable {
         return sharesThreads ? shared : Runnable::run;
     }
 
+    public StoreSettings settings() {
+        return settings;
+    }
+
     public AllowedLocations allowedLocations() {
         return settings.locations();
     }

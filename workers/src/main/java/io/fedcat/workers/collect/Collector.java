@@ -24,8 +24,6 @@ import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.ingest.IngestNotes;
-import io.fedcat.workers.origin.MappingNotes;
-import io.fedcat.workers.origin.PlaceNotes;
 import io.fedcat.workers.turn.ConfirmedRows;
 import io.fedcat.workers.turn.TableClient;
 import java.io.IOException;
@@ -186,7 +184,7 @@ public final class Collector extends Worker {
             if (source.kind() == SourceKind.ROWS) {
                 copies.keepUncopied(table, source, retention);
             }
-            long bytes = PlaceNotes.around(table, store, () -> store.collect(retention));
+            long bytes = store.collect(retention);
             reportKept(source.name(), store);
             return bytes;
         }
@@ -207,10 +205,7 @@ public final class Collector extends Worker {
         }
         keepOlderHolds(log, table.id());
         Retention believed = new FalseSharers(context).removeFrom(retention, source, log);
-        // Until its first publish, the table has moved nothing from the log, which may have no board for a note yet.
-        long bytes = published.revision().size() == 0
-                ? log.collect(believed, published)
-                : PlaceNotes.around(table, log, () -> log.collect(believed, published));
+        long bytes = log.collect(believed, published);
         reportWithheld(source.name(), log.withheld(believed));
         return bytes;
     }
@@ -277,12 +272,9 @@ public final class Collector extends Worker {
             keepOlderHolds(log, source.tableId());
             if (!isTableRetained(source, retention)) {
                 log.forgetCheckedForCopies(source.version());
-                new MappingNotes(log, retention.catalogId(), source.tableId()).remove();
-                PlaceNotes.remove(log, retention.catalogId(), source.tableId());
             }
         }
-        long bytes = living.isPresent() ? PlaceNotes.vacate(living.get(), source, store) : store.vacate(source);
-        return new Vacated(store, bytes, null);
+        return new Vacated(store, store.vacate(source), null);
     }
 
     private static boolean isTableRetained(Retention.Departed source, Retention retention) {

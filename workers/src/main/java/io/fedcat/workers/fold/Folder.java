@@ -14,7 +14,6 @@ import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Step;
 import io.fedcat.workers.turn.TableClient;
 import io.fedcat.workers.turn.Turn;
-import io.fedcat.workers.turn.Untouched;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -62,7 +61,6 @@ public final class Folder extends Worker {
         }
         try (Turn turn = taken.get()) {
             Table table = turn.table();
-            Untouched.requireWhole(context, table);
             return fold(turn, table) && compact(turn, turn.table());
         }
     }

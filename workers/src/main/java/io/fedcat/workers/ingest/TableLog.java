@@ -22,7 +22,6 @@ import io.fedcat.workers.publish.Publisher;
 import io.fedcat.workers.turn.Patience;
 import io.fedcat.workers.turn.TableClient;
 import io.fedcat.workers.turn.UnknownOutcomeException;
-import io.fedcat.workers.turn.Untouched;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,9 +39,6 @@ final class TableLog {
     private final TableClient catalog;
     private final String source;
 
-    /** The last definition or restore of the table for which no rows were stranded. To look takes too long for each batch. */
-    private volatile long searchedAt;
-
     TableLog(WorkerContext context, String source) {
         this.context = context;
         this.catalog = new TableClient(context);
@@ -55,12 +51,6 @@ final class TableLog {
         LogStore store = context.stores().log(table, log);
         Joining.join(context, table, log);
         store.check(log.lanes());
-        Untouched.requireSoundStores(context, table);
-        long definedAt = Math.max(table.schema().id(), table.restoredAt());
-        if (searchedAt != definedAt) {
-            Untouched.requireNoStrandedRows(context, table);
-            searchedAt = definedAt;
-        }
         store.retentionRisk().ifPresent(risk -> {
             throw new StoreException(risk);
         });

@@ -47,7 +47,7 @@ public final class ColumnValues {
 
     private static Object fit(Object value, Column column) {
         try {
-            return Values.fit(value, column.type());
+            return value instanceof TypedValue typed ? typed.fit(column.type()) : Values.fit(value, column.type());
         } catch (IllegalArgumentException e) {
             throw ErrorCode.MALFORMED.exception("in column '%s', %s", column.name(), e.getMessage());
         }

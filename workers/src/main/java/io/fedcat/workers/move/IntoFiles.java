@@ -15,7 +15,6 @@ import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.turn.ConfirmedRows;
 import io.fedcat.workers.turn.TableClient;
 import io.fedcat.workers.turn.Turn;
-import io.fedcat.workers.turn.Untouched;
 import java.util.List;
 import java.util.Optional;
 
@@ -45,7 +44,6 @@ final class IntoFiles implements Target {
     public Optional<Problem> receive(Turn turn, Copy copy) {
         Source source = copy.table().source(name);
         FileStore files = context.stores().files(copy.table(), source);
-        Untouched.requireWhole(context, copy.table());
         requireSameStore(copy.table(), turn.token());
         Optional<Manifest> written;
         try (BatchReader rows = BatchReader.concat(copy.planned(), copy::read)) {

@@ -11,11 +11,9 @@ import io.fedcat.model.table.SourceKind;
 import io.fedcat.model.table.Table;
 import io.fedcat.stores.LaneStore;
 import io.fedcat.stores.LogStore;
-import io.fedcat.stores.error.StoreException;
 import io.fedcat.workers.Worker;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.event.Step;
-import io.fedcat.workers.origin.MappingNotes;
 import io.fedcat.workers.turn.Patience;
 import io.fedcat.workers.turn.TableClient;
 import io.fedcat.workers.turn.Turn;
@@ -24,8 +22,6 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Hands rows off along a route. No mover owns lanes: in each round it claims one block that is due and that nobody is
@@ -33,7 +29,6 @@ import org.slf4j.LoggerFactory;
  * speed, and one that dies or freezes delays only the block that it held, until that claim expires.
  */
 public final class Mover extends Worker {
-    private static final Logger LOG = LoggerFactory.getLogger(Mover.class);
 
     /** A few seconds of copying, which is how long a correction to one of these rows waits to be told that it has left. */
     private static final long MAX_SEALED = 500_000;
@@ -51,7 +46,6 @@ public final class Mover extends Worker {
     private Optional<String> stopped = Optional.empty();
     private Optional<String> retentionRisk = Optional.empty();
     private boolean cutShort;
-    private long notedSchemaId;
     private long nextCheckNanos = System.nanoTime();
 
     public Mover(WorkerContext context, Route route) {
@@ -186,7 +180,6 @@ public final class Mover extends Worker {
 
     private Optional<Problem> handOff(Turn turn, Table table, List<LaneRange> ranges, Target target) {
         Source source = table.source(route.from());
-        noteMapping(table, source);
         LaneStore store = context.stores().lanes(table, source);
         Copy copy = new Copy(turn, table, source, store, ranges, (at, why) -> {
             if (stoppedLanes.add(table, at, why)) {
@@ -196,22 +189,6 @@ public final class Mover extends Worker {
         Optional<Problem> refusal = target.receive(turn, copy);
         cutShort = copy.wasCutShort();
         return refusal;
-    }
-
-    /** A log that is too full for the note is freed only by the hand-off, so that goes on. The next one tries again. */
-    private void noteMapping(Table table, Source source) {
-        try {
-            if (notedSchemaId != table.schema().id()) {
-                MappingNotes.post(context.stores(), table, source);
-                notedSchemaId = table.schema().id();
-            }
-        } catch (StoreException e) {
-            LOG.warn(
-                    "could not note the mapping of {}/{} beside its log: {}",
-                    table.name(),
-                    source.name(),
-                    e.getMessage());
-        }
     }
 
     private List<LaneRange> atRevisionsOf(Table table, List<LaneRange> ranges) {

@@ -5,6 +5,7 @@ import io.fedcat.stores.error.MisfitException;
 import io.fedcat.stores.error.RowTooLongException;
 import io.fedcat.stores.row.Row;
 import io.fedcat.stores.row.RowReader;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -14,12 +15,25 @@ public final class FittingRows {
 
     /** Reads all of it, which checks each row. */
     public static void readAll(LaneRange range, Function<LaneRange, RowReader> open) {
+        readEach(range, open, unneeded -> {}, soundButNotNeeded -> {});
+    }
+
+    /** Passes on each row that fits, and goes on after one that is too long for the heap. */
+    public static void readEach(
+            LaneRange range,
+            Function<LaneRange, RowReader> open,
+            Consumer<Row> action,
+            Consumer<RowTooLongException> onTooLong) {
         for (LaneRange rest = range; rest.length() > 0; ) {
             try {
-                readWhile(rest, open, any -> true);
+                readWhile(rest, open, row -> {
+                    action.accept(row);
+                    return true;
+                });
                 return;
-            } catch (RowTooLongException soundButNotNeeded) {
-                rest = rest.onFrom(soundButNotNeeded.position() + 1);
+            } catch (RowTooLongException e) {
+                onTooLong.accept(e);
+                rest = rest.onFrom(e.position() + 1);
             }
         }
     }

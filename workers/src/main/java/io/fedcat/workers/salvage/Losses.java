@@ -13,7 +13,6 @@ import io.fedcat.stores.error.MissingDataException;
 import io.fedcat.stores.row.Projection;
 import io.fedcat.workers.WorkerContext;
 import io.fedcat.workers.origin.FittingRows;
-import io.fedcat.workers.turn.Untouched;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -85,7 +84,7 @@ public record Losses(
         files.forEach((source, remains) ->
                 remains.lost().forEach(what -> lines.add("in '%s', %s".formatted(source, what))));
         for (String log : floors.keySet()) {
-            between(log, LaneBounds::start, firstOf(log))
+            trimmed(log)
                     .forEach(range -> lines.add("lane %d of '%s' no longer has the positions %d to %d"
                             .formatted(range.lane(), log, range.from(), range.to())));
             endangered(log)
@@ -96,19 +95,9 @@ public record Losses(
         return lines;
     }
 
-    /** Whether a salvage runs a {@link Recovery}. */
-    boolean bringsRowsBack() {
-        return Untouched.is(table) && !files.isEmpty();
-    }
-
-    /** Where a log's lanes will start, at the least. A record that can be read leaves the log only if it is copied to the files. */
-    LaneVector nextStartOf(String log) {
-        return bringsRowsBack() ? floorOf(log) : firstOf(log);
-    }
-
     /** The positions of a log that the table shows, or has yet to publish, and that a salvage takes out of it. */
     List<LaneRange> trimmed(String log) {
-        return between(log, LaneBounds::start, nextStartOf(log));
+        return between(log, LaneBounds::start, firstOf(log));
     }
 
     /** The positions below the floor that no publisher would take. */
@@ -116,14 +105,13 @@ public record Losses(
         return between(log, LaneBounds::end, floorOf(log));
     }
 
-    /** The records below the floor that can still be read, and that a salvage must copy or, failing that, publish. */
+    /** The records below the floor that can still be read, and that a salvage must publish. */
     List<LaneRange> endangered(String log) {
         LaneVector first = firstOf(log);
-        return (bringsRowsBack() ? trimmed(log) : unpublished(log))
-                .stream()
-                        .filter(range -> first.get(range.lane()) < range.to())
-                        .map(range -> range.onFrom(Math.max(range.from(), first.get(range.lane()))))
-                        .toList();
+        return unpublished(log).stream()
+                .filter(range -> first.get(range.lane()) < range.to())
+                .map(range -> range.onFrom(Math.max(range.from(), first.get(range.lane()))))
+                .toList();
     }
 
     LaneVector firstOf(String log) {

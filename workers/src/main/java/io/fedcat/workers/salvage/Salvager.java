@@ -37,7 +37,6 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Puts a row store that has lost writes, or has damaged rows, back into service with the rows that it still has. The table
@@ -117,7 +116,7 @@ public final class Salvager {
                 if (moved > 0) {
                     found.add(
                             ("'%s' still holds up to %d records that have moved, which may include lost rows. After the salvage"
-                                            + " they are kept until a discard, so copy any that you need before that")
+                                            + " they are kept until a discard, and fedcat backup export writes them out")
                                     .formatted(log.name(), moved));
                 }
             } catch (StoreException e) {
@@ -163,33 +162,9 @@ public final class Salvager {
         return givenUp.get();
     }
 
-    /** Streams the rows that {@link #salvage} would leave in a lane, which may be sound. */
-    RowReader readSurvivors(Table table, int lane, boolean keepLastWrite, Projection columns) {
-        context.stores().requireMarker(table, table.source(source));
-        LaneCopy copy = copyOf(table, lane);
-        boolean keep = keepLastWrite || lastWriteInDoubt(copy).isEmpty();
-        GivenUp earlier = copy.unknownLosses(keep);
-        RowReader rows = copy.store().readSurvivors(copy.shared(), keep, columns);
-        return new RowReader() {
-            @Override
-            public @Nullable Row next() {
-                Row row = rows.next();
-                while (row != null && earlier.contains(row.position())) {
-                    row = rows.next();
-                }
-                return row;
-            }
-
-            @Override
-            public void close() {
-                rows.close();
-            }
-        };
-    }
-
     /**
-     * A copy of a lane from before a salvage has the rows that were given up. One from before a restore may have rows that a salvage
-     * has brought back into the files since, or that the restored table takes from its log again.
+     * A copy of a lane from before a salvage has the rows that were given up. One from before a restore may have rows that the
+     * restored table has in its files, or takes from its log again.
      */
     private Set<Long> findUnwanted(RowWriter writer, LaneCopy copy, boolean keepLastWrite) {
         Table table = writer.table();
@@ -266,13 +241,5 @@ public final class Salvager {
         LaneRange shown = LaneRange.shownBy(rows, lane);
         store.requireRevision(lane, shown.revision());
         FittingRows.readAll(shown, range -> store.read(range, Projection.all(table, rows)));
-        // A salvage has moved such a lane's rows to the files, and was then interrupted.
-        if (table.restoredAt() > 0
-                && store.firstPosition(lane) < shown.from()
-                && SurvivingRows.lacksAColumn(store, rows, lane)) {
-            throw new MissingDataException(
-                    "lane %d takes no write, since a column that came back with the backup had been collected from it"
-                            .formatted(lane));
-        }
     }
 }

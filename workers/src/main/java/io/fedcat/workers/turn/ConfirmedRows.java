@@ -23,7 +23,7 @@ import java.util.Optional;
 public final class ConfirmedRows {
     private static final String WAY_OUT =
             "Stop the workers, back this catalog up, restore that backup, and follow 'fedcat backup check'."
-                    + " A restored catalog keeps the files and rows that it does not know, and its salvage looks for rows in them";
+                    + " A restored catalog keeps the files and rows that it does not know, and 'fedcat backup export' writes them out";
 
     private ConfirmedRows() {}
 

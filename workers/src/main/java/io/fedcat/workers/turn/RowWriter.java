@@ -146,7 +146,6 @@ public final class RowWriter implements AutoCloseable {
         long end = bounds.end().get(lane);
         long base = bounds.revision().get(lane);
         if (!checked) {
-            Untouched.requireWhole(context, table);
             requireSameStore();
             ConfirmedRows.requireRevisionsShown(context, table, source);
             checked = true;

@@ -29,8 +29,6 @@ public final class Quarantine {
     /** The restored catalog's first version. It is above each of the old one's tokens, and below each of its own. */
     private final long restoredAt;
 
-    private final long backupVersion;
-
     private final boolean unnoticed;
 
     private Quarantine(FedcatClient catalog, StoreSettings settings, RestoreList first) {
@@ -38,7 +36,6 @@ public final class Quarantine {
         this.catalog = catalog;
         RestoreList.Restore last = first.restores().get(first.restores().size() - 1);
         restoredAt = last.version();
-        backupVersion = last.backupVersion();
         unnoticed = first.unnoticed();
         RestoreList page = first;
         tables.addAll(page.quarantined());
@@ -163,9 +160,6 @@ public final class Quarantine {
         for (Source source : sources) {
             try {
                 stores.takeOver(table, source, restoredAt);
-                if (source.kind() == SourceKind.FILES && !source.showsAttachedTable()) {
-                    stores.files(table, source).noteRestore(restoredAt, backupVersion);
-                }
             } catch (StoreException e) {
                 failures.add(notTakenOver(source, e));
             }

@@ -12,10 +12,9 @@ public interface Board {
     /** Begins the names of the copies that ingests post of their notes. They hold no record back. */
     String INGEST_PREFIX = "ingest-";
 
-    /** Begins the names of the notes that say under which mappings records were moved. They hold none back either. */
+    /** This and the next begin the names of notes that an earlier release left. Nothing reads them, and they hold none back either. */
     String MAPPING_PREFIX = "mapping-";
 
-    /** Begins the names of the notes that say to which stores records were moved. They hold none back either. */
     String PLACES_PREFIX = "places-";
 
     /** Begins the names of {@link Notices}. The release that has none passes over a note only if it knows how its name begins. */

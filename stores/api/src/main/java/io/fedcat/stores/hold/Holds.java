@@ -467,6 +467,19 @@ public final class Holds {
                 .toList();
     }
 
+    /** See {@link io.fedcat.stores.LogStore#keptFrom}. A mark for lost boards keeps other tables' records, and none of this one's. */
+    public LaneVector keptFrom(TableName table, int lanes, boolean ofRestoresToo) {
+        Collection<Note> marks = read(
+                        name -> name.startsWith(ofRestoresToo ? KEEP_MARK : UNCOPIED_MARK)
+                                && !name.startsWith(LOSS_MARK),
+                        mark -> mark.isOf(catalogId, table))
+                .values();
+        return LaneVector.of(IntStream.range(0, lanes)
+                .mapToLong(
+                        lane -> marks.stream().mapToLong(mark -> mark.at(lane)).reduce(Long.MAX_VALUE, Math::min))
+                .toArray());
+    }
+
     private static String reasonOf(String keepMark) {
         if (keepMark.startsWith(LOSS_MARK)) {
             return "the log is not trimmed, because " + LOSS_ADVICE;

@@ -107,7 +107,11 @@ public interface BatchReader extends Reader<Batch> {
 
     /** @param rows with a value, or null, for each of the columns */
     static BatchReader of(Projection columns, RowReader rows) {
-        return of(columns.types(), Long.MAX_VALUE, new Filler() {
+        return of(columns.types(), rows);
+    }
+
+    static BatchReader of(List<ScalarType> types, RowReader rows) {
+        return of(types, Long.MAX_VALUE, new Filler() {
             private @Nullable Row row;
 
             @Override

@@ -65,19 +65,6 @@ public final class Projection {
         return new Projection(table, log, List.of(stamp), List.of(new Field(stamp.id(), Stamp.KEY, 0, true)));
     }
 
-    /** Only the columns that are floats, as doubles. A row store then gives all the digits that it has. */
-    public static Projection ofFloatsAsDoubles(Table table, Source source, List<Column> columns) {
-        Projection floats = of(
-                table,
-                source,
-                columns.stream().filter(column -> column.type().equals(FLOAT)).toList());
-        List<Column> doubles = floats.columns.stream()
-                .map(column ->
-                        new Column(column.id(), column.name(), ColumnType.of(ColumnType.Kind.DOUBLE), column.key()))
-                .toList();
-        return new Projection(table, source, doubles, floats.fields);
-    }
-
     public long schemaId() {
         return schemaId;
     }

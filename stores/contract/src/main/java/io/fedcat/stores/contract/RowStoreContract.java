@@ -91,31 +91,6 @@ public abstract class RowStoreContract extends StoreContract {
     }
 
     @Test
-    void itKeepsOnlyTheNewestNoteOfTheTablesPlaces() {
-        stage(5, 0, 0, rows(0, 1, "first"));
-        assertThat(store.notedPlaces()).isEmpty();
-
-        store.notePlaces(7, "older");
-        store.notePlaces(9, "newer");
-        store.notePlaces(8, "late");
-
-        assertThat(store.notedPlaces()).containsExactly("newer");
-    }
-
-    @Test
-    void aDetachedStoreKeepsItsNoteUntilItsTableIsGone() {
-        stage(5, 0, 0, rows(0, 1, "first"));
-
-        assertThat(store.vacateLeavingPlaces(events.departed(9), 9, "left")).isPositive();
-        assertThat(store.vacateLeavingPlaces(events.departed(9), 9, "left")).isZero();
-
-        assertThat(store.confirmedRevisions(9)).isEmpty();
-        assertThat(store.notedPlaces()).containsExactly("left");
-        store.vacate(events.departed(9));
-        assertThat(store.notedPlaces()).isEmpty();
-    }
-
-    @Test
     void aClaimStagesALaneOnlyOnce() {
         stage(5, 0, 0, rows(0, 1, "first"));
 

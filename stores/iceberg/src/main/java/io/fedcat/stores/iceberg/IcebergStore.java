@@ -9,7 +9,7 @@ import io.fedcat.stores.ColumnRanges;
 import io.fedcat.stores.FileBytes;
 import io.fedcat.stores.FileRemains;
 import io.fedcat.stores.FileStore;
-import io.fedcat.stores.SpareSnapshot;
+import io.fedcat.stores.KeptRows;
 import io.fedcat.stores.Tenancy;
 import io.fedcat.stores.Traces;
 import io.fedcat.stores.cache.CacheDirectory;
@@ -25,7 +25,6 @@ import io.fedcat.stores.iceberg.parquet.ParquetReader;
 import io.fedcat.stores.iceberg.parquet.ParquetWriter;
 import io.fedcat.stores.row.BatchReader;
 import io.fedcat.stores.row.Projection;
-import io.fedcat.stores.row.RowReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -33,8 +32,6 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -249,49 +246,18 @@ final class IcebergStore implements FileStore {
     }
 
     @Override
-    public Optional<SpareSnapshot> fullestSnapshot(LongPredicate token, Projection columns) {
-        return attempt("list", () -> new Remains(io, layout).fullest(token, columns));
-    }
-
-    @Override
     public long rowsLeftOfSnapshot(long token) {
         return attempt("list", () -> new Remains(io, layout).rowsOfSnapshot(token));
     }
 
     @Override
-    public LongPredicate tokensOfCatalogAt(long number) {
-        return attempt("list", () -> fence.tokensOfCatalogAt(number));
-    }
-
-    @Override
-    public long lastKeptUpTo(long token) {
-        return attempt("list", () -> fence.lastKeepMarkUpTo(token));
-    }
-
-    @Override
-    public void noteRestore(long restoredAt, long backupVersion) {
-        attempt("write to", () -> {
-            fence.noteRestore(restoredAt, backupVersion);
-            return restoredAt;
-        });
-    }
-
-    @Override
-    public SortedMap<Long, Long> restores() {
-        return attempt("list", fence::restores);
-    }
-
-    @Override
-    public Snapshot salvage(long token, Projection columns, FileBounds bounds, RowReader added) {
+    public Snapshot salvage(long token, Projection columns, FileBounds bounds) {
         admit(token);
         return attempt("salvage", () -> {
             fence.keepBelow(token);
             Remains remains = new Remains(io, layout);
             Remains.Manifests manifests = remains.manifestsOf(bounds);
-            List<DataFile> written = writer(token, columns).write(BatchReader.of(columns, added));
-            written.forEach(file -> readBack.dataFile(file, columns));
-            List<DataFile> files = Stream.concat(remains.filesOf(manifests).stream(), written.stream())
-                    .toList();
+            List<DataFile> files = remains.filesOf(manifests);
             long rows = files.stream().mapToLong(DataFile::recordCount).sum();
             return readBack.snapshot(next(token, columns, null).adding(files, manifests.schemas()), List.of(), rows);
         });
@@ -345,6 +311,18 @@ final class IcebergStore implements FileStore {
                                 + ". So is all that has moved out of the table's logs and row stores, which may be the only copy of lost rows");
             }
             return sizes.getCount() == 0 ? List.of() : List.of(files);
+        });
+    }
+
+    @Override
+    public void readKept(FileBounds shown, long alsoBelow, KeptRows into) {
+        attempt("list", () -> {
+            long untaken = fence.highest() < tenancy.restoredAt() ? tenancy.restoredAt() : 0;
+            long below = Math.max(fence.keptBelow(), Math.max(untaken, alsoBelow));
+            if (below > 0) {
+                new KeptFiles(io, layout).read(below, remains(shown).files(), into);
+            }
+            return below;
         });
     }
 

@@ -67,7 +67,11 @@ final class Layout {
     }
 
     List<String> directories() {
-        return List.of(home + "/data/", metadataDirectory());
+        return List.of(dataDirectory(), metadataDirectory());
+    }
+
+    String dataDirectory() {
+        return home + "/data/";
     }
 
     String newDataFile(long token) {
@@ -111,17 +115,6 @@ final class Layout {
             create(List.of(keepMarks()));
         }
         return keepMarks() + newName(token, ".keep");
-    }
-
-    String backupNotes() {
-        return home + "/restored-from/";
-    }
-
-    String newBackupNote(long token, long backupVersion) {
-        if (isLocal) {
-            create(List.of(backupNotes()));
-        }
-        return backupNotes() + newName(token, "-" + backupVersion);
     }
 
     String board() {

@@ -5,11 +5,7 @@ import io.fedcat.model.table.FileBounds;
 import io.fedcat.model.table.Manifest;
 import io.fedcat.model.table.Snapshot;
 import io.fedcat.stores.FileRemains;
-import io.fedcat.stores.SpareSnapshot;
-import io.fedcat.stores.iceberg.parquet.FileField;
-import io.fedcat.stores.row.Projection;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -95,16 +91,6 @@ final class Remains {
                 .toList();
     }
 
-    /** See {@link io.fedcat.stores.FileStore#fullestSnapshot}. */
-    Optional<SpareSnapshot> fullest(LongPredicate token, Projection columns) {
-        return snapshots(token)
-                .map(snapshot -> asSpare(snapshot, columns))
-                // Of equally full ones, the oldest has lost the fewest columns to a compaction.
-                .max(Comparator.comparingLong(
-                                (SpareSnapshot spare) -> spare.remains().rows())
-                        .thenComparingLong(spare -> -Snapshot.tokenIn(spare.metadata())));
-    }
-
     /** A fold and the compaction that follows it share a token, and have the same rows. */
     long rowsOfSnapshot(long token) {
         return snapshots(other -> other == token)
@@ -123,25 +109,6 @@ final class Remains {
     private FileRemains of(StoredSnapshot stored) {
         return of(new FileBounds(
                 new Snapshot(stored.snapshot().snapshotId(), stored.table().metadataFileLocation(), 0), List.of()));
-    }
-
-    private SpareSnapshot asSpare(StoredSnapshot stored, Projection columns) {
-        String path = stored.table().metadataFileLocation();
-        Schema schema = stored.table().schema();
-        List<FileField> fields = FileField.of(columns).subList(0, columns.size());
-        return new SpareSnapshot(
-                path,
-                of(stored),
-                fields.stream()
-                        .filter(field -> schema.findType(field.id()) == null)
-                        .map(FileField::name)
-                        .toList(),
-                fields.stream()
-                        .flatMap(field -> stored.table().schemas().stream()
-                                .filter(written -> !Ranges.agrees(written, field))
-                                .map(written -> "'%s' as %s".formatted(field.name(), written.findType(field.id()))))
-                        .distinct()
-                        .toList());
     }
 
     private Optional<StoredSnapshot> load(String path) {

@@ -5,9 +5,9 @@ import io.fedcat.stores.error.FencedException;
 import io.fedcat.stores.error.StoreException;
 import java.io.IOException;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.function.LongPredicate;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.apache.iceberg.io.FileInfo;
@@ -32,26 +32,6 @@ record RestoreFence(SupportsPrefixOperations io, Layout layout) {
         write(layout.newKeepMark(token));
     }
 
-    void noteRestore(long restoredAt, long backupVersion) {
-        if (!restores().containsKey(restoredAt)) {
-            write(layout.newBackupNote(restoredAt, backupVersion));
-        }
-    }
-
-    SortedMap<Long, Long> restores() {
-        SortedMap<Long, Long> backups = new TreeMap<>();
-        paths(layout.backupNotes())
-                .filter(path -> Layout.nameOf(path).matches("t\\d+-\\p{XDigit}+-\\d{1,18}"))
-                .forEach(path -> backups.put(tokenOf(path), Long.valueOf(path.substring(path.lastIndexOf('-') + 1))));
-        return backups;
-    }
-
-    /** Passes the numbers between the two fences around this one. */
-    LongPredicate tokensOfCatalogAt(long number) {
-        List<Long> fences = paths(layout.fences()).map(RestoreFence::tokenOf).toList();
-        return token -> fences.stream().allMatch(fence -> (fence <= token) == (fence <= number));
-    }
-
     /** Fails if a catalog that gave out this token or version has been succeeded by a restored one. */
     void admit(long number) {
         if (highest() > number) {
@@ -64,17 +44,14 @@ record RestoreFence(SupportsPrefixOperations io, Layout layout) {
         return highestIn(layout.fences());
     }
 
+    /** The tokens of all the restores that took the store over. */
+    NavigableSet<Long> all() {
+        return paths(layout.fences()).map(RestoreFence::tokenOf).collect(Collectors.toCollection(TreeSet::new));
+    }
+
     /** No file with a token below this one may be deleted. */
     long keptBelow() {
         return highestIn(layout.keepMarks());
-    }
-
-    long lastKeepMarkUpTo(long token) {
-        return paths(layout.keepMarks())
-                .mapToLong(RestoreFence::tokenOf)
-                .filter(mark -> mark <= token)
-                .max()
-                .orElse(0);
     }
 
     /** Only a salvage leaves a mark that has no fence. */

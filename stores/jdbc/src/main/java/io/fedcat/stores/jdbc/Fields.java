@@ -73,9 +73,8 @@ final class Fields {
     String expression(Field field) {
         if (is(field.name(), State.DROPPED)) {
             throw new MissingDataException(
-                    ("the field '%s' has been collected. If its column came back with a backup, restore the store too,"
-                                    + " or move the lane's rows to the files without those values: fedcat salvage."
-                                    + " Where that cannot be done, give all of its values up: fedcat schema drop-column")
+                    ("the field '%s' has been collected. If its column came back with a backup, restore a later backup or the"
+                                    + " store too. Otherwise drop the column again (fedcat schema drop-column), and then run: fedcat salvage")
                             .formatted(field.name()));
         }
         return entries.containsKey(field.name()) ? quote(field.name()) : "NULL";
@@ -138,12 +137,8 @@ final class Fields {
         return numbersOfAllBut(Set.of()).stream().filter(own -> own > number).collect(Collectors.toSet());
     }
 
-    Set<String> dropped() {
-        return named(State.DROPPED);
-    }
-
     Set<Long> numbersOfDropped() {
-        return dropped().stream()
+        return named(State.DROPPED).stream()
                 .map(name -> (long) Objects.requireNonNull(entries.get(name)).number())
                 .collect(Collectors.toSet());
     }

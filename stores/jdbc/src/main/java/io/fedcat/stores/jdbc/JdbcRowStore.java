@@ -6,6 +6,7 @@ import io.fedcat.model.schema.Column;
 import io.fedcat.model.table.Field;
 import io.fedcat.model.table.LaneBounds;
 import io.fedcat.model.table.LaneVector;
+import io.fedcat.stores.KeptRows;
 import io.fedcat.stores.Revision;
 import io.fedcat.stores.RowStore;
 import io.fedcat.stores.Tenancy;
@@ -41,7 +42,6 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** A row store in a SQL database. */
 final class JdbcRowStore implements RowStore {
@@ -185,6 +185,20 @@ final class JdbcRowStore implements RowStore {
     }
 
     @Override
+    public void readKept(LaneBounds shown, boolean movedToo, KeptRows into) {
+        for (int lane : database.lanes()) {
+            // In one transaction, since the lane's first write moves its later versions into a copy.
+            database.read(lane, connection -> {
+                LaneState state = lane(lane, connection);
+                boolean laterToo = shown.count() == 0 || state.isPending() || state.restored() < tenancy.restoredAt();
+                new KeptVersionReader(new Transaction(connection, dialect), state, tenancy.source() + "/" + lane, into)
+                        .read(rangeOf(lane, shown), laterToo, movedToo);
+                return true;
+            });
+        }
+    }
+
+    @Override
     public Traces traces(long restoredAt) {
         Traces traces = Traces.NONE;
         for (Map.Entry<Integer, LaneState> lane : statesOfLanes().entrySet()) {
@@ -223,22 +237,6 @@ final class JdbcRowStore implements RowStore {
     }
 
     @Override
-    public List<LaneRange> writtenAfterBackup(LaneBounds shown) {
-        List<LaneRange> written = new ArrayList<>();
-        for (int lane : database.lanes()) {
-            LaneRange range = rangeOf(lane, shown);
-            database.read(lane, connection -> lane(lane, connection).writtenAfterBackup(range))
-                    .ifPresent(written::add);
-        }
-        return written;
-    }
-
-    @Override
-    public Set<String> collectedFields(int lane) {
-        return database.read(lane, connection -> lane(lane, connection).fields().dropped());
-    }
-
-    @Override
     public void requireRevision(int lane, long revision) {
         if (revision > 0) {
             requireLane(lane, revision);
@@ -259,31 +257,6 @@ final class JdbcRowStore implements RowStore {
     @Override
     public List<Long> differences(LaneRange range, long otherRevision) {
         return read(range, versions -> versions.differences(range, otherRevision));
-    }
-
-    @Override
-    public void notePlaces(long since, String note) {
-        for (int lane : database.lanes().stream().sorted().limit(1).toList()) {
-            if (database.read(lane, placesSince(since)).isEmpty()) {
-                database.write(lane, connection -> {
-                    lane(lane, connection).requireNotSucceeded(since);
-                    PlaceNote.write(new Transaction(connection, dialect), since, note);
-                });
-            }
-        }
-    }
-
-    @Override
-    public List<String> notedPlaces() {
-        List<String> left = database.exists(Database.NOTE) ? database.read(Database.NOTE, placesSince(0)) : List.of();
-        return Stream.concat(
-                        left.stream(),
-                        readEachLane(lane -> placesSince(0)).values().stream().flatMap(List::stream))
-                .toList();
-    }
-
-    private Database.Query<List<String>> placesSince(long since) {
-        return connection -> PlaceNote.readSince(new Transaction(connection, dialect), since);
     }
 
     @Override
@@ -389,23 +362,6 @@ final class JdbcRowStore implements RowStore {
             database.dropNote();
         }
         return bytes;
-    }
-
-    @Override
-    public long vacateLeavingPlaces(Retention.Departed source, long since, String note) {
-        // The volume may not be mounted here.
-        if (database.lanes().isEmpty()) {
-            return dropLanes(source);
-        }
-        Database.Update leave = connection -> PlaceNote.write(new Transaction(connection, dialect), since, note);
-        try {
-            database.write(Database.NOTE, leave);
-        } catch (NoRoomException full) {
-            long bytes = dropLanes(source);
-            database.write(Database.NOTE, leave);
-            return bytes;
-        }
-        return dropLanes(source);
     }
 
     private long dropLanes(Retention.Departed source) {

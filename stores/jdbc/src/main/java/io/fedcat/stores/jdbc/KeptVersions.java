@@ -71,7 +71,7 @@ final class KeptVersions {
         }
     }
 
-    private List<String> tables() throws SQLException {
+    List<String> tables() throws SQLException {
         return state.keptVersions() == 0
                 ? List.of()
                 : sql.query(row -> row.getString(1), "SELECT name FROM kept ORDER BY name");

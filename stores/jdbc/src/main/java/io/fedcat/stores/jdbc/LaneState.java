@@ -9,7 +9,6 @@ import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -262,13 +261,6 @@ final class LaneState {
                     keptPosition,
                     sql.query(row -> row.getLong(1), next, revision).get(0));
         }
-    }
-
-    /** See {@link io.fedcat.stores.RowStore#writtenAfterBackup}. */
-    Optional<LaneRange> writtenAfterBackup(LaneRange shown) throws SQLException {
-        Held saved = newestUpTo(knownCommitted());
-        return Optional.of(new LaneRange(lane, Math.max(shown.to(), keptPosition), saved.end(), saved.revision()))
-                .filter(range -> isPending() && range.length() > 0);
     }
 
     /** Ends what {@link #takeOver} began: the lane now goes on from the restored table's revision. */

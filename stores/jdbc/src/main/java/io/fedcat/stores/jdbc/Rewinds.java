@@ -2,7 +2,10 @@ package io.fedcat.stores.jdbc;
 
 import io.fedcat.model.change.LaneRange;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * What each restored catalog has taken back in one lane. It gives the positions from its end on to other rows, and undoes the later
@@ -56,6 +59,12 @@ final class Rewinds {
                 .query(row -> row.getLong(1), "SELECT end_position FROM " + TABLE + " WHERE restored > ?", revision)
                 .stream()
                 .reduce(Long.MAX_VALUE, Math::min);
+    }
+
+    /** The first versions of the restored catalogs that have written to the lane. */
+    static NavigableSet<Long> restores(Transaction sql) throws SQLException {
+        return new TreeSet<>(
+                exists(sql, TABLE) ? sql.query(row -> row.getLong(1), "SELECT restored FROM " + TABLE) : List.of());
     }
 
     /**

@@ -11,8 +11,10 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * fedcat_checksum} covers that list, the position, the revision and the origin. A deleted row is a version with no origin.
  */
 final class RowCodec {
-    private static final List<String> HEAD = List.of(
+    static final List<String> HEAD = List.of(
             "fedcat_position",
             "fedcat_since",
             "fedcat_origin_source",
@@ -96,16 +98,9 @@ final class RowCodec {
     }
 
     Version decode(ResultSet row) throws SQLException {
-        @Nullable Object[] stored = new Object[expressions.size()];
-        for (int i = 0; i < stored.length; i++) {
-            Object value = row.getObject(i + 1);
-            stored[i] = value == null ? null : dialect.decode(value);
-        }
+        @Nullable Object[] stored = valuesOf(row, expressions.size(), dialect);
         long position = row.getLong(1);
-        for (int i = 0; i < HEAD.size() - 1; i++) {
-            checksum.add(stored[i]);
-        }
-        if (checksum.finish() != row.getLong(HEAD.size())) {
+        if (!hasSoundHead(stored, checksum)) {
             return new Version(position, null, "does not match its checksum");
         }
         if (!(stored[2] instanceof String source && stored[5] instanceof byte[] valueChecksums)) {
@@ -121,6 +116,43 @@ final class RowCodec {
         }
         return new Version(
                 position, new StoredRow(new Origin(source, row.getInt(4), row.getLong(5)), position, values), null);
+    }
+
+    static @Nullable Object[] valuesOf(ResultSet row, int count, Dialect dialect) throws SQLException {
+        @Nullable Object[] stored = new Object[count];
+        for (int i = 0; i < count; i++) {
+            Object value = row.getObject(i + 1);
+            stored[i] = value == null ? null : dialect.decode(value);
+        }
+        return stored;
+    }
+
+    private static boolean hasSoundHead(@Nullable Object[] stored, Checksum checksum) {
+        for (int i = 0; i < HEAD.size() - 1; i++) {
+            checksum.add(stored[i]);
+        }
+        long found = checksum.finish();
+        return stored[HEAD.size() - 1] instanceof Number expected && expected.longValue() == found;
+    }
+
+    /**
+     * Checks a row's version with all of its SQL columns, for a copy whose fields the lane may have forgotten since. So it cannot tell
+     * which checksum is whose, nor a value that was erased from one whose field was collected.
+     */
+    static boolean isSound(@Nullable Object[] stored) {
+        Checksum checksum = new Checksum();
+        if (!hasSoundHead(stored, checksum) || !(stored[5] instanceof byte[] valueChecksums)) {
+            return false;
+        }
+        Set<Long> listed = new HashSet<>();
+        ByteReader in = new ByteReader(valueChecksums);
+        for (long left = in.number(); left > 0; left--) {
+            in.number();
+            listed.add(in.number());
+        }
+        return Arrays.stream(stored, HEAD.size(), stored.length)
+                .allMatch(value ->
+                        value == null || listed.contains(checksum.add(value).finish() & VALUE_CHECKSUM_MASK));
     }
 
     /** The numbers of the fields in which a version has a value. Bytes that are damaged name some of them, or none. */

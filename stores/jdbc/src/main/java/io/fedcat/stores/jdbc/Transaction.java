@@ -6,10 +6,14 @@ import io.fedcat.stores.row.HeapSize;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +25,10 @@ final class Transaction {
 
     interface RowMapper<T> {
         T map(ResultSet row) throws SQLException;
+    }
+
+    interface RowAction {
+        void accept(ResultSet row) throws SQLException;
     }
 
     Transaction(Connection connection, Dialect dialect) {
@@ -91,6 +99,32 @@ final class Transaction {
                 }
                 return rows;
             }
+        }
+    }
+
+    /** Passes a result on {@code fetchRows} at a time, and keeps none of it. */
+    void forEach(RowAction action, int fetchRows, String sql) throws SQLException {
+        try (PreparedStatement statement = connection.prepareStatement(sql)) {
+            statement.setFetchSize(fetchRows);
+            try (ResultSet result = statement.executeQuery()) {
+                while (result.next()) {
+                    action.accept(result);
+                }
+            }
+        }
+    }
+
+    /** The columns of a SQL table in their order, each with its {@link java.sql.Types type}. */
+    Map<String, Integer> columnsOf(String table) throws SQLException {
+        // The driver would reuse the plan of a prepared statement, which fails once a column has been added.
+        try (Statement statement = connection.createStatement();
+                ResultSet result = statement.executeQuery("SELECT * FROM " + table + " LIMIT 0")) {
+            ResultSetMetaData columns = result.getMetaData();
+            Map<String, Integer> types = new LinkedHashMap<>();
+            for (int i = 1; i <= columns.getColumnCount(); i++) {
+                types.put(columns.getColumnName(i), columns.getColumnType(i));
+            }
+            return types;
         }
     }
 

@@ -350,6 +350,11 @@ final class KafkaLog implements LogStore {
     }
 
     @Override
+    public LaneVector keptFrom(int lanes, boolean ofRestoresToo) {
+        return holds(topic.describe()).keptFrom(tenancy.table(), lanes, ofRestoresToo);
+    }
+
+    @Override
     public void discardKept(long version) {
         holds(topic.describe()).discardKept(tenancy.table(), version);
     }

@@ -351,6 +351,11 @@ final class LocalLog implements LogStore {
     }
 
     @Override
+    public LaneVector keptFrom(int count, boolean ofRestoresToo) {
+        return holds.keptFrom(tenancy.table(), count, ofRestoresToo);
+    }
+
+    @Override
     public void discardKept(long version) {
         holds.discardKept(tenancy.table(), version);
     }

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** A field of the Parquet files and of the Iceberg schema. Readers go by its id alone. */
 public record FileField(int id, String name, ScalarType type) {
@@ -50,6 +51,11 @@ public record FileField(int id, String name, ScalarType type) {
         return fields.subList(0, fields.size() - ORIGIN.size());
     }
 
+    /** These, then the origin's source, lane and position. */
+    public static List<FileField> withOrigin(List<FileField> columns) {
+        return Stream.concat(columns.stream(), ORIGIN.stream()).toList();
+    }
+
     /** One for each column, then the origin's source, lane and position. */
     public static List<FileField> of(Projection columns) {
         List<FileField> fields = new ArrayList<>();
@@ -63,7 +69,6 @@ public record FileField(int id, String name, ScalarType type) {
             }
             fields.add(new FileField(Integer.parseInt(id), column.name(), column.type()));
         }
-        fields.addAll(ORIGIN);
-        return List.copyOf(fields);
+        return withOrigin(fields);
     }
 }

@@ -11,7 +11,7 @@ import java.util.function.LongSupplier;
  * different lanes never wait for each other. A frozen process holds up a lane for seconds at most.
  */
 public interface Database extends AutoCloseable {
-    /** Stands in place of a lane for the note that a detached store leaves. It is not among the {@link #lanes}. */
+    /** Stands in place of a lane for the note that an earlier release left in a detached store. It is not among the {@link #lanes}. */
     int NOTE = -1;
 
     /** A transaction that reads. It may be run more than once. */

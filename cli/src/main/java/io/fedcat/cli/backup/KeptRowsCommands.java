@@ -1,0 +1,110 @@
+package io.fedcat.cli.backup;
+
+import io.fedcat.cli.support.CatalogCommand;
+import io.fedcat.cli.support.ExitCode;
+import io.fedcat.cli.support.LocationsOption;
+import io.fedcat.cli.support.Text;
+import io.fedcat.model.table.TableName;
+import io.fedcat.stores.Stores;
+import io.fedcat.workers.WorkerContext;
+import io.fedcat.workers.recovery.Export;
+import io.fedcat.workers.recovery.RecoveryRefusedException;
+import io.fedcat.workers.recovery.TableRecovery;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The subcommands of {@code backup} that work on what is kept in the stores of one table. */
+@Command
+abstract class KeptRowsCommands extends CatalogCommand {
+    /** What {@code --json} prints of an export. */
+    record Exported(
+            TableName table, long rows, long missing, long other, long deleted, Map<String, String> unreadable) {}
+
+    /** What {@code --json} prints of a discard. */
+    record Kept(TableName table, List<String> kept, boolean discarded) {}
+
+    private interface Step<T> {
+        T of(TableRecovery recovery) throws IOException;
+    }
+
+    @Command(
+            description =
+                    "Write the rows that a restore or a salvage has kept, and that a table does not show, as Parquet.")
+    void export(
+            @Parameters(paramLabel = "TABLE") TableName table,
+            @Parameters(paramLabel = "DIR", description = "A new or empty directory.") Path directory,
+            @Mixin LocationsOption locations)
+            throws IOException {
+        Export export = take(table, locations, recovery -> recovery.export(directory));
+        export.unreadable().forEach((name, why) -> note("%s cannot be read: %s".formatted(name, why)));
+        print(
+                new Exported(
+                        table, export.rows(), export.missing(), export.other(), export.deleted(), export.unreadable()),
+                """
+                Exported %s to %s.
+                  missing: %d that the table lacks. Look at them, since one may have been refused, and then: fedcat ingest %s %s
+                  other:   %d that are other versions of a row, as after a lost correction, or that the table may have. Compare them by key.
+                  deleted: %d that the table shows, though they had been deleted.""".formatted(
+                                Text.count(export.rows(), "row"),
+                                directory,
+                                export.missing(),
+                                table,
+                                directory.resolve("missing"),
+                                export.other(),
+                                export.deleted()));
+        if (!export.unreadable().isEmpty()) {
+            throw ExitCode.FAILED.failure("the export lacks the rows of what cannot be read. It has all others");
+        }
+    }
+
+    @Command(description = "List what restores and salvages have kept in a table's stores, or give it up.")
+    void discard(
+            @Parameters(paramLabel = "TABLE") TableName table,
+            @Option(names = "--yes", description = "Give it up for good. Without this, nothing is changed.")
+                    boolean yes,
+            @Option(
+                            names = "--give-up",
+                            paramLabel = "N",
+                            description =
+                                    "How many rows 'backup export' writes. Unless that is 0, --yes is refused without it.")
+                    long rows,
+            @Option(
+                            names = "--give-up-unreadable",
+                            paramLabel = "NAME",
+                            description = "A file or SQL table that 'backup export' cannot read.")
+                    @Nullable
+                    Set<String> unreadable,
+            @Mixin LocationsOption locations)
+            throws IOException {
+        TableRecovery.GiveUp agreed = new TableRecovery.GiveUp(rows, unreadable == null ? Set.of() : unreadable);
+        TableRecovery.Kept kept = take(table, locations, recovery -> yes ? recovery.discard(agreed) : recovery.kept());
+        if (kept.awaitsHorizon()) {
+            note("the stores of a dropped table are listed only once no cut of it is pinned. Run this again then");
+        }
+        String next = yes
+                ? "All of this was discarded. The collector frees what the table does not use."
+                : "It may be the only copy of rows that were saved. To see those: fedcat backup export %s DIR. To give it up for good, add --yes."
+                        .formatted(table);
+        print(
+                new Kept(table, kept.what(), yes),
+                kept.what().isEmpty()
+                        ? "Nothing is kept for " + table + "."
+                        : String.join("\n", kept.what()) + "\n" + next);
+    }
+
+    private <T> T take(TableName table, LocationsOption locations, Step<T> step) throws IOException {
+        try (Stores stores = new Stores(locations.storeSettings(clientOptions()))) {
+            return step.of(new TableRecovery(WorkerContext.of(catalog(), stores, table, user())));
+        } catch (RecoveryRefusedException e) {
+            throw ExitCode.REFUSED.failure(String.valueOf(e.getMessage()));
+        }
+    }
+}

@@ -1,0 +1,49 @@
+package io.fedcat.stores;
+
+import io.fedcat.model.schema.Column;
+import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.row.RowReader;
+import java.nio.file.Path;
+import java.time.LocalDateTime;
+import java.util.List;
+import java.util.Map;
+import java.util.ServiceLoader;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Parquet files on the local disk that belong to no store: an export, or an input of an ingest. */
+public interface ParquetFiles {
+    /** The column of an export that names the file or SQL table in which a row was found. */
+    String KEPT_IN = "kept-in";
+
+    /** The column of an export with the token that a row was written under. */
+    String KEPT_TOKEN = "kept-token";
+
+    /** The columns that say where an exported or stored row was. No table's column can have a hyphen. */
+    Set<String> PROVENANCE = Set.of("origin-source", "origin-lane", "origin-position", KEPT_IN, KEPT_TOKEN);
+
+    /** A time as Spark and Hive write it. Nothing says whether it had a zone. */
+    record Int96(LocalDateTime utc) {}
+
+    static ParquetFiles load() {
+        return ServiceLoader.load(ParquetFiles.class, ParquetFiles.class.getClassLoader())
+                .findFirst()
+                .orElseThrow(
+                        () -> new StoreException("expected a file store on the class path, for Parquet; found none"));
+    }
+
+    /**
+     * Writes rows durably, with their origins, into as many files as they need. The files' names sort in the order of the rows.
+     *
+     * @param directory it must exist
+     */
+    void write(Path directory, List<Column> columns, RowReader rows);
+
+    /**
+     * Streams the rows of any writer's file, each as the values that are not null by their columns' names. A value is exactly what the
+     * file has, in a {@link io.fedcat.stores.row.Values class} that a column can have, or as an {@link Int96}. Close the stream.
+     *
+     * @throws StoreException if the file is damaged, or a value has no such class. The stream may throw it too.
+     */
+    Stream<Map<String, Object>> read(Path file);
+}

@@ -1,0 +1,79 @@
+package io.fedcat.stores.iceberg;
+
+import io.fedcat.model.claim.FileToken;
+import io.fedcat.stores.DataFile;
+import io.fedcat.stores.KeptRows;
+import io.fedcat.stores.error.StoreException;
+import io.fedcat.stores.iceberg.parquet.FileField;
+import io.fedcat.stores.iceberg.parquet.OwnFooter;
+import io.fedcat.stores.iceberg.parquet.ParquetReader;
+import io.fedcat.stores.row.Row;
+import io.fedcat.stores.row.RowReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+import org.apache.iceberg.io.FileInfo;
+import org.apache.iceberg.io.SupportsPrefixOperations;
+
+/** Reads the data files that a discard would leave to the collector. It goes by the store's listing, and by no snapshot. */
+record KeptFiles(SupportsPrefixOperations io, Layout layout) {
+    /** @param shown the files that the table has. Names are unique, so it does not matter how a path is spelled. */
+    void read(long below, List<DataFile> shown, KeptRows into) {
+        LongPredicate isKept = token -> token < below;
+        RestoreFence fence = new RestoreFence(io, layout);
+        SortedMap<String, FileInfo> files = new TreeMap<>();
+        Stream<String> manifests = listed(layout.metadataDirectory(), isKept)
+                .map(FileInfo::location)
+                .filter(path -> path.endsWith(".avro"));
+        for (FormerLocation former : FormerLocation.namedBy(manifests, io, layout)) {
+            try {
+                listed(former.layout().dataDirectory(), isKept)
+                        .filter(file -> former.names().contains(Layout.nameOf(file.location())))
+                        .forEach(file -> files.put(Layout.nameOf(file.location()), file));
+            } catch (RuntimeException e) {
+                // Each FileIO has exceptions of its own.
+                into.unreadable(former.layout().home(), "the store's former location cannot be listed: " + e);
+            }
+        }
+        listed(layout.dataDirectory(), isKept).forEach(file -> files.put(Layout.nameOf(file.location()), file));
+        shown.forEach(file -> files.remove(Layout.nameOf(file.path())));
+        NavigableSet<Long> restores = fence.all();
+        for (FileInfo file : files.values()) {
+            try {
+                read(file, restores, into);
+            } catch (StoreException e) {
+                into.unreadable(file.location(), String.valueOf(e.getMessage()));
+            }
+        }
+    }
+
+    private Stream<FileInfo> listed(String directory, LongPredicate token) {
+        return StreamSupport.stream(io.listPrefix(directory).spliterator(), false)
+                .filter(file -> FileToken.of(file.location()).stream().anyMatch(token));
+    }
+
+    private void read(FileInfo file, NavigableSet<Long> restores, KeptRows into) {
+        long token = FileToken.of(file.location()).orElseThrow();
+        long restoredAt = Objects.requireNonNullElse(restores.floor(token), 0L);
+        OwnFooter footer = OwnFooter.of(io.newInputFile(file.location()));
+        List<FileField> columns = footer.columns();
+        DataFile whole = new DataFile(file.location(), footer.rows(), file.size(), Map.of());
+        try (RowReader rows =
+                ParquetReader.open(io, whole, FileField.withOrigin(columns)).rows()) {
+            for (Row row = rows.next(); row != null; row = rows.next()) {
+                List<KeptRows.Value> values = new ArrayList<>(columns.size());
+                for (FileField field : columns) {
+                    values.add(new KeptRows.Value(Integer.toString(field.id()), field.name(), row.get(values.size())));
+                }
+                into.add(new KeptRows.Kept(file.location(), row.origin(), token, restoredAt, false, values));
+            }
+        }
+    }
+}

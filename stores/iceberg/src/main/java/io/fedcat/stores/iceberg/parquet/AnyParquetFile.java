@@ -1,0 +1,165 @@
+package io.fedcat.stores.iceberg.parquet;
+
+import io.fedcat.stores.disk.Disk;
+import io.fedcat.stores.disk.TemporaryDirectories;
+import io.fedcat.stores.error.StoreException;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Blob;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.iceberg.io.InputFile;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.FieldRepetitionType;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Type;
+import org.duckdb.DuckDBConnection;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Streams the rows of any writer's Parquet file. DuckDB would cut nanoseconds off, read wide decimals as doubles and rename columns. So it
+ * gets a copy whose footer has no annotations, and only decodes the pages, while {@link PhysicalValues} says what they mean.
+ */
+public final class AnyParquetFile implements AutoCloseable {
+    private static final int INT96_BYTES = 12;
+    private static final int COPY_BYTES = 1 << 20;
+
+    private final String path;
+    private final Path directory;
+    private final List<String> names = new ArrayList<>();
+    private final List<PhysicalValues> fields = new ArrayList<>();
+    private @Nullable DuckDBConnection database;
+    private @Nullable ResultSet result;
+    private long rows;
+    private long done;
+
+    private AnyParquetFile(String path) throws IOException {
+        this.path = path;
+        this.directory = TemporaryDirectories.create("parquet");
+    }
+
+    /** See {@link ParquetFiles#read}. */
+    public static Stream<Map<String, Object>> read(InputFile input) {
+        try {
+            AnyParquetFile file = new AnyParquetFile(input.location());
+            try {
+                file.open(input);
+            } catch (IOException | SQLException | RuntimeException e) {
+                file.close();
+                throw e;
+            }
+            return Stream.generate(file::next).takeWhile(Objects::nonNull).onClose(file::close);
+        } catch (IOException | SQLException e) {
+            throw new StoreException("could not read " + input.location(), e);
+        }
+    }
+
+    private void open(InputFile input) throws IOException, SQLException {
+        Path copy = directory.resolve("bare.parquet");
+        try (CheckedFile file = CheckedFile.open(input);
+                OutputStream out = Files.newOutputStream(copy)) {
+            ParquetFooter footer = file.footer();
+            learnColumns(footer.metadata());
+            byte[] buffer = new byte[COPY_BYTES];
+            for (long at = 0; at < footer.start(); at += buffer.length) {
+                int count = (int) Math.min(buffer.length, footer.start() - at);
+                file.read(at, buffer, 0, count);
+                out.write(buffer, 0, count);
+            }
+            out.write(ParquetFooter.encode(bare(footer.metadata())));
+        }
+        if (rows > 0) {
+            database = Sql.connectStreaming();
+            Statement query = database.createStatement();
+            result = query.executeQuery(
+                    "FROM read_parquet(%s, hive_partitioning = false)".formatted(Sql.paths(List.of(copy.toString()))));
+        }
+    }
+
+    private void learnColumns(FileMetaData footer) {
+        rows = footer.getRow_groups().stream().mapToLong(RowGroup::getNum_rows).sum();
+        Set<String> seen = new HashSet<>();
+        for (SchemaElement field : footer.getSchema().subList(1, footer.getSchemaSize())) {
+            if (field.getNum_children() > 0 || field.getRepetition_type() == FieldRepetitionType.REPEATED) {
+                throw new StoreException(
+                        "expected the column '%s' of %s to have single values; found a list, a map or a struct"
+                                .formatted(field.getName(), path));
+            }
+            if (!seen.add(field.getName())) {
+                throw new StoreException("expected one column '%s' in %s; found two".formatted(field.getName(), path));
+            }
+            names.add(field.getName());
+            fields.add(new PhysicalValues(field));
+        }
+    }
+
+    /** An INT96 is encoded as twelve bytes are. */
+    private static FileMetaData bare(FileMetaData original) {
+        FileMetaData footer = original.deepCopy();
+        footer.unsetKey_value_metadata();
+        footer.unsetColumn_orders();
+        for (int i = 1; i < footer.getSchemaSize(); i++) {
+            SchemaElement field = footer.getSchema().get(i).setName("c" + i);
+            field.unsetLogicalType();
+            field.unsetConverted_type();
+            if (field.getType() == Type.INT96) {
+                field.setType(Type.FIXED_LEN_BYTE_ARRAY).setType_length(INT96_BYTES);
+            }
+            for (RowGroup group : footer.getRow_groups()) {
+                ColumnChunk chunk = group.getColumns().get(i - 1);
+                chunk.getMeta_data().setType(field.getType()).unsetStatistics();
+            }
+        }
+        return footer;
+    }
+
+    private @Nullable Map<String, Object> next() {
+        if (done == rows || result == null) {
+            return null;
+        }
+        try {
+            // The driver takes an error for the end, so only the count of rows shows one.
+            if (!result.next()) {
+                throw new StoreException("expected %d rows in %s; could read only %d".formatted(rows, path, done));
+            }
+            Map<String, Object> row = new HashMap<>();
+            for (int i = 0; i < fields.size(); i++) {
+                Object stored = result.getObject(i + 1);
+                if (stored != null) {
+                    row.put(
+                            names.get(i),
+                            fields.get(i).valueOf(stored instanceof Blob ? result.getBytes(i + 1) : stored));
+                }
+            }
+            done++;
+            return row;
+        } catch (SQLException e) {
+            throw new StoreException("could not read " + path, e);
+        }
+    }
+
+    @Override
+    public void close() {
+        try {
+            if (database != null) {
+                database.close();
+            }
+            Disk.deleteTree(directory);
+        } catch (SQLException | IOException e) {
+            throw new StoreException("could not delete " + directory, e);
+        }
+    }
+}

@@ -1,0 +1,25 @@
+package io.fedcat.stores.iceberg.parquet;
+
+import io.fedcat.stores.ParquetFiles;
+import java.util.List;
+import org.apache.iceberg.io.InputFile;
+
+/**
+ * What a data file that fedcat wrote says of itself, for a reader that has no manifest and no mapping for it.
+ *
+ * @param columns the table's when the file was written, without the origin's fields
+ */
+public record OwnFooter(long rows, List<FileField> columns) {
+    public static OwnFooter of(InputFile input) {
+        try (CheckedFile file = CheckedFile.open(input)) {
+            ParquetFooter footer = file.footer();
+            return new OwnFooter(
+                    footer.metadata().getNum_rows(),
+                    footer.leaves().stream()
+                            .filter(leaf -> !ParquetFiles.PROVENANCE.contains(leaf.getName()))
+                            .map(leaf ->
+                                    new FileField(leaf.getField_id(), leaf.getName(), new PhysicalValues(leaf).type()))
+                            .toList());
+        }
+    }
+}

@@ -1,0 +1,147 @@
+package io.fedcat.workers.recovery;
+
+import com.fasterxml.sort.DataReader;
+import io.fedcat.model.schema.Column;
+import io.fedcat.model.schema.ColumnType;
+import io.fedcat.model.table.Table;
+import io.fedcat.stores.ParquetFiles;
+import io.fedcat.stores.disk.Disk;
+import io.fedcat.stores.row.Row;
+import io.fedcat.stores.row.Values;
+import io.fedcat.workers.recovery.Comparison.Verdict;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes what a {@link Comparison} finds. It calls a row missing only if ingesting it would double nothing that the table shows, also
+ * under another origin: the row may have been sent again, or have been moved under another name of its log.
+ */
+final class Exporter {
+    private final KeptData data;
+    private final Comparison comparison;
+    private final Path directory;
+
+    Exporter(KeptData data, Path directory) {
+        this.data = data;
+        this.comparison = new Comparison(data);
+        this.directory = directory;
+    }
+
+    Export write() throws IOException {
+        if (!Disk.list(directory).isEmpty()) {
+            throw new RecoveryRefusedException(
+                    "expected %s to be new or empty, so that two exports are not mixed; found files in it"
+                            .formatted(directory));
+        }
+        Disk.createDirectories(directory);
+        try (Spill lacking = new Spill();
+                Spill missing = new Spill();
+                Spill other = new Spill();
+                Spill deleted = new Spill()) {
+            List<Integer> keys = comparison.columns().keys();
+            Set<String> sources = data.knownSources();
+            Sieve lackingKeys = new Sieve();
+            comparison.run((verdict, copy) -> {
+                if (verdict != Verdict.MISSING) {
+                    (verdict == Verdict.DELETED ? deleted : other).add(copy);
+                } else if (keys.isEmpty()) {
+                    (sources.isEmpty() || sources.contains(copy.origin().source()) ? missing : other).add(copy);
+                } else {
+                    String key = keyOf(copy.values(), keys);
+                    lackingKeys.add(key);
+                    lacking.add(copy.in(key));
+                }
+            });
+            if (lacking.count() > 0) {
+                addShownKeys(data.table().orElseThrow(), keys, lackingKeys, lacking);
+                sortByKey(lacking, missing, other);
+            }
+            // The last to appear, since a script may ingest it without looking at the others.
+            long others = write(Verdict.OTHER, other);
+            long deletions = write(Verdict.DELETED, deleted);
+            return new Export(write(Verdict.MISSING, missing), others, deletions, comparison.unreadable());
+        }
+    }
+
+    private void addShownKeys(Table table, List<Integer> keys, Sieve wanted, Spill into) {
+        List<Column> columns = keys.stream().map(table.schema().columns()::get).toList();
+        new ShownRows(data.stores(), table).withColumns(columns, row -> {
+            String key = keyOf(ExportColumns.valuesOf(row, keys), keys);
+            if (wanted.mayHave(key)) {
+                into.add(new RowCopy(key, RowCopy.Kind.SHOWN, row.origin(), "", 0, 0, Map.of()));
+            }
+        });
+    }
+
+    /** Nothing makes keys unique. So rows of one key are all missing if one catalog had them, but not if an earlier one did. */
+    private static void sortByKey(Spill lacking, Spill missing, Spill other) throws IOException {
+        AtomicReference<@Nullable RowCopy> firstOfKey = new AtomicReference<>();
+        lacking.forEachSorted(copy -> {
+            RowCopy first = firstOfKey.get();
+            if (first == null || !first.group().equals(copy.group())) {
+                first = copy;
+                firstOfKey.set(copy);
+            }
+            if (copy.kind() == RowCopy.Kind.KEPT) {
+                (first.kind() == RowCopy.Kind.KEPT && first.restoredAt() == copy.restoredAt() ? missing : other)
+                        .add(copy);
+            }
+        });
+    }
+
+    private static String keyOf(Map<Integer, Optional<String>> values, List<Integer> keys) {
+        return keys.stream()
+                .map(key -> values.getOrDefault(key, Optional.empty()).orElse(""))
+                .map(text -> text.length() + ":" + text)
+                .collect(Collectors.joining());
+    }
+
+    /** A directory gets its name once it is whole, so that an export that was cut short cannot pass for a smaller one. */
+    private long write(Verdict verdict, Spill copies) throws IOException {
+        String name = verdict.name().toLowerCase(Locale.ROOT);
+        Path draft = Files.createDirectory(directory.resolve("unfinished-" + name));
+        List<Column> values = comparison.columns().all();
+        List<Column> columns = new ArrayList<>(values);
+        columns.add(new Column(columns.size() + 1, ParquetFiles.KEPT_IN, ColumnType.of(ColumnType.Kind.STRING), false));
+        columns.add(
+                new Column(columns.size() + 1, ParquetFiles.KEPT_TOKEN, ColumnType.of(ColumnType.Kind.LONG), false));
+        DataReader<RowCopy> reader = copies.read();
+        try {
+            ParquetFiles.load().write(draft, columns, () -> next(reader, values));
+        } finally {
+            reader.close();
+        }
+        Disk.syncWithName(Files.move(draft, directory.resolve(name)));
+        return copies.count();
+    }
+
+    private static @Nullable Row next(DataReader<RowCopy> reader, List<Column> columns) {
+        RowCopy copy;
+        try {
+            copy = reader.readNext();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        if (copy == null) {
+            return null;
+        }
+        @Nullable Object[] values = new Object[columns.size() + 2];
+        copy.values()
+                .forEach((place, text) -> text.ifPresent(present ->
+                        values[place] = Values.fit(present, columns.get(place).type())));
+        values[columns.size()] = copy.place();
+        values[columns.size() + 1] = copy.token();
+        return Row.of(copy.origin(), 0, values);
+    }
+}
