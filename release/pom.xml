@@ -13,8 +13,8 @@
   <description>Makes target/fedcat-VERSION.tar.gz: the command and the documents.</description>
 
   <properties>
-    <!-- Whose native code of DuckDB it holds: linux_amd64, linux_arm64, macos_arm64 or windows_amd64. Empty is all, for 55 MB more. -->
-    <release.platform>linux_amd64</release.platform>
+    <!-- Whose native code of DuckDB it holds: linux_amd64 or linux_arm64. Empty is every platform, for 55 MB more. -->
+    <release.platform/>
   </properties>
 
   <dependencies>
@@ -62,8 +62,20 @@
     </plugins>
   </build>
 
-  <!-- By default a release is for the platform that builds it. -->
+  <!-- By default a release runs where it was built. -->
   <profiles>
+    <profile>
+      <id>linux_amd64</id>
+      <activation>
+        <os>
+          <name>linux</name>
+          <arch>amd64</arch>
+        </os>
+      </activation>
+      <properties>
+        <release.platform>linux_amd64</release.platform>
+      </properties>
+    </profile>
     <profile>
       <id>linux_arm64</id>
       <activation>
@@ -74,18 +86,6 @@
       </activation>
       <properties>
         <release.platform>linux_arm64</release.platform>
-      </properties>
-    </profile>
-    <profile>
-      <id>macos_arm64</id>
-      <activation>
-        <os>
-          <name>mac os x</name>
-          <arch>aarch64</arch>
-        </os>
-      </activation>
-      <properties>
-        <release.platform>macos_arm64</release.platform>
       </properties>
     </profile>
   </profiles>
