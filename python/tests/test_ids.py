@@ -10,7 +10,18 @@ CLOCK_MS = 3_600_000
 MEMORY_MS = 900_000
 
 
+class HourOldNode(Node):
+    def __init__(self) -> None:
+        super().__init__(OWN)
+        self.RequestHandlerClass = HourOldHandler
+        self.has_majority = False
+        self.readings = 0
+        self.saved_ids: set[str] = set()
+
+
 class HourOldHandler(Handler):
+    server: HourOldNode
+
     def do_GET(self) -> None:
         self.rfile.read(int(self.headers.get("Content-Length", 0)))
         request_id = self.headers.get("Idempotency-Key")
@@ -28,18 +39,21 @@ class HourOldHandler(Handler):
     do_POST = do_GET
 
 
+def unknown(outcome: object) -> Unknown:
+    assert isinstance(outcome, Unknown), outcome
+    return outcome
+
+
 class OutageIdsTest(unittest.TestCase):
     def setUp(self) -> None:
-        self.node = Node(OWN)
+        self.node = HourOldNode()
         self.addCleanup(self.node.server_close)
         self.addCleanup(self.node.shutdown)
-        self.node.RequestHandlerClass = HourOldHandler
-        self.node.readings, self.node.saved_ids, self.node.has_majority = 0, set(), False
         self.client = Client(self.node.url, timeout=1)
 
     def test_the_retry_of_a_new_clients_commit_is_saved_and_always_under_one_id(self) -> None:
-        first, second = self.client.commit(), self.client.commit()
-        self.assertFalse(self.client.commit(request_id=first.request_id).forgotten)
+        first, second = unknown(self.client.commit()), unknown(self.client.commit())
+        self.assertFalse(unknown(self.client.commit(request_id=first.request_id)).forgotten)
         self.node.has_majority = True
         for outcome in (first, second, first, second):
             self.assertIsInstance(self.client.commit(request_id=outcome.request_id), Saved)
@@ -47,9 +61,7 @@ class OutageIdsTest(unittest.TestCase):
         self.assertEqual(len(self.node.saved_ids), 2)
 
     def test_another_client_cannot_send_it_under_a_second_id(self) -> None:
-        request_id = self.client.commit().request_id
+        request_id = unknown(self.client.commit()).request_id
         self.node.has_majority = True
-        outcome = Client(self.node.url).commit(request_id=request_id)
-        self.assertIsInstance(outcome, Unknown)
-        self.assertTrue(outcome.forgotten)
+        self.assertTrue(unknown(Client(self.node.url).commit(request_id=request_id)).forgotten)
         self.assertEqual(self.node.saved_ids, set())
