@@ -32,6 +32,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -40,16 +41,6 @@ import java.util.concurrent.Executors;
 /** Feeds the {@link ReplicatedCatalog} with the library's events, all on its apply thread. Any failure here stops the node. */
 final class StateMachineDriver extends StateMachineAdapter {
 
-    /** Large entries bring a snapshot on early, so that they cannot fill the disk or make a restart slow. */
-    private static final long BYTES_PER_COMMAND = 1024;
-
-    private static final long SMALL_SNAPSHOT_BYTES = 16 << 20;
-
-    /** A byte of log takes many times longer to apply than a byte of snapshot to load, and a new node needs both. */
-    private static final int SNAPSHOT_TO_LOG = 4;
-
-    private static final int MAX_SNAPSHOTS_PUT_OFF = 20;
-
     private final ReplicatedCatalog machine;
     private final SkipList skipList;
     private final HistoryFiles history;
@@ -57,7 +48,7 @@ final class StateMachineDriver extends StateMachineAdapter {
     private final Node node;
     private final DiskState disk;
     private final RaftOutbox outbox;
-    private final long snapshotEvery;
+    private final SnapshotSchedule schedule;
     private final Executor snapshotThread =
             Executors.newSingleThreadExecutor(new DefaultThreadFactory("fedcat-snapshot", true));
 
@@ -66,9 +57,6 @@ final class StateMachineDriver extends StateMachineAdapter {
             Executors.newSingleThreadExecutor(new DefaultThreadFactory("fedcat-results", true));
 
     private Set<PeerId> committedVoters = Set.of();
-    private long commandsSinceSnapshot;
-    private long bytesSinceSnapshot;
-    private volatile long snapshotBytes;
 
     StateMachineDriver(
             ReplicatedCatalog machine,
@@ -86,7 +74,7 @@ final class StateMachineDriver extends StateMachineAdapter {
         this.node = node;
         this.disk = disk;
         this.outbox = outbox;
-        this.snapshotEvery = snapshotEvery;
+        this.schedule = new SnapshotSchedule(snapshotEvery, new Random(), System.nanoTime());
     }
 
     @Override
@@ -102,29 +90,16 @@ final class StateMachineDriver extends StateMachineAdapter {
                         e);
             }
         }
-        if (isSnapshotDue() && !isLogNeeded()) {
-            commandsSinceSnapshot = 0;
-            bytesSinceSnapshot = 0;
+        long now = System.nanoTime();
+        if (schedule.isDue(now) && !(outbox.isSendingSnapshot() && schedule.mayWaitForFollower())) {
+            schedule.begun(now);
             snapshotThread.execute(() -> node.snapshot(unused -> {}));
         }
     }
 
-    /** A large snapshot waits until the log has grown in proportion, so that its cost for each entry stays the same. */
-    private boolean isSnapshotDue() {
-        return (commandsSinceSnapshot >= snapshotEvery || bytesSinceSnapshot >= snapshotEvery * BYTES_PER_COMMAND)
-                && (snapshotBytes <= SMALL_SNAPSHOT_BYTES || bytesSinceSnapshot >= snapshotBytes / SNAPSHOT_TO_LOG);
-    }
-
-    /**
-     * A follower that is installing a snapshot will need the log after it. If that were truncated meanwhile, it would be
-     * sent the next snapshot, and the next, for as long as the load lasts. But a frozen one must not fill our disk.
-     */
-    private boolean isLogNeeded() {
-        return outbox.isSendingSnapshot() && commandsSinceSnapshot < MAX_SNAPSHOTS_PUT_OFF * snapshotEvery;
-    }
-
     private void apply(Iterator entry) {
-        bytesSinceSnapshot += entry.getData().remaining();
+        long beganNanos = System.nanoTime();
+        int bytes = entry.getData().remaining();
         Proposal own = entry.done() instanceof Proposal proposal ? proposal : null;
         List<Command> commands;
         if (skipList.concerns(entry.getIndex(), entry.getData())) {
@@ -135,8 +110,8 @@ final class StateMachineDriver extends StateMachineAdapter {
         if (Entries.confirmsVoters(entry.getData())) {
             machine.votersChanged();
         }
-        commandsSinceSnapshot += commands.size();
         List<Result> results = machine.apply(entry.getTerm(), entry.getIndex(), entry.getData(), commands);
+        schedule.applied(commands.size(), bytes, System.nanoTime() - beganNanos);
         if (own != null) {
             answerOnceRevealed(own, entry.getTerm(), results);
             own.onApplied().run();
@@ -171,7 +146,7 @@ final class StateMachineDriver extends StateMachineAdapter {
             Path file = SnapshotFile.in(writer);
             try {
                 SnapshotFile.write(applied.hash(), applied.catalog(), writer);
-                snapshotBytes = Files.size(file);
+                schedule.stored(Files.size(file));
             } catch (IOException e) {
                 throw Halt.because("the snapshot " + file + " cannot be written", e);
             }
@@ -188,7 +163,7 @@ final class StateMachineDriver extends StateMachineAdapter {
                 throw new IOException("It ends at entry %s, but the log begins only at %s."
                         .formatted(meta.getLastIncludedIndex(), disk.firstIndex()));
             }
-            snapshotBytes = Files.size(file);
+            schedule.stored(Files.size(file));
             Applied loaded = loader.load(meta.getLastIncludedIndex(), file);
             machine.restore(loaded.with(history.adopt(Path.of(reader.getPath()), loaded.catalog())));
             disk.snapshotStored(
