@@ -42,6 +42,12 @@ public final class Jvm {
         return Files.isDirectory(HUGE_PAGES) ? List.of("-XX:+UseTransparentHugePages") : List.of();
     }
 
+    /** The options with which a node on this class path finds its classes ready-made, if the launcher has had a {@link Rehearsal}. */
+    static List<String> recordedClasses() {
+        String file = System.getProperty("fedcat.node.classes");
+        return file == null ? List.of() : List.of("-XX:SharedArchiveFile=" + file, "-Xlog:cds*=off");
+    }
+
     /** A command prefix that keeps the terminal's Ctrl-C and hang-up from a process. Only Linux has setsid. */
     static String detacher() {
         Path setsid = Path.of("/usr/bin/setsid");

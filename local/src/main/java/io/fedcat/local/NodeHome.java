@@ -118,7 +118,7 @@ record NodeHome(Path root) {
     }
 
     void writeClassPath(String entries) throws IOException {
-        Files.writeString(classPath(), quoted(List.of("-cp", entries)));
+        Files.writeString(classPath(), quoted(Jvm.recordedClasses()) + "\n" + quoted(List.of("-cp", entries)));
     }
 
     String logTail() {

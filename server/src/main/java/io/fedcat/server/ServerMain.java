@@ -34,6 +34,12 @@ public final class ServerMain {
 
     /** Serves until the process is told to end. Leaving in order only spares its clients a wait; a kill is as safe. */
     public static void run(Path configFile) throws IOException, InterruptedException {
+        start(configFile);
+        new CountDownLatch(1).await();
+    }
+
+    /** Returns once the node listens. */
+    public static void start(Path configFile) throws IOException, InterruptedException {
         Thread.setDefaultUncaughtExceptionHandler(
                 (thread, e) -> Halt.because("thread " + thread.getName() + " died", e));
         BackgroundLog.install();
@@ -52,6 +58,5 @@ public final class ServerMain {
         OldGarbage.keepSmall();
         ThreadAffinity.start();
         Runtime.getRuntime().addShutdownHook(new Thread(leave, "fedcat-shutdown"));
-        new CountDownLatch(1).await();
     }
 }

@@ -45,7 +45,7 @@ public final class ClassPreloader {
         CompletableFuture.delayedExecutor(DELAY_MS, MILLISECONDS, thread).execute(ClassPreloader::rehearse);
     }
 
-    private static void rehearse() {
+    public static void rehearse() {
         // Both libraries work out a type's fields by reflection, the first time that they meet it.
         var unused = RpcRequests.RequestVoteResponse.getDefaultInstance().getAllFields();
         Json.write(new Outcome.Saved<>(new Receipt.Committed(1)));
