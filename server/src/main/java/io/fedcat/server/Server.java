@@ -82,16 +82,11 @@ final class Server {
         DiskState disk = new DiskState(directory.founders(), gate);
 
         RaftNode raft = RaftNode.start(config, directory, disk, gate, peers);
+        long loadedIndex = disk.position().index();
         Corroboration corroboration =
                 new Corroboration(config.member(), peers, raft.machine(), raft.inbox()::learnCommitFrom);
         corroboration.start();
-        Auditor auditor = new Auditor(
-                config.member(),
-                peers,
-                raft.machine(),
-                corroboration,
-                disk::voters,
-                disk.position().index());
+        Auditor auditor = new Auditor(config.member(), peers, raft.machine(), corroboration, disk::voters, loadedIndex);
         ReadIndexProtocol readIndex = new ReadIndexProtocol(config.member(), peers, gate, disk, raft.machine());
         Recovery recovery = new Recovery(config, peers, gate, disk, readIndex);
         VoterRounds rounds = new VoterRounds(config.member(), readIndex, raft.machine(), raft.inbox()::learnCommit);
@@ -168,6 +163,7 @@ final class Server {
                         config.member().name(),
                         voter));
         backups.ifPresent(AutomaticBackups::start);
+        ReplayWait.await(raft.machine(), loadedIndex);
         HttpApi api = HttpApi.start(
                 config,
                 security,
