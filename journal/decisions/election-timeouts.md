@@ -64,4 +64,19 @@ Beside voters of `3e28f9b0`, those keep their short timers, and may cause the el
 
 ## Results
 
-RESULTS
+`NeedlessElectionsLongIT`, once on each build, on seven cores of a busy machine. Each figure is the new terms in about 20 s.
+
+| | `3e28f9b0` | Now |
+|---|---|---|
+| Starved: three voters; five | 22; 20 | 0; 0 |
+| 150 ms apart: three; five | 25; 25 | 0; 0, and every commit was saved at its first try |
+| 400 ms apart: three | 29 | 1, and every commit was saved at its first try |
+| Links that stall as after a lost packet: three; five | 4; 0 | 0; 0 |
+| The leader is killed, 150 ms apart: three; five | no leader to kill | 1; 1 |
+
+Packet loss is played by the proxies, which hold a link up for TCP's 200 or 600 ms, since this kernel has no `netem`. We did not find out what caused the one election at 400 ms; the test moves the voters that far apart in an instant.
+
+`ElectionsTest` has split votes and a leader that cannot send, each among three voters and five. The simulation of the nodes passes unchanged.
+Torture reported the planted bug `reads-by-lease`, under 3.3, 5.1 and 7.2.
+
+**A surprise.** `LeaderlessReadsTest` failed while it cleaned up. Its cut-off leader used to have stepped down by then. Now it still led, tried to hand over, and a call on the closed network threw. Such a call now fails as any other does.
